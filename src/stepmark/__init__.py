@@ -1,0 +1,1 @@
+"""Consistent checkpoints and bit-exact restarts for lockstep multi-worker jobs."""

@@ -1,0 +1,32 @@
+"""Exceptions that are part of the public interface."""
+
+
+class StepmarkError(Exception):
+    """An error that a retry cannot fix. In a worker it stops the job at once."""
+
+
+class UsageError(StepmarkError):
+    """The caller passed an invalid argument or broke a rule of the interface."""
+
+
+class MismatchError(StepmarkError):
+    """The configuration differs from the checkpoint's, or between ranks."""
+
+
+class DataError(StepmarkError):
+    """An input shard is malformed, changed or missing."""
+
+
+class CorruptionError(StepmarkError):
+    """Stored bytes do not match their checksum or format."""
+
+
+class ReplayError(StepmarkError):
+    """A repeated step did not reproduce its earlier exchange or output."""
+
+
+class Rollback(BaseException):
+    """Unwinds the user's function when its generation has ended.
+
+    It derives from BaseException so that `except Exception` does not catch it.
+    """

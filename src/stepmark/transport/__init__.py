@@ -1,0 +1,1 @@
+"""Framing and authentication of TCP connections."""

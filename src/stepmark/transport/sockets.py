@@ -1,0 +1,83 @@
+"""Authenticated blocking sockets, for threads that move bulk data."""
+
+import socket
+
+import msgspec
+
+from stepmark.transport import handshake
+from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
+from stepmark.transport.handshake import Credentials
+
+Address = tuple[str, int]
+KEEPALIVE_SECONDS = 10
+
+
+def create_listener(host: str, port: int) -> socket.socket:
+    return socket.create_server((host, port), backlog=4096)
+
+
+def configure_socket(connection: socket.socket) -> None:
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # Probes release the connections of vanished peers and keep NAT and tunnel state alive.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+
+
+def connect(address: Address, credentials: Credentials, timeout_seconds: float) -> socket.socket:
+    """Return an authenticated socket whose timeout is timeout_seconds. Raises OSError."""
+    connection = socket.create_connection(address, timeout_seconds)
+    try:
+        configure_socket(connection)
+        if context := credentials.client_context:
+            connection = context.wrap_socket(connection)
+        hello = handshake.create_hello()
+        connection.sendall(hello)
+        challenge = receive_exactly(connection, handshake.CHALLENGE_BYTES)
+        connection.sendall(handshake.answer_challenge(credentials, hello, challenge))
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def authenticate_client(connection: socket.socket, credentials: Credentials) -> socket.socket:
+    """Authenticate an accepted socket and return the socket to use. Raises OSError."""
+    try:
+        configure_socket(connection)
+        connection.settimeout(handshake.HANDSHAKE_TIMEOUT_SECONDS)
+        if context := credentials.server_context:
+            connection = context.wrap_socket(connection, server_side=True)
+        hello = receive_exactly(connection, handshake.HELLO_BYTES)
+        challenge, expected_proof = handshake.answer_hello(credentials, hello)
+        connection.sendall(challenge)
+        handshake.check_proof(receive_exactly(connection, handshake.PROOF_BYTES), expected_proof)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def receive_into(connection: socket.socket, buffer: memoryview) -> None:
+    while buffer:
+        count = connection.recv_into(buffer)
+        if count == 0:
+            raise ConnectionResetError("the peer closed the connection")
+        buffer = buffer[count:]
+
+
+def receive_exactly(connection: socket.socket, size: int) -> bytes:
+    buffer = bytearray(size)
+    receive_into(connection, memoryview(buffer))
+    return bytes(buffer)
+
+
+def send_message(connection: socket.socket, message: object) -> None:
+    connection.sendall(encode_frame(message))
+
+
+def receive_message(
+    connection: socket.socket, decoder: msgspec.msgpack.Decoder[MessageT]
+) -> MessageT:
+    size, checksum = decode_header(receive_exactly(connection, HEADER.size))
+    return decode_body(receive_exactly(connection, size), checksum, decoder)
