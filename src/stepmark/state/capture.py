@@ -1,0 +1,135 @@
+"""Lays out a live state and copies it into a snapshot buffer."""
+
+import ctypes
+
+import msgspec
+
+from stepmark.errors import UsageError
+from stepmark.state.format import HEADER, Array, Structure, encode_header
+from stepmark.state.generators import get_global_states
+from stepmark.state.graph import Graph
+from stepmark.state.memory import (
+    LARGE_COPY_BYTES,
+    Copy,
+    copy_elements,
+    get_buffer_address,
+    get_layout,
+    reduce_strides,
+    run_copies,
+)
+from stepmark.state.origins import Origins
+
+_PAGE_BYTES = 4096
+
+
+class _Region(msgspec.Struct, gc=False):
+    """Arrays whose address ranges overlap. They are stored once, as one image of that memory."""
+
+    start: int
+    end: int
+    members: list[int]
+    # Whether dense members cover the whole range, so that one memmove copies it.
+    dense: bool
+
+
+class Capture:
+    """A laid-out state that still refers to the live arrays.
+
+    The state must not change between `capture_state` and the return of `write_into`.
+    """
+
+    def __init__(self, graph: Graph, structure: Structure) -> None:
+        self._graph = graph
+        # Offsets in the snapshot take the role of destination addresses.
+        self._copies: list[Copy] = []
+        self._strided_copies: list[tuple[Array, int, int, tuple[int, ...]]] = []
+        self._zero_ranges: list[tuple[int, int]] = []
+        self._end = HEADER.size
+        regions = _group_regions(graph)
+        # Large regions come first, so that no change of a small value moves them.
+        regions.sort(key=lambda r: (r.end - r.start < LARGE_COPY_BYTES, min(r.members)))
+        for region in regions:
+            structure.regions.append(self._add_region(region, len(structure.regions)))
+        self._encoded_structure = msgspec.msgpack.encode(structure)
+        self.size_bytes = self._end + len(self._encoded_structure)
+
+    def _add_region(self, region: _Region, region_index: int) -> tuple[int, int]:
+        size = region.end - region.start
+        offset = self._end
+        if size >= LARGE_COPY_BYTES and (padding := -offset % _PAGE_BYTES):
+            self._zero_ranges.append((offset, padding))
+            offset += padding
+        for index in region.members:
+            node = self._graph.nodes[index]
+            assert isinstance(node, Array)
+            address = self._graph.addresses[index]
+            node.region, node.offset = region_index, address - region.start
+            if not region.dense:
+                source_strides = node.strides
+                if len(region.members) == 1:
+                    node.strides = reduce_strides(node)
+                    low, high, _ = get_layout(node)
+                    node.offset, size = -low, high - low
+                self._strided_copies.append((node, offset + node.offset, address, source_strides))
+        if not region.dense:
+            self._zero_ranges.append((offset, size))
+        elif size:
+            self._copies.append((offset, region.start, size))
+        self._end = offset + size
+        return offset, size
+
+    def write_into(self, buffer: memoryview, thread_count: int) -> None:
+        """Overwrite every byte of `buffer[:size_bytes]` with the snapshot."""
+        if buffer.readonly or buffer.nbytes < self.size_bytes:
+            raise UsageError(
+                f"buffer must be writable and hold {self.size_bytes} bytes, "
+                f"got {buffer.nbytes} bytes with readonly={buffer.readonly}"
+            )
+        base = get_buffer_address(buffer)
+        copies = [(base + offset, source, size) for offset, source, size in self._copies]
+        run_copies(copies, thread_count)
+        for offset, size in self._zero_ranges:
+            ctypes.memset(base + offset, 0, size)
+        for node, offset, source, source_strides in self._strided_copies:
+            copy_elements(node, base + offset, node.strides, source, source_strides)
+        buffer[: HEADER.size] = encode_header(self._end, self._encoded_structure)
+        buffer[self._end : self.size_bytes] = self._encoded_structure
+
+
+def _group_regions(graph: Graph) -> list[_Region]:
+    regions: list[_Region] = []
+    spans = []
+    for index, address in graph.addresses.items():
+        node = graph.nodes[index]
+        assert isinstance(node, Array)
+        low, high, dense = get_layout(node)
+        if low == high:
+            regions.append(_Region(address, address, [index], True))
+        else:
+            spans.append((address + low, index, address + high, dense))
+    spans.sort()
+    overlapping: list[_Region] = []
+    dense_end = 0
+    for start, index, end, dense in spans:
+        if overlapping and start < overlapping[-1].end:
+            region = overlapping[-1]
+            region.members.append(index)
+            region.end = max(region.end, end)
+        else:
+            region = _Region(start, end, [index], False)
+            overlapping.append(region)
+            dense_end = start
+        if dense and start <= dense_end < end:
+            dense_end = end
+        region.dense = dense_end == region.end
+    return regions + overlapping
+
+
+def capture_state(state: object, cursor: object = None, origins: Origins | None = None) -> Capture:
+    """Validate and lay out `state`, `cursor` and the global generators. Copies no array data."""
+    graph = Graph()
+    root = graph.add_root("state", state)
+    saved_cursor = graph.add_root("cursor", cursor)
+    global_generators = graph.add_root("global generators", get_global_states())
+    paths = {} if origins is None else origins.find_paths(graph, root)
+    return Capture(graph, Structure(graph.nodes, [], root, saved_cursor, global_generators, paths))

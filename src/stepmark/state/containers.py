@@ -1,0 +1,125 @@
+"""Mappings, sequences and sets: their parts, and how to rebuild or refill them."""
+
+import collections
+import functools
+import sys
+from typing import Any
+
+from stepmark.state.dtypes import UnsupportedValueError
+
+MAPPINGS: dict[str, Any] = {
+    cls.__name__: cls
+    for cls in (dict, collections.OrderedDict, collections.defaultdict, collections.Counter)
+}
+COLLECTIONS: dict[str, Any] = {
+    cls.__name__: cls for cls in (list, tuple, set, frozenset, collections.deque)
+}
+# A snapshot can name only these callables. Any other default_factory comes from the restore target.
+_FACTORIES: dict[str, Any] = {
+    **MAPPINGS,
+    **COLLECTIONS,
+    **{cls.__name__: cls for cls in (bool, int, float, complex, str, bytes, bytearray)},
+}
+CUSTOM_FACTORY = "custom"
+
+
+def get_container_detail(container: Any) -> object:
+    """Return what a container holds apart from its keys and items."""
+    if isinstance(container, collections.deque):
+        return container.maxlen
+    if isinstance(container, collections.defaultdict):
+        factory = container.default_factory
+        name = getattr(factory, "__name__", "")
+        return name if _FACTORIES.get(name) is factory else CUSTOM_FACTORY
+    # Module.state_dict() keeps `_metadata` in an instance attribute.
+    return getattr(container, "__dict__", None) or None
+
+
+def compute_sort_key(member: object) -> str:
+    """Order the members of a set independently of hash randomization and insertion history."""
+    if isinstance(member, frozenset):
+        return f"frozenset{sorted(map(compute_sort_key, member))}"
+    if isinstance(member, tuple):
+        return f"tuple{list(map(compute_sort_key, member))}"
+    return hex(member) if type(member) is int else repr(member)
+
+
+def build_mapping(kind: str, keys: list[Any], items: list[Any], detail: Any, target: Any) -> Any:
+    entries = dict(zip(keys, items, strict=True))
+    mapping = MAPPINGS[kind]() if target is None else target
+    mapping.clear()
+    # Counter.update adds counts, and dict.update bypasses the order of an OrderedDict.
+    (mapping.update if kind != "Counter" else functools.partial(dict.update, mapping))(entries)
+    if kind == "defaultdict":
+        if detail != CUSTOM_FACTORY:
+            mapping.default_factory = _FACTORIES[detail] if detail else None
+    elif kind != "dict":
+        vars(mapping).clear()
+        vars(mapping).update(detail or {})
+    return mapping
+
+
+def build_collection(kind: str, items: list[Any], detail: Any, target: Any) -> Any:
+    if kind == "deque" and (target is None or target.maxlen != detail):
+        return collections.deque(items, detail)
+    if target is None:
+        return COLLECTIONS[kind](items)
+    target.clear()
+    (target.update if kind == "set" else target.extend)(items)
+    return target
+
+
+@functools.lru_cache(maxsize=256)
+def get_namedtuple_name(cls: Any) -> str:
+    """Return the qualified name of a namedtuple class that a restore can find or recreate."""
+    name = f"{cls.__module__}:{cls.__qualname__}"
+    if _find_class(name) is not cls:
+        generated = {*vars(_create_namedtuple("Generated", cls._fields))}
+        added = {*vars(cls)} - generated - _ANNOTATION_ATTRIBUTES
+        if added or cls.__bases__ != (tuple,):
+            raise UnsupportedValueError(
+                f"namedtuple class {cls.__qualname__} has its own methods or base class, "
+                "so it must be defined at module level"
+            )
+    return name
+
+
+_ANNOTATION_ATTRIBUTES = {
+    "__annotations__",
+    "__annotate_func__",
+    "__annotations_cache__",
+    "__classdictcell__",
+    "__firstlineno__",
+    "__orig_bases__",
+    "__static_attributes__",
+}
+
+
+def build_namedtuple(
+    name: str, fields: tuple[str, ...], items: list[Any], known_classes: dict[str, Any]
+) -> Any:
+    if len(fields) != len(items):
+        raise ValueError(f"namedtuple {name!r} has {len(fields)} fields and {len(items)} items")
+    cls = known_classes.get(name) or _find_class(name)
+    if not (isinstance(cls, type) and getattr(cls, "_fields", None) == fields):
+        cls = _create_namedtuple(name, fields)
+    return tuple.__new__(cls, items)
+
+
+def _find_class(name: str) -> Any:
+    """Look up a class in the modules that are already imported."""
+    module_name, _, qualified_name = name.partition(":")
+    found: Any = sys.modules.get(module_name)
+    for attribute in qualified_name.split("."):
+        found = getattr(found, "__dict__", {}).get(attribute)
+    return found
+
+
+@functools.lru_cache(maxsize=256)
+def _create_namedtuple(name: str, fields: tuple[str, ...]) -> Any:
+    module_name, _, qualified_name = name.rpartition(":")
+    cls: Any = collections.namedtuple(  # type: ignore[misc]
+        qualified_name.rpartition(".")[2], fields, rename=True, module=module_name
+    )
+    cls.__qualname__ = qualified_name
+    return cls

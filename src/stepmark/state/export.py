@@ -1,0 +1,133 @@
+"""Flattens the result of `read_state` and encodes it as safetensors."""
+
+import base64
+import collections
+import json
+import math
+import sys
+from typing import Any
+
+import numpy as np
+import safetensors
+
+from stepmark.errors import UsageError
+from stepmark.state.containers import compute_sort_key
+from stepmark.state.dtypes import encode_dtype
+from stepmark.state.generators import GENERATORS, split_generator
+from stepmark.state.paths import join_path
+
+_SAFETENSORS_DTYPES = {
+    *("bool", "bfloat16", "float16", "float32", "float64", "complex64"),
+    *("float8_e4m3fn", "float8_e5m2"),
+    *(f"{sign}int{bits}" for sign in ("", "u") for bits in (8, 16, 32, 64)),
+}
+# The safetensors header uses this key for the metadata.
+_RESERVED_NAME = "__metadata__"
+
+
+def flatten_state(tree: object) -> dict[str, Any]:
+    """Return the leaves of `tree` by key path. Sets and empty containers are leaves."""
+    leaves: dict[str, Any] = {}
+
+    def visit_value(path: str, value: Any) -> None:
+        if not isinstance(value, dict | list | tuple | collections.deque) or not value:
+            leaves[path] = value
+            return
+        keys = value if isinstance(value, dict) else getattr(value, "_fields", range(len(value)))
+        for key, item in zip(keys, value.values() if keys is value else value, strict=True):
+            visit_value(join_path(path, key), item)
+
+    visit_value("", tree)
+    return leaves
+
+
+def encode_safetensors(tree: object) -> bytes:
+    """Encode arrays and tensors by key path, and every other leaf as JSON in the metadata.
+
+    An array whose dtype safetensors lacks is stored as bytes, with its dtype and shape in the
+    metadata under the same key path.
+    """
+    specifications = {}
+    metadata = {}
+    buffers = []
+    for path, leaf in flatten_state(tree).items():
+        name = f"[{path!r}]" if path == _RESERVED_NAME else path
+        if not _is_strided_array(leaf):
+            metadata[name] = json.dumps(_convert_to_json(leaf, path))
+            continue
+        dtype, data = _extract_bytes(leaf)
+        shape = list(leaf.shape)
+        if dtype not in _SAFETENSORS_DTYPES:
+            metadata[name] = json.dumps({"type": "array", "dtype": dtype, "shape": shape})
+            dtype, shape = "uint8", [data.size]
+        buffers.append(data)
+        specifications[name] = safetensors.TensorSpec(
+            dtype=dtype, shape=shape, data_ptr=data.ctypes.data, data_len=data.size
+        )
+    return bytes(safetensors.serialize(specifications, metadata=metadata or None))
+
+
+def _is_strided_array(value: Any) -> bool:
+    if isinstance(value, np.ndarray):
+        return value.dtype.kind != "T"
+    torch = sys.modules.get("torch")
+    return torch is not None and torch.is_tensor(value) and value.layout is torch.strided
+
+
+def _extract_bytes(array: Any) -> tuple[str, Any]:
+    """Return the dtype name and the bytes of `array` in C order."""
+    if not isinstance(array, np.ndarray):
+        torch = sys.modules["torch"]
+        flat = array.detach().clone(memory_format=torch.contiguous_format)
+        flat = flat.as_strided((flat.numel(),), (1,))
+        return str(array.dtype).removeprefix("torch."), flat.view(torch.uint8).numpy()
+    if array.dtype.name in _SAFETENSORS_DTYPES:
+        name, array = array.dtype.name, array.astype(array.dtype.newbyteorder("<"), copy=False)
+    else:
+        name = encode_dtype(array.dtype)
+    return name, np.ndarray(array.nbytes, np.uint8, np.ascontiguousarray(array))
+
+
+def _convert_to_json(value: Any, path: str) -> Any:
+    """Return `value` itself if JSON can hold it, otherwise an object with its type and value."""
+    value_type = type(value)
+    name = value_type.__name__
+    content: Any
+    if value is None or value_type in (bool, str) or (value_type is float and math.isfinite(value)):
+        return value
+    if value_type is int:
+        # Python refuses to convert longer integers to decimal.
+        return value if value.bit_length() < 4096 else {"type": name, "value": hex(value)}
+    if value_type in (float, complex):
+        content = repr(value)
+    elif value_type in (bytes, bytearray):
+        content = base64.b64encode(value).decode()
+    elif isinstance(value, np.generic) and value.dtype.kind in "biuf" and value.itemsize <= 8:
+        content = _convert_to_json(value.item(), path)
+    elif isinstance(value, np.generic) or _is_strided_array(value):
+        dtype, data = _extract_bytes(np.asarray(value) if isinstance(value, np.generic) else value)
+        encoded = base64.b64encode(data.tobytes()).decode()
+        return {"type": "array", "dtype": dtype, "shape": list(value.shape), "value": encoded}
+    elif isinstance(value, np.ndarray):
+        content = value.tolist()
+    elif isinstance(value, dict):
+        content = {key: _convert_to_json(item, path) for key, item in value.items()}
+    else:
+        content = [_convert_to_json(part, path) for part in _split_value(value, path)]
+    return {"type": name, "value": content}
+
+
+def _split_value(value: Any, path: str) -> list[Any]:
+    name = type(value).__name__
+    if isinstance(value, set | frozenset):
+        return sorted(value, key=compute_sort_key)
+    if isinstance(value, list | tuple | collections.deque):
+        return list(value)
+    if GENERATORS.get(name) is type(value):
+        return split_generator(name, value)
+    if "torch" in sys.modules:
+        from stepmark.state import tensors
+
+        if parts := tensors.split_value(value):
+            return parts[1]
+    raise UsageError(f"cannot export key {path!r}: type {name} is not supported")

@@ -1,0 +1,146 @@
+"""The snapshot format: a header, memory regions, then the structure section.
+
+The structure is a table of nodes in post-order. A node refers only to earlier nodes, so a snapshot
+cannot describe a cycle. An object that appears under several keys is one node.
+"""
+
+import struct
+from typing import Annotated
+
+import msgspec
+import xxhash
+
+from stepmark.errors import CorruptionError
+
+MAGIC = b"STEPMARK"
+VERSION = 1
+# Magic, version, structure offset, structure size, checksum of the structure.
+HEADER = struct.Struct("<8sQQQQ")
+
+Index = Annotated[int, msgspec.Meta(ge=0)]
+# An inline scalar, or a 1-tuple that holds the index of a node.
+Value = None | bool | int | float | str | tuple[Index]
+
+
+class Scalar(msgspec.Struct, array_like=True, tag=0, gc=False):
+    """An immutable value that MessagePack cannot hold inline."""
+
+    kind: str
+    data: bytes
+    dtype: str = ""
+
+
+class Composite(msgspec.Struct, array_like=True, tag=1, gc=False):
+    """A container, generator or state_dict object. Only mappings have `keys`."""
+
+    kind: str
+    items: list[Value]
+    keys: list[Value] = []
+    detail: Value = None
+
+
+class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
+    """An ndarray, tensor or parameter: a strided view of a region. All units are bytes."""
+
+    kind: str
+    dtype: str
+    itemsize: Index
+    shape: tuple[Index, ...]
+    strides: tuple[int, ...]
+    writeable: bool = True
+    requires_grad: bool = False
+    grad: Value = None
+    region: Index = 0
+    offset: Index = 0
+
+
+Node = Scalar | Composite | Array
+
+
+class Structure(msgspec.Struct, array_like=True):
+    """Everything in a snapshot except array data."""
+
+    nodes: list[Node]
+    # Offset in the snapshot and size of each region.
+    regions: list[tuple[Index, Index]]
+    state: Value
+    cursor: Value
+    global_generators: Value
+    # For each node whose object was in the initial state, its key path at that time.
+    origins: dict[Index, str]
+
+
+_DECODER = msgspec.msgpack.Decoder(Structure)
+
+
+def encode_header(structure_offset: int, encoded_structure: bytes) -> bytes:
+    checksum = xxhash.xxh3_64_intdigest(encoded_structure)
+    return HEADER.pack(MAGIC, VERSION, structure_offset, len(encoded_structure), checksum)
+
+
+def decode_structure(buffer: memoryview) -> Structure:
+    """Verify the header and parse the structure. `buffer` may be longer than the snapshot."""
+    if len(buffer) < HEADER.size:
+        raise CorruptionError(f"snapshot of {len(buffer)} bytes is shorter than its header")
+    magic, version, offset, size, checksum = HEADER.unpack_from(buffer)
+    if magic != MAGIC:
+        raise CorruptionError(f"snapshot starts with {magic!r}, expected {MAGIC!r}")
+    if version != VERSION:
+        raise CorruptionError(f"snapshot has format version {version}, expected {VERSION}")
+    if offset + size > len(buffer):
+        raise CorruptionError(f"snapshot has {len(buffer)} bytes, expected {offset + size}")
+    encoded = bytes(buffer[offset : offset + size])
+    if xxhash.xxh3_64_intdigest(encoded) != checksum:
+        raise CorruptionError("snapshot structure does not match its checksum")
+    try:
+        structure = _DECODER.decode(encoded)
+    except (ValueError, RecursionError) as error:
+        raise CorruptionError(f"snapshot structure is malformed: {error}") from None
+    _check_regions(structure.regions, offset)
+    _check_references([structure.state, structure.cursor], len(structure.nodes))
+    for index, node in enumerate(structure.nodes):
+        if isinstance(node, Composite):
+            _check_references([*node.items, *node.keys, node.detail], index)
+        elif isinstance(node, Array):
+            if node.grad is not None:
+                _check_references([node.grad], index)
+            _check_bounds(node, structure.regions)
+    return structure
+
+
+def compute_bounds(
+    shape: tuple[int, ...], strides: tuple[int, ...], itemsize: int
+) -> tuple[int, int]:
+    """Return the byte range that a strided view touches, relative to its first element."""
+    low, high = 0, itemsize
+    for length, stride in zip(shape, strides, strict=True):
+        if length == 0:
+            return 0, 0
+        if stride < 0:
+            low += (length - 1) * stride
+        else:
+            high += (length - 1) * stride
+    return low, high
+
+
+def _check_regions(regions: list[tuple[int, int]], limit: int) -> None:
+    """Disjoint regions bound the memory that a restore allocates by the snapshot's size."""
+    end = HEADER.size
+    for offset, size in sorted(regions):
+        if offset < end or offset + size > limit:
+            raise CorruptionError(f"snapshot has an invalid region of {size} bytes at {offset}")
+        end = offset + size
+
+
+def _check_references(values: list[Value], limit: int) -> None:
+    for value in values:
+        if isinstance(value, tuple) and value[0] >= limit:
+            raise CorruptionError(f"snapshot refers to node {value[0]}, expected less than {limit}")
+
+
+def _check_bounds(node: Array, regions: list[tuple[int, int]]) -> None:
+    if len(node.shape) == len(node.strides) and node.region < len(regions):
+        low, high = compute_bounds(node.shape, node.strides, node.itemsize)
+        if node.offset + low >= 0 and node.offset + high <= regions[node.region][1]:
+            return
+    raise CorruptionError(f"snapshot array of shape {node.shape} exceeds region {node.region}")

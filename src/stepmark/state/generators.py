@@ -1,0 +1,91 @@
+"""Random generators of `random`, NumPy and PyTorch, global ones included."""
+
+import random
+import sys
+from typing import Any
+
+import numpy as np
+
+_BIT_GENERATORS: dict[str, Any] = {
+    name: getattr(np.random, name) for name in ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
+}
+GENERATORS: dict[str, Any] = {
+    "Random": random.Random,
+    "Generator": np.random.Generator,
+    "RandomState": np.random.RandomState,
+    "SeedSequence": np.random.SeedSequence,
+    **_BIT_GENERATORS,
+}
+
+
+def split_generator(kind: str, generator: Any) -> list[Any]:
+    """Return the values that determine `generator`. Other generators may share some of them."""
+    match kind:
+        case "Random":
+            return [generator.getstate()]
+        case "Generator":
+            return [generator.bit_generator]
+        case "RandomState":
+            state = generator.get_state(legacy=False)
+            return [generator._bit_generator, state["has_gauss"], state["gauss"]]
+        case "SeedSequence":
+            return [generator.state]
+    return [generator.state, generator.seed_seq]
+
+
+def build_generator(kind: str, items: list[Any], target: Any) -> Any:
+    """Invert `split_generator`, writing into `target` if it is not None."""
+    generator = target
+    if kind == "Random":
+        generator = target or random.Random(0)
+        generator.setstate(items[0])
+    elif kind == "Generator":
+        if target is None or target.bit_generator is not items[0]:
+            generator = np.random.Generator(_check_bit_generator(items[0]))
+    elif kind == "RandomState":
+        if target is None or target._bit_generator is not items[0]:
+            generator = np.random.RandomState(_check_bit_generator(items[0]))
+        state = generator.get_state(legacy=False)
+        generator.set_state({**state, "has_gauss": items[1], "gauss": items[2]})
+    elif kind == "SeedSequence":
+        if items[0]["pool_size"] > 1024:
+            raise ValueError(f"SeedSequence pool_size {items[0]['pool_size']} exceeds 1024")
+        generator = target or np.random.SeedSequence(0)
+        # n_children_spawned has no setter.
+        np.random.SeedSequence.__init__(generator, **items[0])
+    else:
+        generator = target or _BIT_GENERATORS[kind](0)
+        generator.__setstate__((_check_position(items[0]), items[1]))
+    return generator
+
+
+def _check_bit_generator(value: object) -> np.random.BitGenerator:
+    if not isinstance(value, np.random.BitGenerator):
+        raise ValueError(f"expected a bit generator, got {type(value).__name__}")
+    return value
+
+
+def _check_position(state: dict[str, Any]) -> dict[str, Any]:
+    """NumPy indexes its internal buffers with these positions without a bounds check."""
+    if not (0 <= state["state"].get("pos", 0) <= 624 and state.get("buffer_pos", 0) >= 0):
+        raise ValueError("bit generator position is out of range")
+    return state
+
+
+def get_global_states() -> dict[str, Any]:
+    states = {"random": random.getstate(), "numpy": np.random.get_state(legacy=False)}
+    if torch := sys.modules.get("torch"):
+        states["torch"] = torch.get_rng_state()
+    return states
+
+
+def set_global_states(states: dict[str, Any]) -> None:
+    random.setstate(states["random"])
+    kind = states["numpy"]["bit_generator"]
+    if type(np.random.get_bit_generator()).__name__ != kind:  # type: ignore[no-untyped-call]
+        np.random.set_bit_generator(_BIT_GENERATORS[kind](0))
+    np.random.set_state(_check_position(states["numpy"]))
+    if "torch" in states:
+        import torch
+
+        torch.set_rng_state(states["torch"])

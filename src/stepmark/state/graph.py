@@ -1,0 +1,195 @@
+"""Converts live objects to the node table of the snapshot format."""
+
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from stepmark.errors import UsageError
+from stepmark.state import containers
+from stepmark.state.dtypes import UnsupportedValueError, encode_dtype
+from stepmark.state.format import Array, Composite, Node, Value
+from stepmark.state.generators import GENERATORS, split_generator
+from stepmark.state.memory import LARGE_COPY_BYTES, get_address
+from stepmark.state.scalars import encode_scalar
+
+STATE_DICT_KINDS = ("object", "module", "optimizer")
+_KINDS: dict[type, str] = {
+    cls: kind for kind, cls in (containers.MAPPINGS | containers.COLLECTIONS | GENERATORS).items()
+}
+_IMMUTABLE_KINDS = frozenset(
+    {"tuple", "frozenset", "namedtuple", "bytes", "torch.Size", "torch.dtype", "torch.device"}
+)
+_IN_PROGRESS = (-1,)
+
+
+class Graph:
+    """The nodes of one or more values, with the live object of each node.
+
+    With `is_target`, the values are about to be overwritten: unsupported ones are skipped, and
+    `state_dict` is called only on modules and optimizers.
+    """
+
+    def __init__(self, *, is_target: bool = False) -> None:
+        self.nodes: list[Node] = []
+        # Also keeps temporary objects alive, so that their ids stay unique.
+        self.objects: list[Any] = []
+        # The address of the first element of each Array node, by node index.
+        self.addresses: dict[int, int] = {}
+        # The reference to each mutable object, by id.
+        self.references: dict[int, tuple[int]] = {}
+        self.namedtuple_classes: dict[str, type] = {}
+        self._is_target = is_target
+        self._viewed_bytearrays: set[int] = set()
+        self._tensors: Any = None
+        self._modules: Any = None
+        self._tensor_kinds: dict[type, str] = {}
+        if "torch" in sys.modules:
+            from stepmark.state import modules, tensors
+
+            self._tensors, self._modules, self._tensor_kinds = tensors, modules, tensors.ARRAY_KINDS
+
+    def add_root(self, name: str, value: object) -> Value:
+        """Add `value` and everything in it. `name` starts the key path in error messages."""
+        try:
+            return self._add_values([value], [None])[0]
+        except UnsupportedValueError as error:
+            path = "".join(f"[{key!r}]" for key in reversed(error.keys) if key is not None)
+            raise UsageError(f"cannot save {name}{path}: {error}") from None
+        except RecursionError:
+            raise UsageError(f"cannot save {name}: it is nested too deeply") from None
+
+    def _add_values(self, values: Iterable[Any], keys: Iterable[Any]) -> list[Value]:
+        added: list[Value] = []
+        for value, key in zip(values, keys, strict=False):
+            value_type = type(value)
+            if (
+                value_type is float
+                or (value_type is str and value.isascii())
+                or (value_type is int and -(2**63) <= value < 2**63)
+                or value_type is bool
+                or value is None
+            ):
+                added.append(value)
+                continue
+            try:
+                added.append(self._add_object(value))
+            except UnsupportedValueError as error:
+                if not self._is_target:
+                    error.keys.append(key)
+                    raise
+                added.append(None)
+        return added
+
+    def _add_value(self, value: object) -> Value:
+        return None if value is None else self._add_values([value], [None])[0]
+
+    def _add_object(self, value: Any) -> Value:
+        identity = id(value)
+        if reference := self.references.get(identity):
+            if reference is _IN_PROGRESS:
+                raise UnsupportedValueError("the value contains itself")
+            return reference
+        self.references[identity] = _IN_PROGRESS
+        value_type = type(value)
+        node: Node | None = None
+        if value_type is np.ndarray:
+            node = self._describe_array(value)
+            address = get_address(value)
+        elif kind := self._tensor_kinds.get(value_type):
+            if node := self._tensors.describe_tensor(kind, value):
+                node.grad = self._add_value(value.grad)
+                address = value.data_ptr()
+        if node is None:
+            node = self._describe_object(value)
+        reference = (len(self.nodes),)
+        if type(node) is Array:
+            self.addresses[reference[0]] = address
+            self.references[identity] = reference
+        elif type(node) is Composite and node.kind not in _IMMUTABLE_KINDS:
+            self.references[identity] = reference
+        else:
+            # Whether equal immutable values are one object is up to the interpreter.
+            del self.references[identity]
+        self.nodes.append(node)
+        self.objects.append(value)
+        return reference
+
+    def _describe_array(self, array: Any) -> Node:
+        dtype = array.dtype
+        if dtype.kind == "T" and dtype == np.dtypes.StringDType():
+            return self._describe_parts("strings", [array.shape, array.ravel().tolist()])
+        base = array.base
+        while isinstance(base, np.ndarray | memoryview):
+            base = base.base if isinstance(base, np.ndarray) else base.obj
+        if type(base) is bytearray:
+            self._viewed_bytearrays.add(id(base))
+            self._check_bytearray(base)
+        # NumPy's broadcast_arrays warns when its result is asked for flags.writeable.
+        writeable = bool(array.flags.num & 0x400)
+        return Array(
+            "ndarray", encode_dtype(dtype), dtype.itemsize, array.shape, array.strides, writeable
+        )
+
+    def _check_bytearray(self, value: bytearray) -> None:
+        if id(value) in self._viewed_bytearrays and id(value) in self.references:
+            raise UnsupportedValueError("the state holds both a bytearray and an array view of it")
+
+    def _describe_object(self, value: Any) -> Node:
+        value_type = type(value)
+        if kind := _KINDS.get(value_type):
+            if kind in GENERATORS:
+                return self._describe_parts(kind, split_generator(kind, value))
+            return self._describe_container(kind, value)
+        if value_type is bytearray:
+            self._check_bytearray(value)
+            return self._describe_parts("bytearray", [bytes(value)])
+        if value_type is bytes and len(value) >= LARGE_COPY_BYTES:
+            return self._describe_parts("bytes", [np.frombuffer(value, np.uint8)])
+        if scalar := encode_scalar(value):
+            return scalar
+        if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
+            return self._describe_state_dict_object(value)
+        if self._tensors and (parts := self._tensors.split_value(value)):
+            return self._describe_parts(*parts)
+        if isinstance(value, tuple) and hasattr(value_type, "_fields"):
+            return self._describe_namedtuple(value)
+        raise UnsupportedValueError(
+            f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "
+            "the value to a supported type, or give its class state_dict and load_state_dict"
+        )
+
+    def _describe_parts(self, kind: str, parts: list[Any]) -> Composite:
+        return Composite(kind, self._add_values(parts, [None] * len(parts)))
+
+    def _describe_container(self, kind: str, container: Any) -> Composite:
+        detail = self._add_value(containers.get_container_detail(container))
+        if kind in containers.MAPPINGS:
+            keys = self._add_values(container, container)
+            return Composite(kind, self._add_values(container.values(), container), keys, detail)
+        if kind in ("set", "frozenset"):
+            members = sorted(container, key=containers.compute_sort_key)
+            return Composite(kind, self._add_values(members, members))
+        return Composite(kind, self._add_values(container, range(len(container))), [], detail)
+
+    def _describe_namedtuple(self, value: Any) -> Composite:
+        if getattr(value, "__dict__", None):
+            raise UnsupportedValueError("the namedtuple has instance attributes")
+        cls: Any = type(value)
+        name = containers.get_namedtuple_name(cls)
+        self.namedtuple_classes[name] = cls
+        items = self._add_values(value, range(len(value)))
+        fields = self._add_values(value._fields, value._fields)
+        return Composite("namedtuple", items, fields, self._add_value(name))
+
+    def _describe_state_dict_object(self, value: Any) -> Composite:
+        class_name = type(value).__qualname__
+        if not callable(value.state_dict) or not hasattr(value, "load_state_dict"):
+            raise UnsupportedValueError(f"{class_name} has state_dict but no load_state_dict")
+        parts = self._modules.split_object(value) if self._modules else None
+        if parts is None:
+            parts = "object", [None if self._is_target else value.state_dict()]
+        node = self._describe_parts(*parts)
+        node.detail = class_name
+        return node

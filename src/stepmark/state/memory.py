@@ -1,0 +1,177 @@
+"""Raw memory: strided layouts, views by address and multi-threaded copies."""
+
+import ctypes
+import functools
+import os
+from concurrent.futures import ThreadPoolExecutor, wait
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stepmark.errors import UsageError
+from stepmark.state.dtypes import find_data_ranges
+from stepmark.state.format import Array, compute_bounds
+
+# A smaller copy takes less time than handing the GIL to another thread.
+LARGE_COPY_BYTES = 64 * 1024
+
+# Destination address, source address and size.
+Copy = tuple[int, int, int]
+
+
+class Layout(NamedTuple):
+    """The bytes that an array touches, relative to its first element."""
+
+    low: int
+    high: int
+    # Whether the elements cover every byte from `low` to `high` exactly once, without padding.
+    dense: bool
+
+
+def get_layout(node: Array) -> Layout:
+    return _compute_layout(node.shape, node.strides, node.itemsize, _get_dtype_key(node))
+
+
+def _get_dtype_key(node: Array) -> str:
+    """Tensor dtypes have no padding, like the unsigned byte."""
+    return node.dtype if node.kind == "ndarray" else "|u1"
+
+
+@functools.lru_cache(maxsize=4096)
+def _compute_layout(
+    shape: tuple[int, ...], strides: tuple[int, ...], itemsize: int, dtype: str
+) -> Layout:
+    low, high = compute_bounds(shape, strides, itemsize)
+    if low == high:
+        return Layout(0, 0, True)
+    dense = find_data_ranges(dtype) is None
+    expected_stride = itemsize
+    for stride, length in sorted(zip(map(abs, strides), shape, strict=True)):
+        if length > 1:
+            dense = dense and stride == expected_stride
+            expected_stride *= length
+    return Layout(low, high, dense)
+
+
+def reduce_strides(node: Array) -> tuple[int, ...]:
+    """Shrink each gap between elements to one item.
+
+    Axis order, directions and the set of contiguous axes stay the same, because they decide the
+    order in which NumPy and PyTorch sum floats. Overlapping axes keep their strides.
+    """
+    strides = list(node.strides)
+    extent = contiguous_stride = reduced_stride = node.itemsize
+    for axis in sorted(range(len(strides)), key=lambda axis: abs(node.strides[axis])):
+        length, stride = node.shape[axis], abs(node.strides[axis])
+        if length < 2 or stride == 0:
+            continue
+        if stride < extent:
+            return node.strides
+        if stride != contiguous_stride:
+            reduced_stride += node.itemsize
+        strides[axis] = reduced_stride if node.strides[axis] > 0 else -reduced_stride
+        extent += (length - 1) * stride
+        contiguous_stride = length * stride
+        reduced_stride *= length
+    return tuple(strides)
+
+
+class _ArrayInterface:
+    def __init__(self, interface: dict[str, Any], owner: object) -> None:
+        self.__array_interface__ = interface
+        self.owner = owner
+
+
+def view_memory(
+    address: int,
+    shape: tuple[int, ...],
+    strides: tuple[int, ...] = (1,),
+    itemsize: int = 1,
+    owner: object = None,
+) -> NDArray[Any]:
+    """View memory as opaque items. The view keeps `owner` alive."""
+    interface = {
+        "version": 3,
+        "data": (address, False),
+        "shape": shape,
+        "strides": strides,
+        "typestr": f"<u{itemsize}" if itemsize in (1, 2, 4, 8) else f"|V{itemsize}",
+    }
+    return np.asarray(_ArrayInterface(interface, owner))
+
+
+def get_address(array: NDArray[Any]) -> int:
+    return array.ctypes.data
+
+
+def get_buffer_address(buffer: memoryview) -> int:
+    return get_address(np.frombuffer(buffer, np.uint8))
+
+
+def copy_elements(
+    node: Array,
+    destination: int,
+    destination_strides: tuple[int, ...],
+    source: int,
+    source_strides: tuple[int, ...],
+) -> None:
+    """Copy the elements of `node` between two addresses, leaving gaps and padding untouched."""
+    shape = tuple(
+        length if stride else min(length, 1)
+        for length, stride in zip(node.shape, destination_strides, strict=True)
+    )
+    ranges = find_data_ranges(_get_dtype_key(node))
+    for offset, size in [(0, node.itemsize)] if ranges is None else ranges:
+        np.copyto(
+            view_memory(destination + offset, shape, destination_strides, size),
+            view_memory(source + offset, shape, source_strides, size),
+        )
+
+
+def run_copies(copies: list[Copy], thread_count: int) -> None:
+    """Run `copies` on `thread_count` threads, the calling one included."""
+    if thread_count < 1:
+        raise UsageError(f"thread_count must be at least 1, got {thread_count}")
+    large = [copy for copy in copies if copy[2] >= LARGE_COPY_BYTES]
+    _run_share([copy for copy in copies if copy[2] < LARGE_COPY_BYTES])
+    shares = _split_copies(large, thread_count)
+    futures = []
+    try:
+        for share in shares[1:]:
+            futures.append(_get_executor(thread_count - 1).submit(_run_share, share))
+        _run_share(shares[0])
+    finally:
+        # The addresses are valid only until this function returns.
+        wait(futures)
+    for future in futures:
+        future.result()
+
+
+def _split_copies(copies: list[Copy], share_count: int) -> list[list[Copy]]:
+    """Cut once per thread: glibc uses non-temporal stores only for long copies."""
+    share_size = max(-(-sum(copy[2] for copy in copies) // share_count), 1 << 20)
+    shares: list[list[Copy]] = [[]]
+    remaining = share_size
+    for destination, source, size in copies:
+        while size > remaining:
+            shares[-1].append((destination, source, remaining))
+            shares.append([])
+            destination, source = destination + remaining, source + remaining
+            size, remaining = size - remaining, share_size
+        shares[-1].append((destination, source, size))
+        remaining -= size
+    return shares
+
+
+def _run_share(copies: list[Copy]) -> None:
+    for copy in copies:
+        ctypes.memmove(*copy)
+
+
+@functools.cache
+def _get_executor(thread_count: int) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(thread_count, thread_name_prefix="stepmark-copy")
+
+
+os.register_at_fork(after_in_child=_get_executor.cache_clear)

@@ -1,0 +1,82 @@
+"""What PyTorch modules and optimizers leave out of `state_dict`. This module imports torch."""
+
+from typing import Any
+
+import torch
+
+
+def split_object(value: Any) -> tuple[str, list[Any]] | None:
+    """Return the kind, and the state_dict and runtime fields, of a module or optimizer."""
+    if isinstance(value, torch.nn.Module):
+        return "module", _split_module(value)
+    if isinstance(value, torch.optim.Optimizer):
+        parameters = [list(group["params"]) for group in value.param_groups]
+        return "optimizer", [value.state_dict(), parameters]
+    return None
+
+
+def _split_module(module: torch.nn.Module) -> list[Any]:
+    runtime: dict[str, dict[str, Any]] = {
+        "training": {},
+        "parameters": {},
+        "buffers": {},
+        "non_persistent_buffers": {},
+    }
+    for name, submodule in module.named_modules():
+        prefix = f"{name}." if name else ""
+        runtime["training"][name] = submodule.training
+        for key, parameter in submodule._parameters.items():
+            runtime["parameters"][prefix + key] = parameter
+        for key, buffer in submodule._buffers.items():
+            runtime["buffers"][prefix + key] = buffer
+        if submodule._non_persistent_buffers_set:
+            runtime["non_persistent_buffers"][name] = set(submodule._non_persistent_buffers_set)
+    # An override of state_dict may not accept keep_vars. Its tensors become views of the same data.
+    if type(module).state_dict is torch.nn.Module.state_dict:
+        return [module.state_dict(keep_vars=True), runtime]
+    return [module.state_dict(), runtime]
+
+
+def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any]) -> None:
+    submodules = dict(module.named_modules())
+    if differences := submodules.keys() ^ runtime["training"].keys():
+        raise ValueError(f"submodules {sorted(differences)} exist on one side only")
+    for name, submodule in submodules.items():
+        if submodule.training != runtime["training"][name]:
+            submodule.training = runtime["training"][name]
+        submodule._non_persistent_buffers_set.clear()
+        submodule._non_persistent_buffers_set.update(
+            runtime["non_persistent_buffers"].get(name, ())
+        )
+        submodule._parameters.clear()
+        submodule._buffers.clear()
+    for field in ("parameters", "buffers"):
+        for qualified_name, tensor in runtime[field].items():
+            name, _, key = qualified_name.rpartition(".")
+            getattr(submodules[name], f"_{field}")[key] = tensor
+    # The tensors are already restored. This call delivers extra state and runs the load hooks.
+    module.load_state_dict(state_dict)
+
+
+def load_optimizer(
+    optimizer: torch.optim.Optimizer, state_dict: Any, parameters: list[list[torch.Tensor]]
+) -> None:
+    groups = optimizer.param_groups
+    del groups[len(parameters) :]
+    groups.extend({} for _ in range(len(parameters) - len(groups)))
+    for group, group_parameters in zip(groups, parameters, strict=True):
+        # LBFGS keeps a second reference to this list.
+        group.setdefault("params", [])[:] = group_parameters
+    optimizer.load_state_dict(state_dict)
+    # load_state_dict replaces the group dicts, copies tensor learning rates and casts the state to
+    # each parameter's dtype. Undo all three.
+    for group, loaded, saved in zip(
+        groups, list(map(dict, optimizer.param_groups)), state_dict["param_groups"], strict=True
+    ):
+        group.clear()
+        group.update(loaded)
+        group.update({key: value for key, value in saved.items() if torch.is_tensor(value)})
+        for index, parameter in zip(saved["params"], group["params"], strict=True):
+            if index in state_dict["state"]:
+                optimizer.state[parameter] = state_dict["state"][index]
+    optimizer.param_groups = groups

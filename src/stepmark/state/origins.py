@@ -1,0 +1,128 @@
+"""Decides which existing object each saved node is restored into."""
+
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+from stepmark.errors import UsageError
+from stepmark.state.containers import CUSTOM_FACTORY
+from stepmark.state.format import Composite, Node, Structure, Value
+from stepmark.state.graph import STATE_DICT_KINDS, Graph
+from stepmark.state.paths import index_paths
+
+
+class Target:
+    """The mutable objects of a live state, by key path."""
+
+    def __init__(self, state: object) -> None:
+        self.graph = Graph(is_target=True)
+        paths = index_paths(self.graph.nodes, self.graph.add_root("state", state))
+        self.paths = {
+            path: index
+            for path, index in paths.items()
+            if id(self.graph.objects[index]) in self.graph.references
+        }
+
+
+class Origins:
+    """Remembers the objects that the user's function put into `state` before the first step.
+
+    Create it before `restore_state` and pass it to every `capture_state`. If two keys share an
+    object on only one side of a restore, it tells which key the user's variables refer to. It
+    also lets `capture_state` refuse objects that a later restore could not recreate.
+    """
+
+    def __init__(self, state: object) -> None:
+        target = Target(state)
+        self._entries: dict[int, tuple[str, Callable[[], object]]] = {}
+        self._signatures: dict[str, tuple[int, object]] = {}
+        for path, index in target.paths.items():
+            value, node = target.graph.objects[index], target.graph.nodes[index]
+            self._entries.setdefault(id(value), (path, _create_reference(value)))
+            if requires_target(node):
+                self._signatures[path] = (index, _get_signature(node))
+
+    def find_paths(self, graph: Graph, root: Value) -> dict[int, str]:
+        """Return the initial key path of each node of `graph` that has one."""
+        paths = {}
+        for identity, (path, get_object) in list(self._entries.items()):
+            reference = graph.references.get(identity)
+            if reference and graph.objects[reference[0]] is get_object():
+                paths[reference[0]] = path
+            else:
+                del self._entries[identity]
+        required = [index for index, node in enumerate(graph.nodes) if requires_target(node)]
+        if any(index not in paths for index in required):
+            matches = _match_nodes(
+                graph.nodes, index_paths(graph.nodes, root), paths, self._signatures
+            )
+            check_required_targets(graph.nodes, root, matches)
+        return paths
+
+
+def _create_reference(value: object) -> Callable[[], object]:
+    """Refer weakly where the type allows it, so that a rebound array is freed."""
+    return weakref.ref(value) if type(value).__weakrefoffset__ else lambda: value
+
+
+def requires_target(node: Node) -> bool:
+    """Whether `node` involves user code, so that it can be restored only into an existing object."""
+    return type(node) is Composite and (
+        node.kind in STATE_DICT_KINDS
+        or (node.kind == "defaultdict" and node.detail == CUSTOM_FACTORY)
+    )
+
+
+def _get_signature(node: Node) -> object:
+    if isinstance(node, Composite) and requires_target(node):
+        return node.kind, node.detail
+    return node.kind
+
+
+def match_target(structure: Structure, target: Target) -> dict[int, int]:
+    """Map saved node indexes to target node indexes, one to one."""
+    signatures = {
+        path: (index, _get_signature(target.graph.nodes[index]))
+        for path, index in target.paths.items()
+    }
+    paths = index_paths(structure.nodes, structure.state)
+    matches = _match_nodes(structure.nodes, paths, structure.origins, signatures)
+    check_required_targets(structure.nodes, structure.state, matches)
+    return matches
+
+
+def _match_nodes(
+    nodes: list[Node],
+    paths: dict[str, int],
+    origins: dict[int, str],
+    signatures: dict[str, tuple[int, object]],
+) -> dict[int, int]:
+    """Pair nodes with the object at the same key path. Origins break ties and follow moves."""
+    candidates = [(index, signatures[path]) for path, index in paths.items() if path in signatures]
+    original = {index: signatures[path] for index, path in origins.items() if path in signatures}
+    confirmed = [pair for pair in candidates if original.get(pair[0]) == pair[1]]
+    matches: dict[int, int] = {}
+    claimed: set[int] = set()
+    for index, (target_index, signature) in (*confirmed, *candidates, *original.items()):
+        available = index not in matches and target_index not in claimed
+        if available and _get_signature(nodes[index]) == signature:
+            matches[index] = target_index
+            claimed.add(target_index)
+    return matches
+
+
+def check_required_targets(nodes: list[Node], root: Value, matches: dict[int, Any]) -> None:
+    for index, node in enumerate(nodes):
+        if index not in matches and isinstance(node, Composite) and requires_target(node):
+            paths = [path for path, found in index_paths(nodes, root).items() if found == index]
+            location = f"state key {paths[0]!r}" if paths else "a state_dict or the cursor"
+            description = (
+                "defaultdict with a custom default_factory"
+                if node.kind == "defaultdict"
+                else f"{node.detail} object"
+            )
+            raise UsageError(
+                f"{location} holds a {description}, but the initial state has no separate object "
+                "of that type there to restore it into; create it before the first step, or "
+                "store plain data such as its state_dict()"
+            )

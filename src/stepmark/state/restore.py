@@ -1,0 +1,155 @@
+"""Rebuilds objects from a snapshot, in place or as plain data."""
+
+import contextlib
+import struct
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from stepmark.errors import CorruptionError, MismatchError
+from stepmark.state import containers
+from stepmark.state.format import Array, Composite, Structure, Value, decode_structure
+from stepmark.state.generators import GENERATORS, build_generator, set_global_states
+from stepmark.state.graph import STATE_DICT_KINDS
+from stepmark.state.memory import get_buffer_address
+from stepmark.state.origins import Target, match_target
+from stepmark.state.paths import index_paths
+from stepmark.state.regions import ArrayRestorer
+from stepmark.state.scalars import decode_scalar
+
+
+def restore_state(state: object, buffer: memoryview, thread_count: int) -> object:
+    """Restore `state` in place, then the global generators, and return the saved cursor."""
+    structure = decode_structure(buffer)
+    target = Target(state)
+    with _report_corruption():
+        saved = structure.nodes[structure.state[0]] if isinstance(structure.state, tuple) else None
+        if saved is None or "" not in target.paths:
+            raise MismatchError(f"cannot restore into a state of type {type(state).__name__}")
+        if saved.kind != target.graph.nodes[target.paths[""]].kind:
+            raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {saved.kind}")
+        builder = _Builder(structure, target, match_target(structure, target))
+        builder.build_nodes(buffer, thread_count, len(structure.nodes))
+        set_global_states(builder.get_object(structure.global_generators))
+        return builder.get_object(structure.cursor)
+
+
+def read_state(buffer: memoryview) -> object:
+    """Return the saved state as new objects. An object with `state_dict` appears as that dict."""
+    structure = decode_structure(buffer)
+    if not isinstance(structure.state, tuple):
+        return structure.state
+    with _report_corruption():
+        builder = _Builder(structure, Target(None), {})
+        # Later nodes belong to the cursor and the global generators, which may need torch.
+        builder.build_nodes(buffer, 1, structure.state[0] + 1)
+        return builder.get_object(structure.state)
+
+
+@contextlib.contextmanager
+def _report_corruption() -> Iterator[None]:
+    """Translate the errors that constructors raise for nodes with invalid contents."""
+    try:
+        yield
+    except (
+        ArithmeticError,
+        AttributeError,
+        LookupError,
+        RuntimeError,
+        TypeError,
+        ValueError,
+        struct.error,
+    ) as error:
+        raise CorruptionError(f"snapshot holds an invalid value: {error!r}") from error
+
+
+class _Builder:
+    """Builds the object of each node, children first."""
+
+    def __init__(self, structure: Structure, target: Target, matches: dict[int, int]) -> None:
+        self._structure = structure
+        self._target = target.graph
+        self._matches = matches
+        self._objects: list[Any] = []
+
+    def get_object(self, value: Value) -> Any:
+        return self._objects[value[0]] if isinstance(value, tuple) else value
+
+    def build_nodes(self, buffer: memoryview, thread_count: int, node_count: int) -> None:
+        nodes = self._structure.nodes
+        del nodes[node_count:]
+        source = get_buffer_address(buffer)
+        restorer = ArrayRestorer(self._structure, source, self._target, self._matches)
+        restorer.copy_data(thread_count)
+        for index, node in enumerate(nodes):
+            match = self._matches.get(index)
+            target = None if match is None else self._target.objects[match]
+            if isinstance(node, Array):
+                built = self._finish_array(node, restorer.arrays[index], target)
+            elif isinstance(node, Composite):
+                built = self._build_composite(index, node, target)
+            else:
+                built = decode_scalar(node)
+            self._objects.append(built)
+
+    def _finish_array(self, node: Array, array: Any, target: Any) -> Any:
+        if node.kind != "ndarray":
+            from stepmark.state import tensors
+
+            return tensors.finish_tensor(node, array, target, self.get_object(node.grad))
+        if not node.writeable:
+            array.flags.writeable = False
+        return array
+
+    def _build_composite(self, index: int, node: Composite, target: Any) -> Any:
+        kind = node.kind
+        items = list(map(self.get_object, node.items))
+        keys = list(map(self.get_object, node.keys))
+        detail = self.get_object(node.detail)
+        if kind in containers.MAPPINGS:
+            return containers.build_mapping(kind, keys, items, detail, target)
+        if kind in containers.COLLECTIONS:
+            return containers.build_collection(kind, items, detail, target)
+        if kind in GENERATORS:
+            return build_generator(kind, items, target)
+        if kind in STATE_DICT_KINDS:
+            return items[0] if target is None else self._load_object(index, kind, items, target)
+        if kind == "namedtuple":
+            classes = self._target.namedtuple_classes
+            return containers.build_namedtuple(detail, tuple(keys), items, classes)
+        if kind == "bytes":
+            return b"".join(items)
+        if kind == "bytearray":
+            data = bytearray() if target is None else target
+            data[:] = memoryview(items[0])
+            return data
+        if kind == "strings":
+            strings = np.array(list(map(str, items[1])), np.dtypes.StringDType()).reshape(items[0])
+            if target is None or target.shape != strings.shape or not target.flags.writeable:
+                return strings
+            target[...] = strings
+            return target
+        if kind.startswith("torch."):
+            from stepmark.state import tensors
+
+            return tensors.build_value(kind, items, target)
+        raise ValueError(f"unknown kind {kind!r}")
+
+    def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
+        try:
+            if kind == "object":
+                target.load_state_dict(items[0])
+            else:
+                from stepmark.state import modules
+
+                (modules.load_module if kind == "module" else modules.load_optimizer)(
+                    target, *items
+                )
+        except Exception as error:
+            paths = index_paths(self._structure.nodes, self._structure.state)
+            path = next((path for path, found in paths.items() if found == index), "")
+            raise MismatchError(
+                f"cannot load state key {path!r} into {type(target).__name__}: {error!r}"
+            ) from error
+        return target
