@@ -1,0 +1,1 @@
+"""Fenced peer-to-peer collectives whose summation order depends only on rank."""

@@ -1,0 +1,146 @@
+"""The message schedules of the collectives.
+
+Every schedule starts alike: folded ranks send to the hypercube, then one round per dimension in
+ascending order. Ranks whose calls differ therefore meet in some round and compare headers, and
+after the last round every rank of the hypercube holds the OR of all controls.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from stepmark.exchange.arrays import (
+    Array,
+    ArrayType,
+    add_elements,
+    canonicalize_elements,
+    view_bytes,
+)
+from stepmark.exchange.link import Allocator, Call, Link
+from stepmark.exchange.topology import get_cube_peers, get_cube_size, get_fold_peer
+
+# The bytes that a link carries in the latency of one round: 1 ms at 250 MB/s. It selects the
+# schedule and has no effect on the sum. See journal/exchange.md.
+ROUND_COST_BYTES = 250_000
+
+Merge = Callable[[memoryview, memoryview], memoryview]
+
+
+def count_halving_rounds(payload_bytes: int, round_count: int) -> int:
+    """Return how many of the first rounds split the segment. The others exchange it whole.
+
+    A split adds one round at the end, and halves the bytes of each round in between.
+    """
+    count = 0
+    while (round_count - count - 1) * (payload_bytes >> (count + 1)) > ROUND_COST_BYTES:
+        count += 1
+    return count
+
+
+class ScratchBuffer:
+    """Memory that is reused across collectives, so that its pages are mapped only once."""
+
+    def __init__(self) -> None:
+        self._memory = np.empty(0, np.uint8)
+
+    def get_array_like(self, template: Array) -> Array:
+        if self._memory.nbytes < template.nbytes:
+            self._memory = np.empty(template.nbytes, np.uint8)
+        return self._memory[: template.nbytes].view(template.dtype)
+
+
+class Collective:
+    """One collective call on one rank. control accumulates the peers' controls."""
+
+    def __init__(
+        self, links: dict[int, Link], rank: int, world_size: int, call: Call, control: int
+    ) -> None:
+        self.control = control
+        self._links = links
+        self._rank = rank
+        self._call = call
+        self._is_folded = rank >= get_cube_size(world_size)
+        self._fold_peer = get_fold_peer(rank, world_size)
+        self._cube_peers = get_cube_peers(rank, world_size)
+
+    def merge_payloads(self, payload: memoryview, merge: Merge) -> memoryview:
+        """Combine all ranks' payloads, of any sizes, by recursive doubling."""
+        if self._fold_peer is not None:
+            if self._is_folded:
+                self._transfer(self._fold_peer, payload, None)
+                return self._swap_payload(self._fold_peer, None)
+            payload = merge(payload, self._swap_payload(self._fold_peer, None))
+        for peer_rank in self._cube_peers:
+            payload = merge(payload, self._swap_payload(peer_rank, payload))
+        if self._fold_peer is not None:
+            self._transfer(self._fold_peer, payload, None)
+        return payload
+
+    def sum_elements(self, array_type: ArrayType, source: Array, scratch: ScratchBuffer) -> Array:
+        """Return a new array with the sum of all ranks' source.
+
+        Each element is summed over the same tree, however many rounds split the segment: first
+        the folded rank, then ranks at distance 1, 2, 4 and so on.
+        """
+        result = np.empty_like(source)
+        if self._fold_peer is not None and self._is_folded:
+            self._swap_elements(self._fold_peer, source, None)
+            self._swap_elements(self._fold_peer, None, result)
+            return result
+
+        partial_sum = source
+
+        def add_from_peer(peer_rank: int, outgoing: Array | None, segment: slice) -> None:
+            nonlocal partial_sum
+            output = result[segment]
+            incoming = output if partial_sum is source else scratch.get_array_like(output)
+            self._swap_elements(peer_rank, outgoing, incoming)
+            add_elements(array_type, partial_sum[segment], incoming, output)
+            partial_sum = result
+
+        segment = slice(0, len(source))
+        if self._fold_peer is not None:
+            add_from_peer(self._fold_peer, None, segment)
+        halving_count = count_halving_rounds(source.nbytes, len(self._cube_peers))
+        splits = []
+        for peer_rank in self._cube_peers[:halving_count]:
+            middle = (segment.start + segment.stop) // 2
+            lower, upper = slice(segment.start, middle), slice(middle, segment.stop)
+            segment, peer_segment = (lower, upper) if self._rank < peer_rank else (upper, lower)
+            add_from_peer(peer_rank, partial_sum[peer_segment], segment)
+            splits.append((peer_rank, segment, peer_segment))
+        for peer_rank in self._cube_peers[halving_count:]:
+            add_from_peer(peer_rank, partial_sum[segment], segment)
+        if partial_sum is source:
+            result[:] = source
+        canonicalize_elements(array_type, result[segment])
+        for peer_rank, segment, peer_segment in reversed(splits):
+            self._swap_elements(peer_rank, result[segment], result[peer_segment])
+        if self._fold_peer is not None:
+            self._swap_elements(self._fold_peer, result, None)
+        return result
+
+    def _swap_elements(
+        self, peer_rank: int, outgoing: Array | None, incoming: Array | None
+    ) -> None:
+        self._transfer(
+            peer_rank,
+            None if outgoing is None else view_bytes(outgoing),
+            None if incoming is None else lambda _: view_bytes(incoming),
+        )
+
+    def _swap_payload(self, peer_rank: int, outgoing: memoryview | None) -> memoryview:
+        incoming = memoryview(b"")
+
+        def allocate_payload(size: int) -> memoryview:
+            nonlocal incoming
+            incoming = np.empty(size, np.uint8).data
+            return incoming
+
+        self._transfer(peer_rank, outgoing, allocate_payload)
+        return incoming
+
+    def _transfer(
+        self, peer_rank: int, payload: memoryview | None, allocate: Allocator | None
+    ) -> None:
+        self.control = self._links[peer_rank].transfer(self._call, self.control, payload, allocate)

@@ -1,0 +1,126 @@
+"""One representation for NumPy arrays, NumPy scalars, Python floats and CPU tensors."""
+
+import sys
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stepmark.errors import UsageError
+
+Array = NDArray[Any]
+BFLOAT16 = "bfloat16"
+_BFLOAT16_INFINITY = 0x7F80
+_BFLOAT16_NAN = 0x7FC0
+_X87_MANTISSA_BITS = 63
+_X87_VALUE_BYTES = 10
+
+
+@dataclass(frozen=True)
+class ArrayType:
+    """What restore_value needs besides the elements."""
+
+    container: str  # "array", "scalar", "python" or "tensor"
+    dtype: str  # A NumPy type string such as "<f4", or BFLOAT16.
+    shape: tuple[int, ...]
+
+    def get_storage_dtype(self) -> np.dtype[Any]:
+        """Return the elements' dtype in native byte order. bfloat16 is stored as int16."""
+        return np.dtype(np.int16 if self.dtype == BFLOAT16 else self.dtype).newbyteorder("=")
+
+    def get_dtype_name(self) -> str:
+        return BFLOAT16 if self.dtype == BFLOAT16 else self.get_storage_dtype().name
+
+
+def view_as_array(value: object) -> tuple[ArrayType, Array] | None:
+    """Return the type and a view of a numeric or bool value, or None if it is no array type."""
+    torch = sys.modules.get("torch")
+    if torch is not None and isinstance(value, torch.Tensor):
+        return _view_tensor(torch, value)
+    if type(value) in (np.ndarray, np.memmap):  # Other subclasses, such as masks, would be lost.
+        container = "array"
+    elif isinstance(value, np.generic):
+        container = "scalar"
+    elif type(value) in (float, complex):
+        container = "python"
+    else:
+        return None
+    array = np.asarray(value)
+    if array.dtype.kind not in "biufc":
+        raise UsageError(f"cannot exchange dtype {array.dtype}, which is not numeric")
+    return ArrayType(container, array.dtype.str, array.shape), array
+
+
+def _view_tensor(torch: Any, tensor: Any) -> tuple[ArrayType, Array]:
+    if tensor.device.type != "cpu" or tensor.layout != torch.strided or tensor.is_nested:
+        raise UsageError(
+            f"only dense CPU tensors can be exchanged, got device {tensor.device}, "
+            f"layout {tensor.layout} and is_nested={tensor.is_nested}"
+        )
+    tensor = tensor.detach().resolve_conj().resolve_neg()
+    is_bfloat16 = tensor.dtype == torch.bfloat16
+    try:
+        array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
+    except (TypeError, RuntimeError) as error:
+        raise UsageError(f"cannot exchange a tensor of dtype {tensor.dtype}: {error}") from error
+    return ArrayType("tensor", BFLOAT16 if is_bfloat16 else array.dtype.str, array.shape), array
+
+
+def flatten_array(array_type: ArrayType, array: Array) -> Array:
+    """Return the elements in C order and native byte order. Copies only where it has to."""
+    elements = np.ascontiguousarray(array, array_type.get_storage_dtype()).reshape(-1)
+    if _has_padding(elements.dtype):
+        elements = elements.copy()
+        _clear_padding(elements)
+    return elements
+
+
+def view_bytes(elements: Array) -> memoryview:
+    return elements.view(np.uint8).data
+
+
+def restore_value(array_type: ArrayType, elements: Array) -> Any:
+    """Return a value of array_type, which may share memory with elements."""
+    array = elements.reshape(array_type.shape)
+    if array_type.container == "array":
+        return array.astype(array_type.dtype, copy=False)
+    if array_type.container == "scalar":
+        return array[()]
+    if array_type.container == "python":
+        return array.item()
+    torch = sys.modules.get("torch")
+    if torch is None:
+        raise UsageError("received a tensor, but this rank has not imported torch")
+    tensor = torch.from_numpy(array)
+    return tensor.view(torch.bfloat16) if array_type.dtype == BFLOAT16 else tensor
+
+
+def add_elements(array_type: ArrayType, left: Array, right: Array, output: Array) -> None:
+    if array_type.dtype == BFLOAT16:
+        torch = sys.modules["torch"]
+        tensors = [torch.from_numpy(array).view(torch.bfloat16) for array in (left, right, output)]
+        torch.add(tensors[0], tensors[1], out=tensors[2])
+    else:
+        # The user's np.seterr would otherwise raise on the one rank that holds the element.
+        with np.errstate(all="ignore"):
+            np.add(left, right, out=output)
+
+
+def canonicalize_elements(array_type: ArrayType, elements: Array) -> None:
+    """Overwrite the bits that an addition leaves to the processor: NaN payloads and padding."""
+    if array_type.dtype == BFLOAT16:
+        elements[(elements & 0x7FFF) > _BFLOAT16_INFINITY] = _BFLOAT16_NAN
+    elif elements.dtype.kind in "fc":
+        components = elements.view(elements.real.dtype)
+        np.copyto(components, np.nan, where=np.isnan(components))
+        if _has_padding(elements.dtype):
+            _clear_padding(elements)
+
+
+def _has_padding(dtype: np.dtype[Any]) -> bool:
+    return dtype.char in "gG" and np.finfo(dtype).nmant == _X87_MANTISSA_BITS
+
+
+def _clear_padding(elements: Array) -> None:
+    elements.view(np.uint8).reshape(-1, elements.real.itemsize)[:, _X87_VALUE_BYTES:] = 0

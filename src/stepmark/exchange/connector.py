@@ -1,0 +1,178 @@
+"""Establishes one generation's connections in parallel. The higher rank of a pair is the client."""
+
+import socket
+import ssl
+import threading
+from collections.abc import Callable
+
+from stepmark.exchange.errors import ExchangeError
+from stepmark.exchange.listener import (
+    ACCEPTED,
+    STALE_GENERATION,
+    UNEXPECTED_RANK,
+    ExchangeListener,
+    PeerHello,
+    refuse_connection,
+)
+from stepmark.transport import sockets
+from stepmark.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS, Credentials, ProtocolError
+from stepmark.transport.sockets import Address
+
+FIRST_RETRY_SECONDS = 0.005
+MAX_RETRY_SECONDS = 0.2
+# How long a client thread outlives an abort. The caller of connect_peers does not wait for it.
+ABORT_CHECK_SECONDS = 0.5
+
+
+class AbortSignal:
+    """A flag that a poll can wait for. The owner serializes calls of set() and close()."""
+
+    def __init__(self) -> None:
+        self._reader, self._writer = socket.socketpair()
+        self._event = threading.Event()
+        self.is_set = self._event.is_set
+        self.wait = self._event.wait
+        self.fileno = self._reader.fileno
+
+    def set(self) -> None:
+        if not self._event.is_set():
+            self._event.set()
+            # Closing the writer would wake nobody while a forked child holds a copy of it.
+            self._writer.send(b"\0")
+
+    def raise_if_set(self) -> None:
+        if self._event.is_set():
+            raise ExchangeError(None, "the group was aborted, fenced or closed")
+
+    def close(self) -> None:
+        self.set()
+        self._reader.close()
+        self._writer.close()
+
+
+class Connector:
+    """Owns the connections to peer_addresses, from the handshake until close()."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        generation: int,
+        rank: int,
+        peer_addresses: dict[int, Address],
+    ) -> None:
+        self.abort_signal = AbortSignal()
+        self._credentials = credentials
+        self._generation = generation
+        self._rank = rank
+        self._peer_addresses = peer_addresses
+        self._condition = threading.Condition()
+        self._connections: dict[int, socket.socket] = {}
+        self._failure: ExchangeError | None = None
+
+    def connect_peers(
+        self, listener: ExchangeListener, report_wait: Callable[[int], None]
+    ) -> dict[int, socket.socket]:
+        self.abort_signal.raise_if_set()
+        listener.subscribe(self._generation, self)
+        for peer_rank in self._peer_addresses:
+            if peer_rank < self._rank:
+                threading.Thread(target=self._run_client, args=[peer_rank], daemon=True).start()
+        with self._condition:
+            while True:
+                self.abort_signal.raise_if_set()
+                if self._failure is not None:
+                    raise self._failure
+                missing_ranks = self._peer_addresses.keys() - self._connections.keys()
+                if not missing_ranks:
+                    return self._connections
+                report_wait(min(missing_ranks))
+                self._condition.wait()
+
+    def adopt_connection(self, hello: PeerHello, connection: socket.socket) -> None:
+        with self._condition:
+            if self.abort_signal.is_set():
+                refuse_connection(connection, STALE_GENERATION)
+            elif (
+                hello.target_rank != self._rank
+                or hello.rank < self._rank
+                or hello.rank not in self._peer_addresses
+                or hello.rank in self._connections
+            ):
+                refuse_connection(connection, UNEXPECTED_RANK)
+            else:
+                try:
+                    connection.sendall(ACCEPTED)
+                except OSError as error:
+                    connection.close()
+                    self._record_failure(hello.rank, error)
+                else:
+                    self._record_connection(hello.rank, connection)
+
+    def abort(self) -> None:
+        with self._condition:
+            self.abort_signal.set()
+            self._condition.notify_all()
+
+    def close(self) -> None:
+        with self._condition:
+            self.abort()
+            self.abort_signal.close()
+            for connection in self._connections.values():
+                connection.close()
+
+    def _record_connection(self, peer_rank: int, connection: socket.socket) -> None:
+        with self._condition:
+            if self.abort_signal.is_set():
+                connection.close()
+            else:
+                self._connections[peer_rank] = connection
+                self._condition.notify_all()
+
+    def _record_failure(self, peer_rank: int, error: OSError) -> None:
+        with self._condition:
+            self._failure = self._failure or ExchangeError(peer_rank, str(error))
+            self._condition.notify_all()
+
+    def _run_client(self, peer_rank: int) -> None:
+        connection = None
+        try:
+            connection = self._open_connection(self._peer_addresses[peer_rank])
+            sockets.send_message(connection, PeerHello(self._generation, self._rank, peer_rank))
+            self._wait_for_acceptance(connection, peer_rank)
+        except OSError as error:
+            if connection is not None:
+                connection.close()
+            self._record_failure(peer_rank, error)
+        else:
+            self._record_connection(peer_rank, connection)
+
+    def _open_connection(self, address: Address) -> socket.socket:
+        retry_seconds = FIRST_RETRY_SECONDS
+        while not self.abort_signal.is_set():
+            try:
+                return sockets.connect(address, self._credentials, HANDSHAKE_TIMEOUT_SECONDS)
+            except (ProtocolError, ssl.SSLError):
+                raise
+            except OSError:
+                self.abort_signal.wait(retry_seconds)
+                retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
+        raise ConnectionAbortedError("the group was aborted")
+
+    def _wait_for_acceptance(self, connection: socket.socket, peer_rank: int) -> None:
+        connection.settimeout(ABORT_CHECK_SECONDS)
+        while not self.abort_signal.is_set():
+            try:
+                reply = sockets.receive_exactly(connection, 1)
+            except TimeoutError as error:
+                if error.errno is None:  # The socket's own timeout, not the kernel's ETIMEDOUT.
+                    continue
+                raise
+            if reply == ACCEPTED:
+                return
+            if reply == STALE_GENERATION:
+                raise ConnectionRefusedError(f"refused, generation {self._generation} has ended")
+            raise ConnectionRefusedError(
+                f"refused, the listener expects no connection from rank {self._rank} "
+                f"to rank {peer_rank} in generation {self._generation}"
+            )
+        raise ConnectionAbortedError("the group was aborted")

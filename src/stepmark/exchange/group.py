@@ -1,0 +1,183 @@
+"""The collectives of one rank in one generation."""
+
+import contextlib
+import struct
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from stepmark.errors import UsageError
+from stepmark.exchange.algorithms import Collective, ScratchBuffer
+from stepmark.exchange.arrays import flatten_array, restore_value, view_as_array
+from stepmark.exchange.connector import Connector
+from stepmark.exchange.errors import ExchangeError
+from stepmark.exchange.link import Call, Link
+from stepmark.exchange.listener import ExchangeListener
+from stepmark.exchange.topology import get_peer_ranks
+from stepmark.exchange.values import check_payload_size, decode_value, encode_value
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.sockets import Address
+
+__all__ = ["ExchangeError", "ExchangeGroup"]
+
+CONTROL_LIMIT = 1 << 63
+_EMPTY_PAYLOAD = memoryview(b"")
+_GATHER_ENTRY = struct.Struct("<IQ")  # Rank and size of the encoded value that follows.
+
+
+class ExchangeGroup:
+    """Only abort() is thread-safe. Each collective returns the bitwise OR of all ranks' control.
+
+    Calls have no timeout. report_wait(peer_rank) runs before each wait and after each piece of
+    progress, so that a supervisor can detect a stall and abort the group.
+    """
+
+    def __init__(
+        self,
+        listener: ExchangeListener,
+        credentials: Credentials,
+        generation: int,
+        rank: int,
+        world_size: int,
+        peer_addresses: dict[int, Address],
+        report_wait: Callable[[int], None],
+    ) -> None:
+        _check_index("rank", rank, world_size)
+        peer_ranks = get_peer_ranks(rank, world_size)
+        if missing_ranks := [peer for peer in peer_ranks if peer not in peer_addresses]:
+            raise UsageError(f"peer_addresses lacks ranks {missing_ranks}, peers of rank {rank}")
+        self.generation = generation
+        self.rank = rank
+        self.world_size = world_size
+        self._listener = listener
+        self._report_wait = report_wait
+        self._connector = Connector(
+            credentials, generation, rank, {peer: peer_addresses[peer] for peer in peer_ranks}
+        )
+        self._links: dict[int, Link] | None = None
+        self._scratch = ScratchBuffer()
+        self._sequence = 0
+        self._failure: Exception | None = None
+
+    def connect(self) -> None:
+        """Fence the listener at this generation and block until every peer is connected."""
+        with self._record_failure():
+            if self._links is not None:
+                return
+            connections = self._connector.connect_peers(self._listener, self._report_wait)
+            abort_signal = self._connector.abort_signal
+            self._links = {
+                peer_rank: Link(connection, self.rank, peer_rank, abort_signal, self._report_wait)
+                for peer_rank, connection in connections.items()
+            }
+
+    def abort(self) -> None:
+        """Make the blocked call, if any, and all later calls raise ExchangeError."""
+        self._connector.abort()
+
+    def close(self) -> None:
+        self._connector.close()
+        self._scratch = ScratchBuffer()
+
+    def all_reduce(self, value: Any, step: int, control: int) -> tuple[Any, int]:
+        """Return the sum as a new value of the same kind, with the same bits on every rank.
+
+        Python ints are summed exactly. Arrays are summed in their own dtype, so fixed-width
+        integers wrap around as in NumPy. Every NaN in the sum is the default quiet NaN.
+        """
+        if type(value) is int:
+            payload = memoryview(encode_value(value))
+            with self._run_collective("all_reduce", step, control, dtype="int") as collective:
+                payload = collective.merge_payloads(payload, _add_integers)
+            return decode_value(payload), collective.control
+
+        array_type, array = view_as_array(value) or (None, None)
+        if array_type is None or array is None or array.dtype == np.bool_:
+            dtype_text = "" if array is None else " of dtype bool"
+            raise UsageError(
+                f"all_reduce takes a number, a numeric array or a numeric tensor, "
+                f"got {type(value).__name__}{dtype_text}"
+            )
+        check_payload_size(array.nbytes)
+        source = flatten_array(array_type, array)
+        with self._run_collective(
+            "all_reduce", step, control, dtype=array_type.get_dtype_name(), shape=array.shape
+        ) as collective:
+            result = collective.sum_elements(array_type, source, self._scratch)
+        return restore_value(array_type, result), collective.control
+
+    def all_gather(self, value: Any, step: int, control: int) -> tuple[list[Any], int]:
+        """Return copies of all ranks' values, indexed by rank."""
+        encoded = encode_value(value)
+        entries = _concatenate_payloads(_GATHER_ENTRY.pack(self.rank, len(encoded)), encoded)
+        with self._run_collective("all_gather", step, control) as collective:
+            entries = collective.merge_payloads(entries, _concatenate_payloads)
+        values: list[Any] = [None] * self.world_size
+        while entries:
+            rank, size = _GATHER_ENTRY.unpack_from(entries)
+            end = _GATHER_ENTRY.size + size
+            values[rank] = decode_value(entries[_GATHER_ENTRY.size : end])
+            entries = entries[end:]
+        return values, collective.control
+
+    def broadcast(self, value: Any, root: int, step: int, control: int) -> tuple[Any, int]:
+        """Return a copy of root's value, on root too. Other ranks' values are ignored."""
+        _check_index("root", root, self.world_size)
+        payload = memoryview(encode_value(value)) if self.rank == root else _EMPTY_PAYLOAD
+        with self._run_collective("broadcast", step, control, root=int(root)) as collective:
+            payload = collective.merge_payloads(payload, _select_nonempty)
+        return decode_value(payload), collective.control
+
+    def barrier(self, step: int, control: int) -> int:
+        with self._run_collective("barrier", step, control) as collective:
+            collective.merge_payloads(_EMPTY_PAYLOAD, _select_nonempty)
+        return collective.control
+
+    @contextlib.contextmanager
+    def _run_collective(
+        self, kind: str, step: int, control: int, **arguments: Any
+    ) -> Iterator[Collective]:
+        _check_index("control", control, CONTROL_LIMIT)
+        with self._record_failure():
+            if self._links is None:
+                raise UsageError(f"{kind} was called before connect()")
+            call = Call(self.generation, int(step), self._sequence, kind, **arguments)
+            self._sequence += 1
+            yield Collective(self._links, self.rank, self.world_size, call, int(control))
+
+    @contextlib.contextmanager
+    def _record_failure(self) -> Iterator[None]:
+        """Make a failure permanent, because it leaves the connections in mid-message.
+
+        The connections stay open, so that peers do not mistake a UsageError for a lost worker.
+        """
+        self._connector.abort_signal.raise_if_set()
+        if self._failure is not None:
+            raise self._failure
+        try:
+            yield
+        except (ExchangeError, UsageError) as error:
+            self._failure = error
+            raise
+        except BaseException as error:
+            self._failure = ExchangeError(None, f"an earlier call was interrupted by {error!r}")
+            raise
+
+
+def _check_index(name: str, value: object, limit: int) -> None:
+    if not isinstance(value, int | np.integer) or not 0 <= value < limit:
+        raise UsageError(f"{name} must be an integer from 0 to {limit - 1}, got {value!r}")
+
+
+def _add_integers(left: memoryview, right: memoryview) -> memoryview:
+    return memoryview(encode_value(decode_value(left) + decode_value(right)))
+
+
+def _concatenate_payloads(left: bytes | memoryview, right: bytes | memoryview) -> memoryview:
+    check_payload_size(len(left) + len(right))
+    return memoryview(b"".join((left, right)))
+
+
+def _select_nonempty(left: memoryview, right: memoryview) -> memoryview:
+    return left or right

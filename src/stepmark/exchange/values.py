@@ -1,0 +1,129 @@
+"""Serialization and digests of exchanged values.
+
+An encoded value is an 8-byte length, a MessagePack tree of (tag, content) nodes, and the bytes of
+the tree's leaves in depth-first order. Equal values have equal encodings, whatever their strides.
+"""
+
+import math
+import struct
+from collections.abc import Iterator
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+
+from stepmark.errors import UsageError
+from stepmark.exchange.arrays import (
+    Array,
+    ArrayType,
+    flatten_array,
+    restore_value,
+    view_as_array,
+    view_bytes,
+)
+
+# The limit on one rank's value, and on the values of all ranks together in all_gather.
+MAX_PAYLOAD_BYTES = 2 << 30
+MAX_NESTING_DEPTH = 64
+_TREE_LENGTH = struct.Struct("<Q")
+
+Node = tuple[str, Any]
+Leaf = bytes | tuple[ArrayType, Array]
+
+
+class Hasher(Protocol):
+    def update(self, data: Any, /) -> None: ...
+
+
+def check_payload_size(size: int) -> None:
+    if size > MAX_PAYLOAD_BYTES:
+        raise UsageError(
+            f"exchange payload of {size} bytes exceeds the limit of {MAX_PAYLOAD_BYTES} bytes"
+        )
+
+
+def update_digest(hasher: Hasher, value: object) -> None:
+    """Feed the type, shape and contents of value to hasher, without copying C-contiguous data."""
+    for chunk in _iterate_chunks(value):
+        hasher.update(chunk)
+
+
+def encode_value(value: object) -> bytes:
+    chunks = list(_iterate_chunks(value))
+    check_payload_size(sum(map(len, chunks)))
+    return b"".join(chunks)
+
+
+def decode_value(encoded: memoryview) -> Any:
+    """Return a value that shares no memory with encoded."""
+    offset = 0
+
+    def read_bytes(size: int) -> memoryview:
+        nonlocal offset
+        offset += size
+        return encoded[offset - size : offset]
+
+    def build_value(node: Node) -> Any:
+        tag, content = node
+        match tag:
+            case "constant":
+                return content
+            case "int":
+                return int(content, 16)
+            case "bytes":
+                return bytes(read_bytes(content))
+            case "str":
+                return str(read_bytes(content), "utf-8", "surrogatepass")
+            case "list":
+                return [build_value(child) for child in content]
+            case "tuple":
+                return tuple(build_value(child) for child in content)
+            case "dict":
+                return {build_value(key): build_value(child) for key, child in content}
+        array_type = ArrayType(tag, content[0], tuple(content[1]))
+        dtype = array_type.get_storage_dtype()
+        data = read_bytes(math.prod(array_type.shape) * dtype.itemsize)
+        return restore_value(array_type, np.frombuffer(data, dtype).copy())
+
+    (tree_length,) = _TREE_LENGTH.unpack(read_bytes(_TREE_LENGTH.size))
+    return build_value(msgspec.msgpack.decode(read_bytes(tree_length)))
+
+
+def _iterate_chunks(value: object) -> Iterator[bytes | memoryview]:
+    leaves: list[Leaf] = []
+    tree = msgspec.msgpack.encode(_describe_value(value, leaves, 0))
+    leaf_bytes = sum(len(leaf) if isinstance(leaf, bytes) else leaf[1].nbytes for leaf in leaves)
+    check_payload_size(leaf_bytes)
+    yield _TREE_LENGTH.pack(len(tree)) + tree
+    for leaf in leaves:
+        yield leaf if isinstance(leaf, bytes) else view_bytes(flatten_array(*leaf))
+
+
+def _describe_value(value: Any, leaves: list[Leaf], depth: int) -> Node:
+    if depth > MAX_NESTING_DEPTH:
+        raise UsageError(
+            f"cannot exchange a value that is cyclic or nested deeper than {MAX_NESTING_DEPTH}"
+        )
+    value_type = type(value)
+    if value is None or value_type in (bool, float):
+        return "constant", value
+    if value_type is int:
+        return "int", hex(value)  # MessagePack integers end at 64 bits.
+    if value_type in (bytes, str):
+        data = value if value_type is bytes else value.encode("utf-8", "surrogatepass")
+        leaves.append(data)
+        return value_type.__name__, len(data)
+    if value_type in (list, tuple):
+        return value_type.__name__, [_describe_value(child, leaves, depth + 1) for child in value]
+    if value_type is dict:
+        return "dict", [
+            [_describe_value(child, leaves, depth + 1) for child in item] for item in value.items()
+        ]
+    leaf = view_as_array(value)
+    if leaf is None:
+        raise UsageError(
+            f"cannot exchange a value of type {value_type.__name__}: use arrays, tensors, numbers, "
+            "bytes, str, None, or plain lists, tuples and dicts of them"
+        )
+    leaves.append(leaf)
+    return leaf[0].container, (leaf[0].dtype, leaf[0].shape)
