@@ -1,0 +1,22 @@
+"""Datasets, the computed shuffle and the prefetching loader."""
+
+from stepmark.data.arrays import BinaryDataset, NpyDataset
+from stepmark.data.batch import Batch
+from stepmark.data.generated import Dataset, GeneratedDataset
+from stepmark.data.jsonl import JsonlDataset
+from stepmark.data.loader import Loader
+from stepmark.data.parquet import ParquetDataset
+from stepmark.data.source import BatchSource, InputContext
+
+__all__ = [
+    "Batch",
+    "BatchSource",
+    "BinaryDataset",
+    "Dataset",
+    "GeneratedDataset",
+    "InputContext",
+    "JsonlDataset",
+    "Loader",
+    "NpyDataset",
+    "ParquetDataset",
+]

@@ -1,0 +1,105 @@
+"""Datasets whose records come from a function of their ids."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, runtime_checkable
+
+import numpy as np
+import xxhash
+
+from stepmark.data.arguments import check_integer
+from stepmark.data.layout import MAX_BLOCK_COUNT, IntArray, Layout, compute_starts, divide_up
+from stepmark.errors import UsageError
+
+MAX_RECORD_COUNT = 2**40
+MAX_SHARD_COUNT = 2**22
+_MIN_BLOCK_RECORDS = 1024
+
+
+@runtime_checkable
+class Dataset(Protocol):
+    """The protocol for a user's own dataset. Ids number the records of all shards from 0."""
+
+    def get_shard_sizes(self) -> Sequence[int] | IntArray:
+        """Return the record count of each shard."""
+
+    def get_fingerprint(self) -> str:
+        """Return a short string that changes whenever the records do."""
+
+    def read_records(self, ids: IntArray) -> Any:
+        """Return the records with these ids, in order. `ids` may be empty.
+
+        It runs in the prefetch thread, and its result must depend only on `ids`.
+        """
+
+
+class GeneratedDataset:
+    """Records computed by `generate(ids)`, a pure vectorised function of an int64 array.
+
+    Pass either `shard_sizes`, or `record_count` and optionally `shard_count`. `version` enters the
+    fingerprint in place of the function, so it should name whatever the records depend on.
+    """
+
+    def __init__(
+        self,
+        generate: Callable[[IntArray], Any],
+        *,
+        record_count: int | None = None,
+        shard_count: int | None = None,
+        shard_sizes: Sequence[int] | IntArray | None = None,
+        version: str = "",
+    ) -> None:
+        if not callable(generate):
+            raise UsageError(f"generate must be a function of an id array, got {generate!r}")
+        if shard_sizes is None:
+            total = check_integer("record_count", record_count, 0, MAX_RECORD_COUNT)
+            count = 1 if shard_count is None else shard_count
+            count = check_integer("shard_count", count, 1, MAX_SHARD_COUNT)
+            shard_sizes = total // count + (np.arange(count) < total % count)
+        elif record_count is not None or shard_count is not None:
+            raise UsageError("shard_sizes cannot be combined with record_count or shard_count")
+        self._shard_sizes = _check_shard_sizes(shard_sizes)
+        self._generate = generate
+        self._version = version
+
+    def get_shard_sizes(self) -> IntArray:
+        return self._shard_sizes
+
+    def get_fingerprint(self) -> str:
+        return f"generated {self._version}".rstrip()
+
+    def read_records(self, ids: IntArray) -> Any:
+        return self._generate(ids)
+
+
+def _check_shard_sizes(shard_sizes: Sequence[int] | IntArray) -> IntArray:
+    sizes = np.asarray(shard_sizes)
+    if sizes.ndim != 1 or not 0 < len(sizes) <= MAX_SHARD_COUNT or sizes.dtype.kind not in "iu":
+        raise UsageError(
+            f"shard_sizes must be a sequence of 1 to {MAX_SHARD_COUNT} integers, "
+            f"got shape {sizes.shape} and dtype {sizes.dtype}"
+        )
+    check_integer(f"shard_sizes[{sizes.argmin()}]", sizes.min(), 0)
+    check_integer("the sum of shard_sizes", int(sizes.sum(dtype=float)), 0, MAX_RECORD_COUNT)
+    return sizes.astype("<i8")
+
+
+def compute_layout(dataset: Dataset) -> Layout:
+    """Divide the shards of `dataset` into blocks."""
+    sizes = _check_shard_sizes(dataset.get_shard_sizes())
+    shard_starts = compute_starts(sizes)
+    record_count = int(shard_starts[-1])
+    block_records = max(_MIN_BLOCK_RECORDS, divide_up(record_count, MAX_BLOCK_COUNT))
+    block_counts = -(-sizes // block_records)
+    first_blocks = compute_starts(block_counts)
+    block_starts = np.arange(first_blocks[-1] + 1) * block_records
+    block_starts[:-1] += np.repeat((shard_starts - first_blocks * block_records)[:-1], block_counts)
+    block_starts[-1] = record_count
+    return Layout(
+        fingerprint=(
+            f"{dataset.get_fingerprint()}: {record_count} records in {len(sizes)} shards, "
+            f"digest {xxhash.xxh3_64_hexdigest(sizes.tobytes())}"
+        ),
+        block_starts=block_starts,
+        block_bytes=0,
+        create_reader=lambda cancelled: lambda ids, segments: dataset.read_records(ids.copy()),
+    )

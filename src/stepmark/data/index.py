@@ -1,0 +1,120 @@
+"""The shard index and its cache file."""
+
+import logging
+import uuid
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from stepmark.data.layout import compute_starts, divide_up
+from stepmark.data.shard_files import ShardFile
+
+BLOCK_DTYPE = np.dtype(
+    [("offset", "<u8"), ("length", "<u4"), ("record_count", "<u4"), ("digest", "<u8")]
+)
+# The fields of BLOCK_DTYPE.
+Block = tuple[int, int, int, int]
+
+_CACHE_HEADER = b"stepmark shard index 1\n"
+_CHECKSUM_SIZE = 16
+
+logger = logging.getLogger(__name__)
+
+
+def describe_block(offset: int, data: bytes | memoryview, record_count: int) -> Block:
+    """Return the index entry for the bytes `data` at `offset`."""
+    return offset, len(data), record_count, xxhash.xxh3_64_intdigest(data)
+
+
+def pack_blocks(blocks: list[Block]) -> bytes:
+    return np.array(blocks, BLOCK_DTYPE).tobytes()
+
+
+class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The result of scanning one file.
+
+    Attributes:
+        packed_blocks: A BLOCK_DTYPE array. No block is empty.
+        payload_bytes: The size of all records, without separators or compression.
+        record_type: A description that must be equal in all shards that have records.
+        footer: The byte range of metadata that decoding requires.
+    """
+
+    file: ShardFile
+    packed_blocks: bytes
+    payload_bytes: int
+    record_type: str = ""
+    footer: Block | None = None
+
+    @property
+    def blocks(self) -> NDArray[np.void]:
+        return np.frombuffer(self.packed_blocks, BLOCK_DTYPE)
+
+
+class IndexData(msgspec.Struct, array_like=True, frozen=True):
+    """The stored form of an index. `block_bytes` is the block size that the scan aimed for."""
+
+    block_bytes: int
+    shards: list[Shard]
+
+
+class ShardIndex:
+    """All shards of a dataset in sorted path order, with blocks numbered across them."""
+
+    def __init__(self, encoded: bytes | memoryview) -> None:
+        self.checksum = xxhash.xxh3_128_digest(encoded)
+        self.data = msgspec.msgpack.decode(encoded, type=IndexData)
+        shards = self.data.shards
+        block_counts = [len(shard.packed_blocks) // BLOCK_DTYPE.itemsize for shard in shards]
+        self._first_blocks = compute_starts(block_counts)
+        table = b"".join([shard.packed_blocks for shard in shards])
+        self.block_starts = compute_starts(np.frombuffer(table, BLOCK_DTYPE)["record_count"])
+        self.record_type = next((shard.record_type for shard in shards if shard.packed_blocks), "")
+        self.payload_bytes_per_block = max(
+            divide_up(shard.payload_bytes, count or 1)
+            for shard, count in zip(shards, block_counts, strict=True)
+        )
+        # Names and versions are excluded, so a copy of the dataset has the same digest.
+        digest = xxhash.xxh3_64(table)
+        footers = [shard.footer for shard in shards]
+        digest.update(msgspec.msgpack.encode([block_counts, self.record_type, footers]))
+        self.content_digest = digest.hexdigest()
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self.data)
+
+    def locate_block(self, block_index: int) -> tuple[Shard, Block]:
+        shard_index = int(self._first_blocks.searchsorted(block_index, side="right")) - 1
+        shard = self.data.shards[shard_index]
+        return shard, shard.blocks[block_index - self._first_blocks[shard_index]].item()
+
+
+def load_index(path: Path) -> ShardIndex | None:
+    """Return the cached index, or None if it is absent, damaged or of another format version."""
+    try:
+        content = memoryview(path.read_bytes())
+    except OSError:
+        return None
+    prefix_size = len(_CACHE_HEADER) + _CHECKSUM_SIZE
+    encoded = content[prefix_size:]
+    if content[:prefix_size] != _CACHE_HEADER + xxhash.xxh3_128_digest(encoded):
+        return None
+    return ShardIndex(encoded)
+
+
+def save_index(path: Path, index: ShardIndex) -> None:
+    """Replace the cached index atomically. The cache is disposable, so a failure is only logged."""
+    temporary_path = path.with_suffix(f".{uuid.uuid4().hex}.tmp")
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with temporary_path.open("wb") as stream:
+            stream.writelines([_CACHE_HEADER, index.checksum, index.encode()])
+        temporary_path.replace(path)
+    except OSError as error:
+        logger.warning("cannot cache the shard index in %r: %s", str(path), error)
+        with suppress(OSError):
+            temporary_path.unlink()

@@ -1,0 +1,81 @@
+"""What the loader needs from an opened dataset: its blocks and a way to read them.
+
+A block is a run of consecutive records in one shard, and the unit of reading. A window is a group
+of blocks that are in memory together, and the unit of record shuffling.
+"""
+
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+IntArray = NDArray[np.int64]
+
+# These limits determine the record order. Changing one requires a new SAMPLER_VERSION.
+MAX_BLOCK_COUNT = 2**19  # Rounding at shard ends adds up to one block per shard.
+MIN_WINDOW_BLOCKS = 4
+MAX_WINDOW_BLOCKS = 64
+MAX_WINDOW_BYTES = 32 * 2**20
+MAX_WINDOW_RECORDS = 2**20
+
+
+@dataclass(frozen=True)
+class Segment:
+    """The records that one batch takes from one window.
+
+    `blocks` is the same object for consecutive segments of a window. `offsets` index the
+    concatenated records of those blocks, and `ids` are the same records' dataset positions.
+    """
+
+    blocks: IntArray
+    offsets: IntArray
+    ids: IntArray
+
+
+# Takes a batch's ids and segments, and returns its records.
+RecordReader = Callable[[IntArray, list[Segment]], Any]
+
+
+@dataclass(frozen=True)
+class Layout:
+    """An opened dataset.
+
+    Attributes:
+        block_starts: The first record id of each block, followed by the record count.
+        block_bytes: The approximate size of a full block in memory.
+        create_reader: Takes an event that cancels pending reads. A reader serves one thread.
+    """
+
+    fingerprint: str
+    block_starts: IntArray
+    block_bytes: int
+    create_reader: Callable[[threading.Event], RecordReader]
+
+    @property
+    def record_count(self) -> int:
+        return int(self.block_starts[-1])
+
+    def choose_window_blocks(self) -> int:
+        """Return the number of blocks per window that fits the memory limits."""
+        block_records = int(np.diff(self.block_starts).max(initial=1))
+        limit = min(
+            MAX_WINDOW_BLOCKS,
+            MAX_WINDOW_BYTES // max(self.block_bytes, 1),
+            MAX_WINDOW_RECORDS // block_records,
+        )
+        return max(MIN_WINDOW_BLOCKS, limit)
+
+
+def compute_starts(sizes: NDArray[Any] | list[int]) -> IntArray:
+    """Return the exclusive prefix sums of `sizes`, followed by the total."""
+    starts = np.zeros(len(sizes) + 1, np.int64)
+    starts[1:] = sizes
+    return np.cumsum(starts, out=starts)
+
+
+def divide_up(dividend: int, divisor: int) -> int:
+    """Return ceil(dividend / divisor) in exact integer arithmetic."""
+    return -(-dividend // divisor)

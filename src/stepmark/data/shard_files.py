@@ -1,0 +1,236 @@
+"""Listing and range reads of shard files, on a local file system or through fsspec."""
+
+import errno
+import glob
+import logging
+import os
+import re
+import stat
+import threading
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Any, TypeVar
+
+import msgspec
+
+from stepmark.errors import DataError, UsageError
+
+InputT = TypeVar("InputT")
+ResultT = TypeVar("ResultT")
+Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
+
+RETRY_DELAYS_SECONDS = (0.1, 0.2, 0.5, 1.0, 2.0, 4.0, 8.0, 15.0, 30.0)
+_REMOTE_THREAD_COUNT = 16
+_PERMANENT_ERRORS = (FileNotFoundError, PermissionError, IsADirectoryError, NotADirectoryError)
+_VERSION_FIELDS = (
+    "ETag",
+    "etag",
+    "generation",
+    "LastModified",
+    "last_modified",
+    "mtime",
+    "created",
+)
+_WILDCARD = re.compile(r"[*?\[]")
+
+logger = logging.getLogger(__name__)
+
+
+class ShardFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A listed file. `name` is relative to the root, and `version` changes when it is written."""
+
+    name: str
+    size: int
+    version: str
+
+
+class ShardFiles(ABC):
+    """The files that match some glob patterns, named relative to the patterns' common root."""
+
+    def __init__(self, patterns: list[str], url_prefix: str = "") -> None:
+        literal_prefixes = [_WILDCARD.split(pattern)[0] for pattern in patterns]
+        # commonpath would collapse the "//" of a URL.
+        common_prefix = os.path.commonprefix(literal_prefixes)  # noqa: RUF071
+        self.root = common_prefix[: common_prefix.rfind("/") + 1]
+        self.patterns = sorted({pattern.removeprefix(self.root) for pattern in patterns})
+        self._url_prefix = url_prefix
+
+    def get_path(self, name: str) -> str:
+        """Return the path or URL of `name`, for messages."""
+        return self._url_prefix + self.root + name
+
+    def list_files(self) -> list[ShardFile]:
+        """Return the matching files in sorted path order. Every pattern must match a file."""
+        files = {}
+        matches_by_pattern = self.map_calls(self._match_pattern, self.patterns)
+        for pattern, matches in zip(self.patterns, matches_by_pattern, strict=True):
+            if not matches:
+                raise DataError(
+                    f"no file matches {self.get_path(pattern)!r}; expected a file or a glob "
+                    "pattern such as 'directory/*.jsonl'"
+                )
+            files.update({file.name: file for file in matches})
+        return [files[name] for name in sorted(files)]
+
+    def read_range(
+        self, file: ShardFile, offset: int, length: int, cancelled: threading.Event
+    ) -> bytes:
+        """Return exactly `length` bytes of `file`."""
+        description = f"{self.get_path(file.name)!r}, bytes {offset} to {offset + length}"
+        with _report_permanent_errors(description):
+            data = self._read_range(file, offset, length, cancelled) if length else b""
+        if len(data) != length:
+            raise DataError(f"cannot read {description}: the file returned {len(data)} bytes")
+        return data
+
+    @abstractmethod
+    def map_calls(
+        self, function: Callable[[InputT], ResultT], items: Iterable[InputT]
+    ) -> Iterator[ResultT]:
+        """Apply an I/O function to `items` in order, with the concurrency that suits the store."""
+
+    @abstractmethod
+    def _match_pattern(self, pattern: str) -> list[ShardFile]: ...
+
+    @abstractmethod
+    def _read_range(
+        self, file: ShardFile, offset: int, length: int, cancelled: threading.Event
+    ) -> bytes: ...
+
+
+class _LocalFiles(ShardFiles):
+    def map_calls(
+        self, function: Callable[[InputT], ResultT], items: Iterable[InputT]
+    ) -> Iterator[ResultT]:
+        return map(function, items)
+
+    def _match_pattern(self, pattern: str) -> list[ShardFile]:
+        is_literal = os.path.lexists(self.root + pattern)
+        names = [pattern] if is_literal else glob.glob(pattern, root_dir=self.root, recursive=True)
+        files = []
+        with _report_permanent_errors(repr(self.get_path(pattern))):
+            for name in names:
+                status = os.stat(self.root + name)
+                if stat.S_ISREG(status.st_mode):
+                    # ctime also detects an edit that restores the mtime.
+                    version = f"{status.st_mtime_ns} {status.st_ctime_ns}"
+                    files.append(ShardFile(name, status.st_size, version))
+        return files
+
+    def _read_range(
+        self, file: ShardFile, offset: int, length: int, cancelled: threading.Event
+    ) -> bytes:
+        with open(self.root + file.name, "rb") as stream:
+            size = os.fstat(stream.fileno()).st_size
+            if size != file.size:
+                raise OSError(errno.EINVAL, f"its size changed from {file.size} to {size} bytes")
+            stream.seek(offset)
+            return stream.read(length)
+
+
+class _RemoteFiles(ShardFiles):
+    def __init__(self, urls: list[str], storage_options: Mapping[str, Any]) -> None:
+        import fsspec
+
+        try:
+            self._filesystem, _ = fsspec.url_to_fs(urls[0], **storage_options)
+        except (ImportError, ValueError) as error:
+            raise UsageError(f"cannot open {urls[0]!r}: {error}") from error
+        paths = [fsspec.core.strip_protocol(url) for url in urls]
+        super().__init__(paths, "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://")
+
+    def map_calls(
+        self, function: Callable[[InputT], ResultT], items: Iterable[InputT]
+    ) -> Iterator[ResultT]:
+        executor = ThreadPoolExecutor(_REMOTE_THREAD_COUNT, "stepmark-read")
+        try:
+            yield from executor.map(function, items)
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    def _match_pattern(self, pattern: str) -> list[ShardFile]:
+        def list_entries() -> Any:
+            self._filesystem.invalidate_cache()
+            return self._filesystem.glob(self.root + pattern, detail=True)
+
+        with _report_permanent_errors(repr(self.get_path(pattern))):
+            entries = self._call_with_retries(list_entries, pattern, threading.Event())
+        # As in a local glob, a wildcard does not match a leading dot.
+        includes_hidden = "/." in f"/{pattern}"
+        files = (
+            ShardFile(
+                path.removeprefix(self.root),
+                entry["size"],
+                " ".join(str(entry[field]) for field in _VERSION_FIELDS if field in entry),
+            )
+            for path, entry in entries.items()
+            if entry["type"] == "file"
+        )
+        return [file for file in files if includes_hidden or "/." not in f"/{file.name}"]
+
+    def _read_range(
+        self, file: ShardFile, offset: int, length: int, cancelled: threading.Event
+    ) -> bytes:
+        def fetch_range() -> bytes:
+            path = self.root + file.name
+            return bytes(self._filesystem.cat_file(path, start=offset, end=offset + length))
+
+        return self._call_with_retries(fetch_range, file.name, cancelled)
+
+    def _call_with_retries(
+        self, function: Callable[[], ResultT], name: str, cancelled: threading.Event
+    ) -> ResultT:
+        delays = iter(RETRY_DELAYS_SECONDS)
+        while True:
+            try:
+                return function()
+            except Exception as error:  # fsspec backends share no base class for network errors.
+                if _is_permanent(error):
+                    raise
+                message = f"cannot read {self.get_path(name)!r}: {error!r}"
+                delay = next(delays, None)
+                if delay is not None:
+                    logger.warning("%s; retrying in %s s", message, delay)
+                if delay is None or cancelled.wait(delay):
+                    # Not a DataError: a restart of the worker can outlast the outage.
+                    raise ConnectionError(message) from error
+
+
+def _is_permanent(error: Exception) -> bool:
+    """EINVAL includes a range that lies beyond the end of a truncated object."""
+    return isinstance(error, _PERMANENT_ERRORS) or getattr(error, "errno", None) == errno.EINVAL
+
+
+@contextmanager
+def _report_permanent_errors(description: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if _is_permanent(error):
+            raise DataError(f"cannot read {description}: {error!s}") from error
+        error.add_note(f"while reading {description}")
+        raise
+
+
+def _get_scheme(path: str) -> str:
+    return path.partition("://")[0] if "://" in path else ""
+
+
+def create_shard_files(paths: Paths, storage_options: Mapping[str, Any] | None) -> ShardFiles:
+    """Return the files for one or more paths, glob patterns or URLs. Nothing is listed yet."""
+    items = paths if isinstance(paths, Iterable) and not isinstance(paths, str) else [paths]
+    patterns = []
+    for item in items:
+        if not isinstance(item, str | os.PathLike):
+            raise UsageError(f"paths must be strings or Path objects, got {item!r}")
+        patterns.append(os.fspath(item))
+    if not patterns:
+        raise UsageError("paths is empty; expected at least one file or glob pattern")
+    schemes = sorted({_get_scheme(pattern) for pattern in patterns})
+    if len(schemes) > 1:
+        raise UsageError(f"paths must share one URL scheme, got {schemes}")
+    if schemes[0]:
+        return _RemoteFiles(patterns, storage_options or {})
+    return _LocalFiles([os.path.abspath(os.path.expanduser(pattern)) for pattern in patterns])

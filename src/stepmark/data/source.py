@@ -1,0 +1,50 @@
+"""The interface between a worker and its input."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+BatchT = TypeVar("BatchT", covariant=True)
+
+
+@dataclass(frozen=True)
+class InputContext:
+    """What a worker provides to its input in one generation.
+
+    Attributes:
+        cache_directory: Machine-local, survives restarts, and may be shared by several ranks.
+        all_gather: A collective: every rank must call it the same number of times.
+        report_progress: Takes (label, done, total), which count this rank's share of the work.
+    """
+
+    rank: int
+    world_size: int
+    cache_directory: Path
+    all_gather: Callable[[bytes], list[bytes]]
+    report_progress: Callable[[str, int, int], None]
+
+
+class BatchSource(Protocol[BatchT]):
+    """A resumable sequence of batches for one rank."""
+
+    def open(self, context: InputContext) -> None:
+        """Prepare the input. Every rank calls this collective once in each generation."""
+
+    def get_fingerprint(self) -> dict[str, str]:
+        """Return the named settings that must be equal between ranks and on resume."""
+
+    def get_step_count(self) -> int:
+        """Return the job's total number of steps, which is the same on all ranks."""
+
+    def start(self, step: int, cursor: object) -> None:
+        """Seek to `step`. `cursor` is what get_cursor returned there, or None for a new job."""
+
+    def fetch_batch(self) -> BatchT:
+        """Invalidate the previous batch and return the next one."""
+
+    def get_cursor(self) -> object:
+        """Return the position after the last returned batch as plain data; None before start."""
+
+    def close(self) -> None:
+        """Invalidate the last batch and stop prefetching. The source may be opened again."""

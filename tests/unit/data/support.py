@@ -1,0 +1,96 @@
+"""Runs loaders outside a worker, with one thread per rank."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from stepmark.data import InputContext, Loader, indexing
+
+
+def create_context(cache_directory, rank=0, world_size=1):
+    """Return a context whose peers all send what this rank sends."""
+    return InputContext(
+        rank,
+        world_size,
+        Path(cache_directory),
+        lambda message: [message] * world_size,
+        lambda label, done, total: None,
+    )
+
+
+class ThreadGroup:
+    """Opens one loader per rank with a real all_gather, and records calls and progress."""
+
+    def __init__(self, cache_directories):
+        self.cache_directories = cache_directories
+        self.world_size = len(cache_directories)
+        self.gather_counts = [0] * self.world_size
+        self.progress = {}
+        self._barrier = threading.Barrier(self.world_size, timeout=60)
+        self._messages = [b""] * self.world_size
+
+    def open_loaders(self, loaders):
+        """Return each rank's exception, or None."""
+        with ThreadPoolExecutor(self.world_size) as executor:
+            futures = [
+                executor.submit(loader.open, self._create_context(rank))
+                for rank, loader in enumerate(loaders)
+            ]
+        return [future.exception() for future in futures]
+
+    def _create_context(self, rank):
+        def all_gather(message):
+            self.gather_counts[rank] += 1
+            self._messages[rank] = message
+            self._barrier.wait()
+            messages = list(self._messages)
+            self._barrier.wait()
+            return messages
+
+        def report_progress(label, done, total):
+            self.progress[rank] = (done, total)
+
+        directory = self.cache_directories[rank]
+        return InputContext(rank, self.world_size, directory, all_gather, report_progress)
+
+
+def simulate_process_restart():
+    indexing.active_indexes.clear()
+
+
+def read_batches(loader, first_step=0):
+    """Return (step, epoch, ids, records) for the remaining steps of an open loader."""
+    loader.start(first_step, None)
+    try:
+        batches = (loader.fetch_batch() for _ in range(first_step, loader.get_step_count()))
+        return [(batch.step, batch.epoch, batch.ids.tolist(), batch.records) for batch in batches]
+    finally:
+        loader.close()
+
+
+def open_loader(dataset, cache_directory, batch_size=7, **options):
+    loader = Loader(dataset, batch_size, **options)
+    loader.open(create_context(cache_directory))
+    return loader
+
+
+def read_records(dataset, cache_directory, **options):
+    """Return one rank's (id, record) pairs, in the order of delivery."""
+    batches = read_batches(open_loader(dataset, cache_directory, **options))
+    return [pair for _, _, ids, records in batches for pair in zip(ids, records, strict=True)]
+
+
+def encode_jsonl(records):
+    return "".join(json.dumps(record) + "\n" for record in records).encode()
+
+
+def write_jsonl_shards(directory, shard_sizes):
+    """Write the records {"id": position} and return their glob pattern."""
+    directory.mkdir(exist_ok=True)
+    start = 0
+    for index, size in enumerate(shard_sizes):
+        records = ({"id": position} for position in range(start, start + size))
+        (directory / f"{index:03}.jsonl").write_bytes(encode_jsonl(records))
+        start += size
+    return directory / "*.jsonl"
