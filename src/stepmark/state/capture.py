@@ -22,7 +22,7 @@ from stepmark.state.origins import Origins
 _PAGE_BYTES = 4096
 
 
-class _Region(msgspec.Struct, gc=False):
+class Region(msgspec.Struct, gc=False):
     """Arrays whose address ranges overlap. They are stored once, as one image of that memory."""
 
     start: int
@@ -45,7 +45,7 @@ class Capture:
         self._strided_copies: list[tuple[Array, int, int, tuple[int, ...]]] = []
         self._zero_ranges: list[tuple[int, int]] = []
         self._end = HEADER.size
-        regions = _group_regions(graph)
+        regions = group_regions(graph)
         # Large regions come first, so that no change of a small value moves them.
         regions.sort(key=lambda r: (r.end - r.start < LARGE_COPY_BYTES, min(r.members)))
         for region in regions:
@@ -53,7 +53,7 @@ class Capture:
         self._encoded_structure = msgspec.msgpack.encode(structure)
         self.size_bytes = self._end + len(self._encoded_structure)
 
-    def _add_region(self, region: _Region, region_index: int) -> tuple[int, int]:
+    def _add_region(self, region: Region, region_index: int) -> tuple[int, int]:
         size = region.end - region.start
         offset = self._end
         if size >= LARGE_COPY_BYTES and (padding := -offset % _PAGE_BYTES):
@@ -96,19 +96,19 @@ class Capture:
         buffer[self._end : self.size_bytes] = self._encoded_structure
 
 
-def _group_regions(graph: Graph) -> list[_Region]:
-    regions: list[_Region] = []
+def group_regions(graph: Graph) -> list[Region]:
+    regions: list[Region] = []
     spans = []
     for index, address in graph.addresses.items():
         node = graph.nodes[index]
         assert isinstance(node, Array)
         low, high, dense = get_layout(node)
         if low == high:
-            regions.append(_Region(address, address, [index], True))
+            regions.append(Region(address, address, [index], True))
         else:
             spans.append((address + low, index, address + high, dense))
     spans.sort()
-    overlapping: list[_Region] = []
+    overlapping: list[Region] = []
     dense_end = 0
     for start, index, end, dense in spans:
         if overlapping and start < overlapping[-1].end:
@@ -116,7 +116,7 @@ def _group_regions(graph: Graph) -> list[_Region]:
             region.members.append(index)
             region.end = max(region.end, end)
         else:
-            region = _Region(start, end, [index], False)
+            region = Region(start, end, [index], False)
             overlapping.append(region)
             dense_end = start
         if dense and start <= dense_end < end:

@@ -34,7 +34,9 @@ def flatten_state(tree: object) -> dict[str, Any]:
             leaves[path] = value
             return
         keys = value if isinstance(value, dict) else getattr(value, "_fields", range(len(value)))
-        for key, item in zip(keys, value.values() if keys is value else value, strict=True):
+        for key, item in zip(
+            keys, value.values() if isinstance(value, dict) else value, strict=True
+        ):
             visit_value(join_path(path, key), item)
 
     visit_value("", tree)
@@ -71,7 +73,7 @@ def _is_strided_array(value: Any) -> bool:
     if isinstance(value, np.ndarray):
         return value.dtype.kind != "T"
     torch = sys.modules.get("torch")
-    return torch is not None and torch.is_tensor(value) and value.layout is torch.strided
+    return bool(torch and torch.is_tensor(value) and value.layout is torch.strided)
 
 
 def _extract_bytes(array: Any) -> tuple[str, Any]:

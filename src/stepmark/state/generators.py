@@ -82,8 +82,8 @@ def get_global_states() -> dict[str, Any]:
 def set_global_states(states: dict[str, Any]) -> None:
     random.setstate(states["random"])
     kind = states["numpy"]["bit_generator"]
-    if type(np.random.get_bit_generator()).__name__ != kind:  # type: ignore[no-untyped-call]
-        np.random.set_bit_generator(_BIT_GENERATORS[kind](0))
+    if type(np.random.mtrand.get_bit_generator()).__name__ != kind:
+        np.random.mtrand.set_bit_generator(_BIT_GENERATORS[kind](0))
     np.random.set_state(_check_position(states["numpy"]))
     if "torch" in states:
         import torch

@@ -27,11 +27,11 @@ _IN_PROGRESS = (-1,)
 class Graph:
     """The nodes of one or more values, with the live object of each node.
 
-    With `is_target`, the values are about to be overwritten: unsupported ones are skipped, and
-    `state_dict` is called only on modules and optimizers.
+    With `is_target`, the values are about to be overwritten, so unsupported ones are skipped.
+    Without `open_objects`, `state_dict` is called only on modules and optimizers.
     """
 
-    def __init__(self, *, is_target: bool = False) -> None:
+    def __init__(self, *, is_target: bool = False, open_objects: bool = True) -> None:
         self.nodes: list[Node] = []
         # Also keeps temporary objects alive, so that their ids stay unique.
         self.objects: list[Any] = []
@@ -41,10 +41,12 @@ class Graph:
         self.references: dict[int, tuple[int]] = {}
         self.namedtuple_classes: dict[str, type] = {}
         self._is_target = is_target
+        self._open_objects = open_objects
+        self._skipped: list[object] = []
         self._viewed_bytearrays: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
-        self._tensor_kinds: dict[type, str] = {}
+        self._tensor_kinds: dict[Any, str] = {}
         if "torch" in sys.modules:
             from stepmark.state import modules, tensors
 
@@ -79,6 +81,7 @@ class Graph:
                 if not self._is_target:
                     error.keys.append(key)
                     raise
+                self._skipped.append(value)
                 added.append(None)
         return added
 
@@ -98,9 +101,11 @@ class Graph:
             node = self._describe_array(value)
             address = get_address(value)
         elif kind := self._tensor_kinds.get(value_type):
-            if node := self._tensors.describe_tensor(kind, value):
-                node.grad = self._add_value(value.grad)
+            node = self._tensors.describe_tensor(kind, value)
+            if node is not None:
                 address = value.data_ptr()
+                if (grad := value.grad) is not None:
+                    node.grad = self._add_value(grad)
         if node is None:
             node = self._describe_object(value)
         reference = (len(self.nodes),)
@@ -189,7 +194,7 @@ class Graph:
             raise UnsupportedValueError(f"{class_name} has state_dict but no load_state_dict")
         parts = self._modules.split_object(value) if self._modules else None
         if parts is None:
-            parts = "object", [None if self._is_target else value.state_dict()]
+            parts = "object", [value.state_dict() if self._open_objects else None]
         node = self._describe_parts(*parts)
         node.detail = class_name
         return node

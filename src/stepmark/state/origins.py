@@ -14,9 +14,11 @@ from stepmark.state.paths import index_paths
 class Target:
     """The mutable objects of a live state, by key path."""
 
-    def __init__(self, state: object) -> None:
-        self.graph = Graph(is_target=True)
-        paths = index_paths(self.graph.nodes, self.graph.add_root("state", state))
+    def __init__(self, state: object, *, open_objects: bool = False) -> None:
+        self.graph = Graph(is_target=True, open_objects=open_objects)
+        self.root = self.graph.add_root("state", state)
+        paths = index_paths(self.graph.nodes, self.root, open_objects=open_objects)
+        self.open_objects = open_objects
         self.paths = {
             path: index
             for path, index in paths.items()
@@ -66,7 +68,7 @@ def _create_reference(value: object) -> Callable[[], object]:
 
 
 def requires_target(node: Node) -> bool:
-    """Whether `node` involves user code, so that it can be restored only into an existing object."""
+    """Whether `node` involves user code, and so can be restored only into an existing object."""
     return type(node) is Composite and (
         node.kind in STATE_DICT_KINDS
         or (node.kind == "defaultdict" and node.detail == CUSTOM_FACTORY)
@@ -85,7 +87,7 @@ def match_target(structure: Structure, target: Target) -> dict[int, int]:
         path: (index, _get_signature(target.graph.nodes[index]))
         for path, index in target.paths.items()
     }
-    paths = index_paths(structure.nodes, structure.state)
+    paths = index_paths(structure.nodes, structure.state, open_objects=target.open_objects)
     matches = _match_nodes(structure.nodes, paths, structure.origins, signatures)
     check_required_targets(structure.nodes, structure.state, matches)
     return matches

@@ -9,6 +9,8 @@ from stepmark.state.graph import STATE_DICT_KINDS
 from stepmark.state.scalars import decode_scalar
 
 _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
+# Shared containers can have exponentially many paths. Only the first few are followed.
+_MAX_VISITS = 16
 
 
 def join_path(path: str, key: object) -> str:
@@ -17,7 +19,9 @@ def join_path(path: str, key: object) -> str:
     return f"{path}[{key!r}]"
 
 
-def list_children(nodes: list[Node], node: Node, path: str) -> Iterator[tuple[str, Value]]:
+def list_children(
+    nodes: list[Node], node: Node, path: str, *, include_inline: bool = True
+) -> Iterator[tuple[str, Value]]:
     """Yield the key path and value of each child of `node`."""
     if isinstance(node, Array):
         if node.grad is not None:
@@ -25,10 +29,10 @@ def list_children(nodes: list[Node], node: Node, path: str) -> Iterator[tuple[st
     elif isinstance(node, Composite):
         if node.kind in STATE_DICT_KINDS:
             yield from zip((path, f"{path}<runtime>"), node.items, strict=False)
-        else:
-            keys = [_decode_key(nodes, key) for key in node.keys] or range(len(node.items))
-            for key, item in zip(keys, node.items, strict=False):
-                yield join_path(path, key), item
+            return
+        for key, item in zip(node.keys or range(len(node.items)), node.items, strict=False):
+            if include_inline or type(item) is tuple:
+                yield join_path(path, _decode_key(nodes, key) if type(key) is tuple else key), item
 
 
 def _decode_key(nodes: list[Node], key: Value) -> Any:
@@ -43,28 +47,29 @@ def _decode_key(nodes: list[Node], key: Value) -> Any:
     return node.kind, key[0]
 
 
-def index_paths(nodes: list[Node], root: Value) -> dict[str, int]:
+def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -> dict[str, int]:
     """Map each key path at which a restore may write into an existing object to its node index.
 
-    Inside a state_dict only the tensors of modules and optimizers qualify: load_state_dict must not
-    receive the object's own containers, which it may clear before it reads them.
+    Inside modules and optimizers only tensors qualify. Other state_dict objects are skipped unless
+    `open_objects` is set: load_state_dict must not receive the object's own arrays and containers,
+    which it may clear before it reads them.
     """
     paths: dict[str, int] = {}
-    visited: set[tuple[int, bool]] = set()
+    visit_counts = [0] * len(nodes)
 
-    def visit_value(path: str, index: int, in_state_dict: bool) -> None:
+    def visit_node(path: str, index: int, tensors_only: bool) -> None:
         node = nodes[index]
-        if not in_state_dict or (isinstance(node, Array) and node.kind != "ndarray"):
+        if not tensors_only or (type(node) is Array and node.kind != "ndarray"):
             paths.setdefault(path, index)
-        if (type(node) is Array and node.grad is None) or node.kind == "object":
+        if (type(node) is Array and node.grad is None) or visit_counts[index] >= _MAX_VISITS:
             return
-        if (index, in_state_dict) not in visited:
-            visited.add((index, in_state_dict))
-            in_state_dict = in_state_dict or node.kind in STATE_DICT_KINDS
-            for child_path, child in list_children(nodes, node, path):
+        visit_counts[index] += 1
+        if node.kind != "object" or open_objects:
+            tensors_only = tensors_only or node.kind in ("module", "optimizer")
+            for child_path, child in list_children(nodes, node, path, include_inline=False):
                 if type(child) is tuple:
-                    visit_value(child_path, child[0], in_state_dict)
+                    visit_node(child_path, child[0], tensors_only)
 
     if isinstance(root, tuple):
-        visit_value("", root[0], False)
+        visit_node("", root[0], False)
     return paths

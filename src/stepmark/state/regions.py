@@ -1,5 +1,6 @@
 """Restores arrays and tensors, into their existing memory where the aliasing allows it."""
 
+import bisect
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -40,6 +41,7 @@ class ArrayRestorer:
         self.arrays: dict[int, Any] = {}
         self._target = target
         self._matches = matches
+        self._origins = structure.origins
         self._copies: list[Copy] = []
         self._strided_copies: list[tuple[Array, int, tuple[int, ...], int, tuple[int, ...]]] = []
         regions: dict[int, dict[int, Array]] = {}
@@ -52,12 +54,15 @@ class ArrayRestorer:
             if existing := self._find_existing(members):
                 start = min([array.start for array in existing.values()])
                 end = max([array.end for array in existing.values()])
-                reusable.append((start, region, end, existing))
-        # Arrays that were separate at the snapshot must not share memory after the restore.
-        previous_end = 0
-        for start, region, end, existing in sorted(reusable):
-            if start >= previous_end or start == end:
-                previous_end = max(previous_end, end)
+                is_original = not self._origins.keys().isdisjoint(existing)
+                reusable.append((not is_original, start - end, region, start, end, existing))
+        # Arrays that were separate at the snapshot must not share memory after the restore. Memory
+        # goes to the array that had it from the start, and otherwise to the largest.
+        claimed_bounds: list[int] = []
+        for _, _, region, start, end, existing in sorted(reusable):
+            position = bisect.bisect_right(claimed_bounds, start)
+            if position % 2 == 0 and bisect.bisect_left(claimed_bounds, end) <= position:
+                claimed_bounds[position:position] = start, end
                 self._reuse_region(
                     regions.pop(region), existing, source + structure.regions[region][0]
                 )
@@ -88,7 +93,9 @@ class ArrayRestorer:
             return {}
         if len(members) == 1:
             return existing if existing[index].node.writeable else {}
-        largest = max(existing, key=lambda index: existing[index].end - existing[index].start)
+        largest = max(
+            existing, key=lambda i: (existing[i].end - existing[i].start, i in self._origins)
+        )
         base = existing[largest].address - members[largest].offset
         existing = {
             index: array

@@ -9,7 +9,8 @@ import numpy as np
 
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state import containers
-from stepmark.state.format import Array, Composite, Structure, Value, decode_structure
+from stepmark.state.capture import group_regions
+from stepmark.state.format import Array, Composite, Node, Structure, Value, decode_structure
 from stepmark.state.generators import GENERATORS, build_generator, set_global_states
 from stepmark.state.graph import STATE_DICT_KINDS
 from stepmark.state.memory import get_buffer_address
@@ -30,7 +31,9 @@ def restore_state(state: object, buffer: memoryview, thread_count: int) -> objec
         if saved.kind != target.graph.nodes[target.paths[""]].kind:
             raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {saved.kind}")
         builder = _Builder(structure, target, match_target(structure, target))
-        builder.build_nodes(buffer, thread_count, len(structure.nodes))
+        builder.build_nodes(buffer, thread_count)
+        if any(node.kind == "object" for node in structure.nodes):
+            builder = _repair_object_aliases(state, structure, buffer, thread_count) or builder
         set_global_states(builder.get_object(structure.global_generators))
         return builder.get_object(structure.cursor)
 
@@ -40,11 +43,51 @@ def read_state(buffer: memoryview) -> object:
     structure = decode_structure(buffer)
     if not isinstance(structure.state, tuple):
         return structure.state
+    # Later nodes belong to the cursor and the global generators, which may need torch.
+    del structure.nodes[structure.state[0] + 1 :]
     with _report_corruption():
         builder = _Builder(structure, Target(None), {})
-        # Later nodes belong to the cursor and the global generators, which may need torch.
-        builder.build_nodes(buffer, 1, structure.state[0] + 1)
+        builder.build_nodes(buffer, 1)
         return builder.get_object(structure.state)
+
+
+def _repair_object_aliases(
+    state: object, structure: Structure, buffer: memoryview, thread_count: int
+) -> "_Builder | None":
+    """Restore again if a state_dict object shares data with other keys, now or in the snapshot.
+
+    `load_state_dict` decides which memory an object uses, so the other keys have to follow it.
+    """
+    target = Target(state, open_objects=True)
+    live_regions = {
+        member: region_index
+        for region_index, region in enumerate(group_regions(target.graph))
+        for member in region.members
+    }
+    saved_regions = {
+        index: node.region for index, node in enumerate(structure.nodes) if isinstance(node, Array)
+    }
+    _, is_shared_now = _find_object_contents(target.graph.nodes, target.root, live_regions)
+    contents, was_shared = _find_object_contents(structure.nodes, structure.state, saved_regions)
+    if not is_shared_now and not was_shared:
+        return None
+    structure.origins = contents
+    builder = _Builder(structure, target, match_target(structure, target), load_objects=False)
+    builder.build_nodes(buffer, thread_count)
+    return builder
+
+
+def _find_object_contents(
+    nodes: list[Node], root: Value, regions: dict[int, int]
+) -> tuple[dict[int, str], bool]:
+    """Return the paths of the nodes inside state_dict objects, and whether any is also outside."""
+    outside = index_paths(nodes, root)
+    paths = index_paths(nodes, root, open_objects=True)
+    contents = {index: path for path, index in paths.items() if path not in outside}
+    content_regions = {regions[index] for index in contents if index in regions}
+    return contents, any(
+        index in contents or regions.get(index) in content_regions for index in outside.values()
+    )
 
 
 @contextlib.contextmanager
@@ -67,7 +110,15 @@ def _report_corruption() -> Iterator[None]:
 class _Builder:
     """Builds the object of each node, children first."""
 
-    def __init__(self, structure: Structure, target: Target, matches: dict[int, int]) -> None:
+    def __init__(
+        self,
+        structure: Structure,
+        target: Target,
+        matches: dict[int, int],
+        *,
+        load_objects: bool = True,
+    ) -> None:
+        self._load_objects = load_objects
         self._structure = structure
         self._target = target.graph
         self._matches = matches
@@ -76,13 +127,11 @@ class _Builder:
     def get_object(self, value: Value) -> Any:
         return self._objects[value[0]] if isinstance(value, tuple) else value
 
-    def build_nodes(self, buffer: memoryview, thread_count: int, node_count: int) -> None:
-        nodes = self._structure.nodes
-        del nodes[node_count:]
+    def build_nodes(self, buffer: memoryview, thread_count: int) -> None:
         source = get_buffer_address(buffer)
         restorer = ArrayRestorer(self._structure, source, self._target, self._matches)
         restorer.copy_data(thread_count)
-        for index, node in enumerate(nodes):
+        for index, node in enumerate(self._structure.nodes):
             match = self._matches.get(index)
             target = None if match is None else self._target.objects[match]
             if isinstance(node, Array):
@@ -138,14 +187,13 @@ class _Builder:
 
     def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
         try:
-            if kind == "object":
-                target.load_state_dict(items[0])
-            else:
+            if kind != "object":
                 from stepmark.state import modules
 
-                (modules.load_module if kind == "module" else modules.load_optimizer)(
-                    target, *items
-                )
+                load = modules.load_module if kind == "module" else modules.load_optimizer
+                load(target, *items)
+            elif self._load_objects:
+                target.load_state_dict(items[0])
         except Exception as error:
             paths = index_paths(self._structure.nodes, self._structure.state)
             path = next((path for path, found in paths.items() if found == index), "")

@@ -20,9 +20,14 @@ def encode_scalar(value: Any) -> Scalar | None:
         return Scalar("bytes", value)
     if value_type is complex:
         return Scalar("complex", struct.pack("<dd", value.real, value.imag))
+    # A round trip through an array would drop trailing null characters.
+    if value_type is np.str_:
+        return Scalar("numpy.str", value.encode("utf-8", "surrogatepass"))
+    if value_type is np.bytes_:
+        return Scalar("numpy.bytes", bytes(memoryview(value)))
     if isinstance(value, np.generic) and value_type.__module__ == "numpy":
         dtype = encode_dtype(value.dtype)
-        data = value.tobytes()[: value.dtype.itemsize]
+        data = value.tobytes()
         if (ranges := find_data_ranges(dtype)) is not None:
             cleared = bytearray(len(data))
             for offset, size in ranges:
@@ -42,6 +47,10 @@ def decode_scalar(node: Scalar) -> object:
             return node.data
         case "complex":
             return complex(*struct.unpack("<dd", node.data))
+        case "numpy.str":
+            return np.str_(node.data.decode("utf-8", "surrogatepass"))
+        case "numpy.bytes":
+            return np.bytes_(node.data)
         case "numpy":
             return np.ndarray((), decode_dtype(node.dtype), bytearray(node.data))[()]
     raise ValueError(f"unknown scalar kind {node.kind!r}")
