@@ -126,6 +126,12 @@ class _BlockStream(io.RawIOBase):
         self._block = block
         self._position = 0
 
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         self._position = offset + (0, self._position, self._block.shard.file.size)[whence]
         return self._position

@@ -1,11 +1,23 @@
-"""Runs loaders outside a worker, with one thread per rank."""
+"""Runs loaders outside a worker, with one thread per rank, and writes sample shards."""
 
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from stepmark.data import InputContext, Loader, indexing
+import numpy as np
+import pyarrow.parquet
+
+from stepmark.data import (
+    BinaryDataset,
+    InputContext,
+    JsonlDataset,
+    Loader,
+    NpyDataset,
+    ParquetDataset,
+    indexing,
+)
 
 
 def create_context(cache_directory, rank=0, world_size=1):
@@ -94,3 +106,32 @@ def write_jsonl_shards(directory, shard_sizes):
         (directory / f"{index:03}.jsonl").write_bytes(encode_jsonl(records))
         start += size
     return directory / "*.jsonl"
+
+
+def write_parquet(path, ids):
+    table = pyarrow.table({"id": ids, "text": pyarrow.array(map(str, ids), pyarrow.string())})
+    pyarrow.parquet.write_table(table, path, row_group_size=40)
+
+
+# Each entry has a shard writer, a dataset constructor, and a function that gives a record's id.
+FORMATS = {
+    "jsonl": (lambda path, ids: path.write_bytes(encode_jsonl(ids.tolist())), JsonlDataset, int),
+    "bin": (
+        lambda path, ids: ids.repeat(3).astype("<u4").tofile(path),
+        partial(BinaryDataset, record_size=12, dtype="<u4"),
+        lambda record: record.sum() / 3,
+    ),
+    "npy": (
+        lambda path, ids: np.save(path, ids.repeat(5).astype(">u2")),
+        partial(NpyDataset, sequence_length=5),
+        lambda record: record.sum() / 5,
+    ),
+    "parquet": (write_parquet, ParquetDataset, lambda record: int(record["text"])),
+}
+
+
+def write_dataset(directory, suffix, shard_sizes):
+    write_shard, create_dataset, _ = FORMATS[suffix]
+    for index, ids in enumerate(np.split(np.arange(sum(shard_sizes)), np.cumsum(shard_sizes)[:-1])):
+        write_shard(directory / f"{index}.{suffix}", ids)
+    return create_dataset(directory / f"*.{suffix}")
