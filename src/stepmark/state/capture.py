@@ -5,6 +5,7 @@ import ctypes
 import msgspec
 
 from stepmark.errors import UsageError
+from stepmark.state.collector import suspend_garbage_collection
 from stepmark.state.format import HEADER, Array, Structure, encode_header
 from stepmark.state.generators import get_global_states
 from stepmark.state.graph import Graph
@@ -78,6 +79,7 @@ class Capture:
         self._end = offset + size
         return offset, size
 
+    @suspend_garbage_collection()
     def write_into(self, buffer: memoryview, thread_count: int) -> None:
         """Overwrite every byte of `buffer[:size_bytes]` with the snapshot."""
         if buffer.readonly or buffer.nbytes < self.size_bytes:
@@ -125,6 +127,7 @@ def group_regions(graph: Graph) -> list[Region]:
     return regions + overlapping
 
 
+@suspend_garbage_collection()
 def capture_state(state: object, cursor: object = None, origins: Origins | None = None) -> Capture:
     """Validate and lay out `state`, `cursor` and the global generators. Copies no array data."""
     graph = Graph()

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 _SIMPLE_DTYPE = re.compile(r"[<>|][biufcmMSUV]\d+(\[\w+\])?")
+_BUILTIN_DTYPES = {char: np.dtype(char).str for char in np.typecodes["All"] + "c"}
 # The x87 extended format has 63 mantissa bits and uses 10 bytes of a 12- or 16-byte slot.
 _LONG_DOUBLE_BYTES = 10 if np.finfo(np.longdouble).nmant == 63 else np.longdouble().itemsize
 
@@ -21,6 +22,8 @@ class UnsupportedValueError(Exception):
 
 
 def encode_dtype(dtype: np.dtype[Any]) -> str:
+    if dtype.isbuiltin == 1 and dtype.char != "O":
+        return _BUILTIN_DTYPES[dtype.char]
     description = _describe_dtype(dtype)
     return description if isinstance(description, str) else json.dumps(description)
 

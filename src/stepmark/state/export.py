@@ -71,7 +71,7 @@ def encode_safetensors(tree: object) -> bytes:
 
 def _is_strided_array(value: Any) -> bool:
     if isinstance(value, np.ndarray):
-        return value.dtype.kind != "T"
+        return bool(value.dtype.kind != "T")
     torch = sys.modules.get("torch")
     return bool(torch and torch.is_tensor(value) and value.layout is torch.strided)
 

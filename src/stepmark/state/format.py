@@ -52,6 +52,8 @@ class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
     grad: Value = None
     region: Index = 0
     offset: Index = 0
+    # Whether the array is a view of only part of its base array.
+    is_slice: bool = False
 
 
 Node = Scalar | Composite | Array

@@ -125,17 +125,21 @@ class Graph:
         dtype = array.dtype
         if dtype.kind == "T" and dtype == np.dtypes.StringDType():
             return self._describe_parts("strings", [array.shape, array.ravel().tolist()])
-        base = array.base
-        while isinstance(base, np.ndarray | memoryview):
-            base = base.base if isinstance(base, np.ndarray) else base.obj
-        if type(base) is bytearray:
-            self._viewed_bytearrays.add(id(base))
-            self._check_bytearray(base)
+        is_slice = False
+        if (base := array.base) is not None:
+            is_slice = isinstance(base, np.ndarray) and base.nbytes > array.nbytes
+            while isinstance(base, np.ndarray | memoryview):
+                base = base.base if isinstance(base, np.ndarray) else base.obj
+            if type(base) is bytearray:
+                self._viewed_bytearrays.add(id(base))
+                self._check_bytearray(base)
         # NumPy's broadcast_arrays warns when its result is asked for flags.writeable.
         writeable = bool(array.flags.num & 0x400)
-        return Array(
+        node = Array(
             "ndarray", encode_dtype(dtype), dtype.itemsize, array.shape, array.strides, writeable
         )
+        node.is_slice = is_slice
+        return node
 
     def _check_bytearray(self, value: bytearray) -> None:
         if id(value) in self._viewed_bytearrays and id(value) in self.references:

@@ -1,8 +1,11 @@
 """Raw memory: strided layouts, views by address and multi-threaded copies."""
 
+import contextlib
 import ctypes
 import functools
 import os
+from collections import deque
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
@@ -15,6 +18,13 @@ from stepmark.state.format import Array, compute_bounds
 
 # A smaller copy takes less time than handing the GIL to another thread.
 LARGE_COPY_BYTES = 64 * 1024
+# While another Python thread runs, taking the GIL back costs a switch interval (5 ms). A single
+# thread therefore releases it only for copies that last about as long.
+_RELEASE_GIL_BYTES = 64 * 1024 * 1024
+_OBJECT_HEADER_BYTES = object.__basicsize__
+_memmove_with_gil = ctypes.PYFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t)(
+    ("memmove", ctypes.pythonapi)
+)
 
 # Destination address, source address and size.
 Copy = tuple[int, int, int]
@@ -102,7 +112,8 @@ def view_memory(
 
 
 def get_address(array: NDArray[Any]) -> int:
-    return array.ctypes.data
+    """Read the `data` field like the C macro PyArray_DATA. `array.ctypes.data` is much slower."""
+    return ctypes.c_size_t.from_address(id(array) + _OBJECT_HEADER_BYTES).value
 
 
 def get_buffer_address(buffer: memoryview) -> int:
@@ -133,40 +144,44 @@ def run_copies(copies: list[Copy], thread_count: int) -> None:
     """Run `copies` on `thread_count` threads, the calling one included."""
     if thread_count < 1:
         raise UsageError(f"thread_count must be at least 1, got {thread_count}")
-    large = [copy for copy in copies if copy[2] >= LARGE_COPY_BYTES]
-    _run_share([copy for copy in copies if copy[2] < LARGE_COPY_BYTES])
-    shares = _split_copies(large, thread_count)
+    limit = _RELEASE_GIL_BYTES if thread_count == 1 else LARGE_COPY_BYTES
+    pending = _split_copies([copy for copy in copies if copy[2] >= limit], thread_count)
     futures = []
     try:
-        for share in shares[1:]:
-            futures.append(_get_executor(thread_count - 1).submit(_run_share, share))
-        _run_share(shares[0])
+        for _ in range(min(thread_count, len(pending)) - 1):
+            futures.append(_get_executor(thread_count - 1).submit(_drain_copies, pending.pop))
+        for destination, source, size in copies:
+            if size < limit:
+                _memmove_with_gil(destination, source, size)
+        # Taking from the other end balances the threads, even if one of them gets no core.
+        _drain_copies(pending.popleft)
     finally:
         # The addresses are valid only until this function returns.
-        wait(futures)
-    for future in futures:
+        started = [future for future in futures if not future.cancel()]
+        wait(started)
+    for future in started:
         future.result()
 
 
-def _split_copies(copies: list[Copy], share_count: int) -> list[list[Copy]]:
-    """Cut once per thread: glibc uses non-temporal stores only for long copies."""
-    share_size = max(-(-sum(copy[2] for copy in copies) // share_count), 1 << 20)
-    shares: list[list[Copy]] = [[]]
+def _split_copies(copies: list[Copy], thread_count: int) -> deque[Copy]:
+    """Cut at most once per thread: glibc uses non-temporal stores only for long copies."""
+    share_size = max(-(-sum(copy[2] for copy in copies) // thread_count), 1 << 20)
+    pieces: deque[Copy] = deque()
     remaining = share_size
     for destination, source, size in copies:
         while size > remaining:
-            shares[-1].append((destination, source, remaining))
-            shares.append([])
+            pieces.append((destination, source, remaining))
             destination, source = destination + remaining, source + remaining
             size, remaining = size - remaining, share_size
-        shares[-1].append((destination, source, size))
+        pieces.append((destination, source, size))
         remaining -= size
-    return shares
+    return pieces
 
 
-def _run_share(copies: list[Copy]) -> None:
-    for copy in copies:
-        ctypes.memmove(*copy)
+def _drain_copies(take_copy: Callable[[], Copy]) -> None:
+    with contextlib.suppress(IndexError):
+        while True:
+            ctypes.memmove(*take_copy())
 
 
 @functools.cache

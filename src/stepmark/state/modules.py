@@ -54,8 +54,20 @@ def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any
         for qualified_name, tensor in runtime[field].items():
             name, _, key = qualified_name.rpartition(".")
             getattr(submodules[name], f"_{field}")[key] = tensor
-    # The tensors are already restored. This call delivers extra state and runs the load hooks.
-    module.load_state_dict(state_dict)
+    # The tensors are already restored, and load_state_dict takes quadratic time in the number of
+    # children. It is needed only to deliver extra state and to run the user's load code.
+    tensors = runtime["parameters"] | runtime["buffers"]
+    if any(
+        value is None or tensors.get(key) is not value for key, value in state_dict.items()
+    ) or any(map(_has_custom_load, submodules.values())):
+        module.load_state_dict(state_dict)
+
+
+def _has_custom_load(module: torch.nn.Module) -> bool:
+    methods = (module.load_state_dict, module._load_from_state_dict)
+    return bool(module._load_state_dict_pre_hooks or module._load_state_dict_post_hooks) or any(
+        not getattr(method, "__module__", "").startswith("torch.nn.modules.") for method in methods
+    )
 
 
 def load_optimizer(

@@ -1,5 +1,6 @@
 """Decides which existing object each saved node is restored into."""
 
+import functools
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -17,12 +18,16 @@ class Target:
     def __init__(self, state: object, *, open_objects: bool = False) -> None:
         self.graph = Graph(is_target=True, open_objects=open_objects)
         self.root = self.graph.add_root("state", state)
-        paths = index_paths(self.graph.nodes, self.root, open_objects=open_objects)
         self.open_objects = open_objects
-        self.paths = {
+
+    @functools.cached_property
+    def paths(self) -> dict[str, int]:
+        graph = self.graph
+        paths = index_paths(graph.nodes, self.root, open_objects=self.open_objects)
+        return {
             path: index
             for path, index in paths.items()
-            if id(self.graph.objects[index]) in self.graph.references
+            if id(graph.objects[index]) in graph.references
         }
 
 

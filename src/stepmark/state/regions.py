@@ -61,11 +61,11 @@ class ArrayRestorer:
         claimed_bounds: list[int] = []
         for _, _, region, start, end, existing in sorted(reusable):
             position = bisect.bisect_right(claimed_bounds, start)
-            if position % 2 == 0 and bisect.bisect_left(claimed_bounds, end) <= position:
+            if start < end:
+                if position % 2 or bisect.bisect_left(claimed_bounds, end) > position:
+                    continue
                 claimed_bounds[position:position] = start, end
-                self._reuse_region(
-                    regions.pop(region), existing, source + structure.regions[region][0]
-                )
+            self._reuse_region(regions.pop(region), existing, source + structure.regions[region][0])
         for region, members in regions.items():
             offset, size = structure.regions[region]
             self._allocate_region(members, source + offset, size)
@@ -167,6 +167,9 @@ def _is_compatible(saved: Array, live: Array, *, is_only_member: bool) -> bool:
     if (saved.dtype, saved.itemsize, saved.shape) != (live.dtype, live.itemsize, live.shape):
         return False
     if saved.writeable and not live.writeable:
+        return False
+    # The entry started as a slice of other data, such as `points[:k]`, and was then rebound.
+    if live.is_slice and not saved.is_slice:
         return False
     if saved.strides == live.strides or 0 in saved.shape:
         return True

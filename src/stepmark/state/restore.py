@@ -10,6 +10,7 @@ import numpy as np
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state import containers
 from stepmark.state.capture import group_regions
+from stepmark.state.collector import suspend_garbage_collection
 from stepmark.state.format import Array, Composite, Node, Structure, Value, decode_structure
 from stepmark.state.generators import GENERATORS, build_generator, set_global_states
 from stepmark.state.graph import STATE_DICT_KINDS
@@ -20,6 +21,7 @@ from stepmark.state.regions import ArrayRestorer
 from stepmark.state.scalars import decode_scalar
 
 
+@suspend_garbage_collection()
 def restore_state(state: object, buffer: memoryview, thread_count: int) -> object:
     """Restore `state` in place, then the global generators, and return the saved cursor."""
     structure = decode_structure(buffer)
@@ -38,6 +40,7 @@ def restore_state(state: object, buffer: memoryview, thread_count: int) -> objec
         return builder.get_object(structure.cursor)
 
 
+@suspend_garbage_collection()
 def read_state(buffer: memoryview) -> object:
     """Return the saved state as new objects. An object with `state_dict` appears as that dict."""
     structure = decode_structure(buffer)
@@ -67,26 +70,37 @@ def _repair_object_aliases(
     saved_regions = {
         index: node.region for index, node in enumerate(structure.nodes) if isinstance(node, Array)
     }
-    _, is_shared_now = _find_object_contents(target.graph.nodes, target.root, live_regions)
-    contents, was_shared = _find_object_contents(structure.nodes, structure.state, saved_regions)
-    if not is_shared_now and not was_shared:
+    if not (
+        _has_object_aliases(target.graph.nodes, target.root, live_regions)
+        or _has_object_aliases(structure.nodes, structure.state, saved_regions)
+    ):
         return None
-    structure.origins = contents
+    # The contents of the objects get the priority that initial objects have in the first pass.
+    outside = index_paths(structure.nodes, structure.state)
+    paths = index_paths(structure.nodes, structure.state, open_objects=True)
+    structure.origins = {index: path for path, index in paths.items() if path not in outside}
     builder = _Builder(structure, target, match_target(structure, target), load_objects=False)
     builder.build_nodes(buffer, thread_count)
     return builder
 
 
-def _find_object_contents(
-    nodes: list[Node], root: Value, regions: dict[int, int]
-) -> tuple[dict[int, str], bool]:
-    """Return the paths of the nodes inside state_dict objects, and whether any is also outside."""
-    outside = index_paths(nodes, root)
-    paths = index_paths(nodes, root, open_objects=True)
-    contents = {index: path for path, index in paths.items() if path not in outside}
-    content_regions = {regions[index] for index in contents if index in regions}
-    return contents, any(
-        index in contents or regions.get(index) in content_regions for index in outside.values()
+def _has_object_aliases(nodes: list[Node], root: Value, regions: dict[int, int]) -> bool:
+    """Whether a node or a region is both inside and outside the state_dict objects."""
+    outside: set[Value] = {root}
+    inside: set[Value] = set()
+    # In reverse post-order every parent precedes its children.
+    for index in reversed(range(len(nodes))):
+        if isinstance(node := nodes[index], Composite):
+            if (index,) in outside:
+                (inside if node.kind == "object" else outside).update(node.items)
+            if (index,) in inside:
+                inside.update(node.items)
+    inside_indexes = {value[0] for value in inside if isinstance(value, tuple)}
+    inside_regions = {regions[index] for index in inside_indexes if index in regions}
+    return any(
+        value[0] in inside_indexes or regions.get(value[0]) in inside_regions
+        for value in outside
+        if isinstance(value, tuple)
     )
 
 

@@ -31,7 +31,10 @@ def describe_tensor(kind: str, tensor: torch.Tensor) -> Array | None:
     shape = tuple(tensor.shape)
     if not tensor.data_ptr() and 0 not in shape:
         raise UnsupportedValueError(f"the tensor of shape {shape} has no storage")
-    return Array(kind, _DTYPE_NAMES[dtype], itemsize, shape, strides, True, requires_grad)
+    node = Array(kind, _DTYPE_NAMES[dtype], itemsize, shape, strides, True, requires_grad)
+    if (base := tensor._base) is not None:
+        node.is_slice = base.nbytes > tensor.nbytes
+    return node
 
 
 def split_value(value: Any) -> tuple[str, list[Any]] | None:

@@ -215,3 +215,17 @@ def test_origins_do_not_keep_a_rebound_array_alive():
     state["weights"] = np.ones(3)
     assert reference() is None
     assert restore_copy(state, origins=origins)["weights"].sum() == 3
+
+
+def test_restore_does_not_overwrite_the_data_that_a_rebound_entry_was_sliced_from():
+    def create_job():
+        points = np.arange(6.0)
+        state = {"centroids": points[:2]}
+
+        def run_step(_):
+            state["centroids"] = state["centroids"] + points.mean()
+            return state["centroids"].tolist()
+
+        return state, run_step
+
+    check_resume(create_job)

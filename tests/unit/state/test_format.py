@@ -80,11 +80,12 @@ def mutate_structure(encoded, generator):
     return structure
 
 
-def test_malformed_structure_with_a_valid_checksum_is_refused_or_parsed(iteration_count=600):
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_malformed_structure_with_a_valid_checksum_is_refused_or_parsed():
     buffer = take_snapshot(create_state())
     encoded, generator = get_structure_bytes(buffer), random.Random(0)
     refused_count = 0
-    for _ in range(iteration_count):
+    for _ in range(600):
         malformed = replace_structure(buffer, mutate_structure(encoded, generator))
         with contextlib.suppress(CorruptionError):
             read_state(malformed)
@@ -92,7 +93,7 @@ def test_malformed_structure_with_a_valid_checksum_is_refused_or_parsed(iteratio
             restore_state(create_state(), malformed, 1)
         except (CorruptionError, MismatchError, UsageError):
             refused_count += 1
-    assert refused_count > iteration_count // 2
+    assert refused_count > 300
 
 
 @pytest.mark.parametrize("regions", [[[40, 8]], [[40, 2**33]], [[40, 8], [40, 8]]])
