@@ -1,0 +1,94 @@
+# The snapshot pause
+
+The job stands still while a worker copies its state. The floor is one copy of 400 MB. The targets are
+1.2 times that with one thread and less than 1.0 with two. All figures are measured on 2 cores of a shared
+32-core AMD EPYC VM (glibc 2.36), where the same code varies by up to 2x from minute to minute.
+
+**Choice:** copy directly at the boundary, one `memmove` per array, with a second thread if there is a core.
+
+## Moving the copy out of the pause
+
+`experiments/snapshot_overlap.py`: 403 MB, a step of a 50 ms sleep (the exchange wait) and an update.
+Milliseconds added to the step, median and range of 7 alternating runs. This is a microbenchmark and
+gives no lost-time figure.
+
+| Design | All of the state changes | 5% changes |
+|---|---|---|
+| Direct, 1 thread | 34 (27-37) | 33 (32-39) |
+| Direct, 2 threads | 29 (24-34) | 26 (20-28) |
+| Copy during the wait, then compare and recopy 1 MiB blocks, 1 thread | 43 (37-52) | 41 (36-46) |
+| The same, 2 threads | 31 (25-35) | 23 (21-25) |
+| `fork`, and the child copies | 272 (202-305) | 203 (184-275) |
+| `mprotect` and a background copy, if no write ever faulted (a bound, unsafe) | 21 (12-23) | 2 (2-3) |
+
+- I expected copy-and-compare to win on frozen state. It does not: proving that a block is unchanged reads
+  800 MB, which costs as much as reading 400 MB and writing 400 MB. Its best case gains 3 ms, within the
+  noise, and it doubles the memory traffic.
+- `fork` loses on frozen state too. The child probably pays to fault in the shared buffer (not profiled).
+- Write protection is the only design with a real gain, and only the bound was built. Its snapshots were
+  right because the sleep outlasted the copy. A correct version needs a SIGSEGV handler, which cannot be
+  written safely in Python, and writes by the kernel never reach such a handler: `readinto` a protected array
+  fails with EFAULT, which the experiment shows. That changes what user code may do. `userfaultfd` write
+  protection was not tried.
+
+## The direct copy
+
+Pieces of one 400 MB array, relative to one `np.copyto`, medians of 11 alternating runs:
+
+| Pieces | 1 thread | 2 threads | 1 thread, threshold 1 MiB | 2 threads, threshold 1 MiB |
+|---|---|---|---|---|
+| 2 | 1.17 | 0.92 | 1.01 | 0.69 |
+| 8 | 1.19 | 0.94 | 1.01 | 0.69 |
+| 100 | 1.27 | 0.95 | 1.09 | 0.70 |
+
+glibc uses non-temporal stores above a threshold that it derives from the cache size: 302 MB here. So the
+reference copy gets them and a state of several arrays does not. The code cuts at most once per thread, but
+cannot join separate arrays. **The targets are met for one array with one thread, and otherwise only in some
+runs** (`docs/state.md` has the ranges: up to 1.63x with one thread, and one run at 1.5x with two).
+
+Lowering the threshold through `GLIBC_TUNABLES` gave 1.03-1.17x with one thread and 0.56-0.92x with two for 8 or
+100 arrays in four runs, and nothing for 1,000. It is not set by default, because it slows the user's own
+copies in every step (copy and read 4 MB: 151-168 µs becomes 266-302 µs) to save about 5 ms per checkpoint.
+
+The threads take pieces from the two ends of one queue. That was 0 to 2 ms faster than fixed halves, and the
+caller finishes alone if the other thread gets no core.
+
+Releasing the GIL for every copy was a mistake. Beside one busy Python thread, as a prefetcher can be, each
+release may cost a 5 ms switch interval. With one thread, 100 arrays of 4 MB took 467 ms and 1,000 small arrays
+73 ms. Keeping the GIL for short copies gave 99 ms and 16 ms (3 runs each, not alternating). It gains nothing
+without a competing thread.
+
+## 10,000 small arrays
+
+Here the Python walk is the cost. My first before-and-after runs said that every change made things slower,
+which was the machine. These figures switch off one change at a time, alternately in one process (median of
+9, worst in brackets, ms).
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Read the data pointer instead of `array.ctypes.data` | Pause, arrays | 102 (110) | 86 (89) |
+| Suspend the garbage collector | Pause, arrays | 86 (300) | 86 (89) |
+| The same | Pause, module and Adam | 176 (432) | 169 (207) |
+| Skip `Module.load_state_dict`, which is quadratic in children, if it has nothing to do | Restore, module and Adam | 1,191 (1,468) | 780 (1,032) |
+
+The 10 MB of data is about 1 ms of copying, so this case is far from the floor. A layout cached between
+snapshots was not built: it would still have to read the address, shape, strides and dtype of every array to
+be safe, and the walk is over half of the time.
+
+## Aliases
+
+Restoring by key path alone is wrong when the aliases differ. With `{"best": w, "w": w}` and `best` rebound
+later, the first key takes the array, and the user's variable `w` then updates `best`. Restoring by initial
+identity alone is wrong too: after `w = w - g; state["w"] = w` the variable `w` would keep its initial values.
+So key paths decide, and the initial identity (`Origins`) only breaks ties.
+
+One case cannot be decided: a constant that is the initial value of a rebound key looks exactly like that `w`.
+The interface promises a restore in place, so the constant is overwritten, and the docs say to copy it. A slice
+such as `points[:k]` can be told apart and is left alone.
+
+`load_state_dict` may clear its object before it reads its argument, so it gets copies. That can break or create
+an alias with another key, so a second pass checks for one and repairs it. The check costs about 130 ms of the
+780 ms above.
+
+The parser was fuzzed with 193,000 mutated structures that carry valid checksums: no crash, no exception other
+than Stepmark's own, and a peak of 286 MB with torch imported. The test suite runs 600 of them.
