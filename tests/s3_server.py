@@ -16,6 +16,7 @@ from collections import deque
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 
@@ -65,11 +66,13 @@ def run_s3_server(directory):
         "actions": ["Admin", "Read", "List", "Write"],
     }
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    # A new master creates its first volume at once, but delays any further one by 15 s.
+    (directory / "master.toml").write_text("[master.volume_growth]\ncopy_1 = 1\n")
     command = [
         *("weed", "server", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-dir=."),
         *(f"-ip={HOST}", f"-ip.bind={HOST}", "-master.telemetry=false", "-master.peers=none"),
         *("-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"),
-        *("-volume.max=64", "-volume.minFreeSpace=64MiB", "-master.volumeSizeLimitMB=256"),
+        *("-volume.max=64", "-volume.minFreeSpace=64MiB"),
         *(f"{flag}={port}" for flag, port in ports.items()),
     ]
     log_path = directory / "weed.log"
@@ -78,11 +81,19 @@ def run_s3_server(directory):
         process = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)
         try:
             wait_for_port(server.port, process, log_path)
-            server.create_filesystem().mkdir(server.bucket)
+            filesystem = server.create_filesystem()
+            filesystem.mkdir(server.bucket)
+            # Concurrent writes can fail while the bucket's volume is being created.
+            filesystem.pipe(f"{server.bucket}/first-write", b"1")
+            filesystem.rm_file(f"{server.bucket}/first-write")
             yield server
         finally:
             process.kill()
             process.wait()
+            # SeaweedFS has no option for the location of these sockets.
+            for service in services:
+                port = ports[f"-{service}.port.grpc"]
+                Path(f"/tmp/seaweedfs-{service}-grpc-{port}.sock").unlink(missing_ok=True)
 
 
 def wait_for_port(port, process, log_path):

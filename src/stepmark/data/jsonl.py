@@ -84,13 +84,19 @@ class JsonlDataset(FileDataset[_Window]):
         return window
 
     def take_records(self, window: _Window, offsets: IntArray) -> list[Any]:
-        records = []
-        for index, start, end in zip(*window.lines[offsets].T.tolist(), strict=True):
-            block = window.blocks[index]
-            line = block.data[start:end]
+        indexes, starts, ends = window.lines[offsets].T.tolist()
+        blocks = window.blocks
+        # Copying all lines before parsing any lets their cache misses overlap.
+        lines = [
+            blocks[index].data[start:end]
+            for index, start, end in zip(indexes, starts, ends, strict=True)
+        ]
+        records: list[Any] = []
+        for line in lines:
             try:
                 records.append(_decode_strict_json(line))
             except (ValueError, RecursionError):
+                block, start = blocks[indexes[len(records)]], starts[len(records)]
                 records.append(_decode_python_json(line, block.reader, block.offset + start))
         return records
 

@@ -1,5 +1,6 @@
 """Parquet shards. Each row group is a block, and pyarrow decodes only verified bytes."""
 
+import functools
 import importlib.util
 import io
 from collections.abc import Iterator, Mapping, Sequence
@@ -9,7 +10,7 @@ from typing import Any
 import xxhash
 
 from stepmark.data.file_dataset import FileDataset, FileReader, LoadedBlock
-from stepmark.data.index import Shard, describe_block, pack_blocks
+from stepmark.data.index import Block, Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray
 from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError, UsageError
@@ -18,6 +19,7 @@ MAX_ROW_GROUP_BYTES = 2**31
 _MAGIC = b"PAR1"
 _TRAILER_BYTES = 8
 _MAX_SCHEMA_CHARACTERS = 120
+_CACHED_FOOTER_COUNT = 32
 
 
 class ParquetDataset(FileDataset[Any]):
@@ -38,6 +40,7 @@ class ParquetDataset(FileDataset[Any]):
         if columns is not None and (isinstance(columns, str) or not columns):
             raise UsageError(f"columns must be a non-empty list of names, got {columns!r}")
         self._columns = None if columns is None else list(dict.fromkeys(columns))
+        self._load_footer = functools.lru_cache(_CACHED_FOOTER_COUNT)(_load_footer)
         super().__init__(paths, storage_options, f"parquet(columns={self._columns})")
 
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
@@ -45,7 +48,7 @@ class ParquetDataset(FileDataset[Any]):
         footer_offset = reader.file.size - len(footer)
         with _report_arrow_errors(reader, footer_offset):
             metadata = _parse_footer(footer)
-            schema = metadata.schema.to_arrow_schema()
+            schema = _remove_dictionary_types(metadata.schema.to_arrow_schema())
         record_type = self._describe_schema(reader, schema)
         column_indexes = [
             index
@@ -83,11 +86,9 @@ class ParquetDataset(FileDataset[Any]):
         import pyarrow.parquet
 
         assert block.shard.footer is not None
-        footer = block.reader.read_block(block.shard.footer)
+        metadata, row_group_indexes = self._load_footer(block.reader, block.shard.footer)
+        row_group_index = row_group_indexes[(block.shard.blocks["offset"] == block.offset).argmax()]
         with _report_arrow_errors(block.reader, block.offset):
-            metadata = _parse_footer(footer)
-            block_index = block.shard.blocks["offset"].tolist().index(block.offset)
-            row_group_index = list(_list_row_groups(metadata))[block_index]
             file = pyarrow.parquet.ParquetFile(
                 _BlockStream(block),
                 metadata=metadata,
@@ -98,7 +99,7 @@ class ParquetDataset(FileDataset[Any]):
             if table.num_rows != block.record_count:
                 raise ValueError(f"expected {block.record_count} rows, got {table.num_rows}")
             table.validate(full=True)
-        return table
+        return table.cast(_remove_dictionary_types(table.schema))
 
     def _is_selected(self, column_path: str) -> bool:
         return self._columns is None or any(
@@ -154,10 +155,26 @@ def _read_footer(reader: FileReader) -> bytes:
     return reader.read_range(size - footer_size, footer_size)
 
 
+def _load_footer(reader: FileReader, footer: Block) -> tuple[Any, list[int]]:
+    """Return an indexed file's verified metadata, and the row group index of each block."""
+    metadata = _parse_footer(reader.read_block(footer))
+    return metadata, list(_list_row_groups(metadata))
+
+
 def _parse_footer(footer: bytes) -> Any:
     import pyarrow.parquet
 
     return pyarrow.parquet.read_metadata(pyarrow.BufferReader(_MAGIC + footer))
+
+
+def _remove_dictionary_types(schema: Any) -> Any:
+    """Use plain values, since the shards' merged dictionary can overflow their index type."""
+    import pyarrow
+
+    return pyarrow.schema(
+        field.with_type(field.type.value_type) if pyarrow.types.is_dictionary(field.type) else field
+        for field in schema
+    )
 
 
 def _list_row_groups(metadata: Any) -> dict[int, Any]:

@@ -1,7 +1,7 @@
 """Listing and range reads of shard files, on a local file system or through fsspec."""
 
 import errno
-import glob
+import fnmatch
 import logging
 import os
 import re
@@ -10,7 +10,7 @@ import threading
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
 import msgspec
@@ -85,6 +85,40 @@ class ShardFiles(ABC):
             raise DataError(f"cannot read {description}: the file returned {len(data)} bytes")
         return data
 
+    def _match_pattern(self, pattern: str) -> list[ShardFile]:
+        with _report_permanent_errors(repr(self.get_path(pattern))):
+            return list(self._match_components("", pattern.split("/")))
+
+    def _match_components(self, directory: str, components: list[str]) -> Iterator[ShardFile]:
+        """Expand a glob pattern below `directory`, which is empty or ends with a slash.
+
+        The glob functions of Python and fsspec omit a directory whose listing fails, so a transient
+        error would silently remove shards from the dataset.
+        """
+        component, *remainder = components
+        if not _WILDCARD.search(component):
+            if remainder:
+                yield from self._match_components(f"{directory}{component}/", remainder)
+            else:
+                with suppress(FileNotFoundError, NotADirectoryError):
+                    yield from self._describe_file(directory + component)
+            return
+        if component == "**":
+            yield from self._match_components(directory, remainder or ["*"])
+            remainder = components
+        entries: dict[str, bool] = {}
+        with suppress(FileNotFoundError, NotADirectoryError):
+            entries = self._list_directory(directory)
+        # An existing name is taken literally, so that paths may contain brackets.
+        is_literal = component in entries and "*" not in component
+        for name in [component] if is_literal else fnmatch.filter(entries, component):
+            if name.startswith(".") and not component.startswith("."):
+                continue
+            if not remainder:
+                yield from self._describe_file(directory + name)
+            elif entries[name]:
+                yield from self._match_components(f"{directory}{name}/", remainder)
+
     @abstractmethod
     def map_calls(
         self, function: Callable[[InputT], ResultT], items: Iterable[InputT]
@@ -92,7 +126,12 @@ class ShardFiles(ABC):
         """Apply an I/O function to `items` in order, with the concurrency that suits the store."""
 
     @abstractmethod
-    def _match_pattern(self, pattern: str) -> list[ShardFile]: ...
+    def _list_directory(self, directory: str) -> dict[str, bool]:
+        """Map each entry's name to whether it is a directory."""
+
+    @abstractmethod
+    def _describe_file(self, name: str) -> list[ShardFile]:
+        """Return the file `name`, or an empty list if it is not a regular file."""
 
     @abstractmethod
     def _read_range(
@@ -106,18 +145,15 @@ class _LocalFiles(ShardFiles):
     ) -> Iterator[ResultT]:
         return map(function, items)
 
-    def _match_pattern(self, pattern: str) -> list[ShardFile]:
-        is_literal = os.path.lexists(self.root + pattern)
-        names = [pattern] if is_literal else glob.glob(pattern, root_dir=self.root, recursive=True)
-        files = []
-        with _report_permanent_errors(repr(self.get_path(pattern))):
-            for name in names:
-                status = os.stat(self.root + name)
-                if stat.S_ISREG(status.st_mode):
-                    # ctime also detects an edit that restores the mtime.
-                    version = f"{status.st_mtime_ns} {status.st_ctime_ns}"
-                    files.append(ShardFile(name, status.st_size, version))
-        return files
+    def _list_directory(self, directory: str) -> dict[str, bool]:
+        with os.scandir(self.root + directory) as entries:
+            return {entry.name: entry.is_dir() for entry in entries}
+
+    def _describe_file(self, name: str) -> list[ShardFile]:
+        status = os.stat(self.root + name)
+        # ctime also detects an edit that restores the mtime.
+        file = ShardFile(name, status.st_size, f"{status.st_mtime_ns} {status.st_ctime_ns}")
+        return [file] if stat.S_ISREG(status.st_mode) else []
 
     def _read_range(
         self, file: ShardFile, offset: int, length: int, cancelled: threading.Event
@@ -138,6 +174,7 @@ class _RemoteFiles(ShardFiles):
             self._filesystem, _ = fsspec.url_to_fs(urls[0], **storage_options)
         except (ImportError, ValueError) as error:
             raise UsageError(f"cannot open {urls[0]!r}: {error}") from error
+        self._listed_entries: dict[str, Any] = {}
         paths = [fsspec.core.strip_protocol(url) for url in urls]
         super().__init__(paths, "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://")
 
@@ -150,25 +187,31 @@ class _RemoteFiles(ShardFiles):
         finally:
             executor.shutdown(wait=False, cancel_futures=True)
 
-    def _match_pattern(self, pattern: str) -> list[ShardFile]:
-        def list_entries() -> Any:
-            self._filesystem.invalidate_cache()
-            return self._filesystem.glob(self.root + pattern, detail=True)
+    def list_files(self) -> list[ShardFile]:
+        self._filesystem.invalidate_cache()
+        try:
+            return super().list_files()
+        finally:
+            self._listed_entries.clear()
 
-        with _report_permanent_errors(repr(self.get_path(pattern))):
-            entries = self._call_with_retries(list_entries, pattern, threading.Event())
-        # As in a local glob, a wildcard does not match a leading dot.
-        includes_hidden = "/." in f"/{pattern}"
-        files = (
-            ShardFile(
-                path.removeprefix(self.root),
-                entry["size"],
-                " ".join(str(entry[field]) for field in _VERSION_FIELDS if field in entry),
-            )
-            for path, entry in entries.items()
-            if entry["type"] == "file"
+    def _list_directory(self, directory: str) -> dict[str, bool]:
+        path = self.root + directory
+        listing = self._call_with_retries(lambda: self._filesystem.ls(path, detail=True), directory)
+        # An object store lists a directory's placeholder object too, under the directory's name.
+        entries = {
+            name: entry
+            for entry in listing
+            if entry["name"].startswith(path) and (name := entry["name"][len(path) :].rstrip("/"))
+        }
+        self._listed_entries.update({directory + name: entry for name, entry in entries.items()})
+        return {name: entry["type"] == "directory" for name, entry in entries.items()}
+
+    def _describe_file(self, name: str) -> list[ShardFile]:
+        entry = self._listed_entries.get(name) or self._call_with_retries(
+            lambda: self._filesystem.info(self.root + name), name
         )
-        return [file for file in files if includes_hidden or "/." not in f"/{file.name}"]
+        version = " ".join(str(entry[field]) for field in _VERSION_FIELDS if field in entry)
+        return [] if entry["type"] == "directory" else [ShardFile(name, entry["size"], version)]
 
     def _read_range(
         self, file: ShardFile, offset: int, length: int, cancelled: threading.Event
@@ -180,8 +223,9 @@ class _RemoteFiles(ShardFiles):
         return self._call_with_retries(fetch_range, file.name, cancelled)
 
     def _call_with_retries(
-        self, function: Callable[[], ResultT], name: str, cancelled: threading.Event
+        self, function: Callable[[], ResultT], name: str, cancelled: threading.Event | None = None
     ) -> ResultT:
+        cancelled = cancelled or threading.Event()
         delays = iter(RETRY_DELAYS_SECONDS)
         while True:
             try:

@@ -118,6 +118,15 @@ def test_parquet_reads_selected_nested_and_dictionary_columns(tmp_path, compress
     assert dict(read_records(ParquetDataset(path, columns), tmp_path)) == dict(enumerate(expected))
 
 
+def test_parquet_shards_may_have_different_dictionaries(tmp_path):
+    for shard, index_type in enumerate(["int8", "int8", "int16"]):
+        labels = pyarrow.array([str(shard * 100 + index) for index in range(100)])
+        table = pyarrow.table({"label": labels.cast(pyarrow.dictionary(index_type, "string"))})
+        pyarrow.parquet.write_table(table, tmp_path / f"{shard}.parquet")
+    records = dict(read_records(ParquetDataset(tmp_path / "*.parquet"), tmp_path))
+    assert records == {index: {"label": str(index)} for index in range(300)}
+
+
 def test_parquet_schema_and_page_errors_name_the_file(tmp_path):
     dataset = write_dataset(tmp_path, "parquet", [30])
     path = tmp_path / "0.parquet"

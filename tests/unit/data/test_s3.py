@@ -56,6 +56,16 @@ def test_s3_copy_gives_the_local_batches_despite_faults(tmp_path, s3_server, pro
     assert loader.get_fingerprint() == local_loader.get_fingerprint()
 
 
+@pytest.mark.parametrize("request_index", range(3))
+def test_failed_listing_never_omits_a_directory(tmp_path, s3_server, proxy, prefix, request_index):
+    s3_server.create_filesystem().pipe({f"{prefix}/a/1.jsonl": b"1", f"{prefix}/b/2.jsonl": b"2"})
+    options = s3_server.get_storage_options(proxy.server_port)
+    proxy.faults.extend([None] * request_index + [500, 500])
+    dataset = JsonlDataset(f"{prefix}/*/*.jsonl", storage_options=options)
+    assert read_batches(open_loader(dataset, tmp_path, shuffle=False))[0][3] == [1, 2]
+    assert not proxy.faults
+
+
 def test_explicit_urls_are_retried_too(tmp_path, s3_server, proxy, prefix, dataset):
     options = s3_server.get_storage_options(proxy.server_port)
     explicit = JsonlDataset([f"{prefix}/b.jsonl", f"{prefix}/a.jsonl"], storage_options=options)
