@@ -66,8 +66,6 @@ def run_s3_server(directory):
         "actions": ["Admin", "Read", "List", "Write"],
     }
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
-    # A new master creates its first volume at once, but delays any further one by 15 s.
-    (directory / "master.toml").write_text("[master.volume_growth]\ncopy_1 = 1\n")
     command = [
         *("weed", "server", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-dir=."),
         *(f"-ip={HOST}", f"-ip.bind={HOST}", "-master.telemetry=false", "-master.peers=none"),
@@ -83,9 +81,11 @@ def run_s3_server(directory):
             wait_for_port(server.port, process, log_path)
             filesystem = server.create_filesystem()
             filesystem.mkdir(server.bucket)
-            # Concurrent writes can fail while the bucket's volume is being created.
-            filesystem.pipe(f"{server.bucket}/first-write", b"1")
-            filesystem.rm_file(f"{server.bucket}/first-write")
+            # After its first write, a new master defers writes until it is 15 s old, and
+            # concurrent ones fail meanwhile. The second write returns when that period ends.
+            for _ in range(2):
+                filesystem.pipe(f"{server.bucket}/startup", b"1")
+            filesystem.rm_file(f"{server.bucket}/startup")
             yield server
         finally:
             process.kill()
