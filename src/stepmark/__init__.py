@@ -1,1 +1,57 @@
 """Consistent checkpoints and bit-exact restarts for lockstep multi-worker jobs."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from stepmark.errors import (
+    CorruptionError,
+    DataError,
+    MismatchError,
+    ReplayError,
+    Rollback,
+    StepmarkError,
+    UsageError,
+)
+
+if TYPE_CHECKING:
+    from stepmark.data import (
+        Batch,
+        BinaryDataset,
+        Dataset,
+        GeneratedDataset,
+        JsonlDataset,
+        Loader,
+        NpyDataset,
+        ParquetDataset,
+    )
+    from stepmark.reader.state import load_state
+    from stepmark.worker.worker import Worker
+
+__all__ = [
+    "Batch",
+    "BinaryDataset",
+    "CorruptionError",
+    "DataError",
+    "Dataset",
+    "GeneratedDataset",
+    "JsonlDataset",
+    "Loader",
+    "MismatchError",
+    "NpyDataset",
+    "ParquetDataset",
+    "ReplayError",
+    "Rollback",
+    "StepmarkError",
+    "UsageError",
+    "Worker",
+    "load_state",
+]
+_MODULES = {"Worker": "stepmark.worker.worker", "load_state": "stepmark.reader.state"}
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> object:
+        """Import on first use, so that storage nodes, coordinators and agents load no NumPy."""
+        if name not in __all__:
+            raise AttributeError(f"module 'stepmark' has no attribute {name!r}")
+        return getattr(importlib.import_module(_MODULES.get(name, "stepmark.data")), name)

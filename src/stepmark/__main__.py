@@ -1,0 +1,3 @@
+from stepmark.cli.main import main
+
+main()

@@ -1,0 +1,1 @@
+"""The agent: supervises one worker process, owns its snapshot buffers and moves its parts."""

@@ -1,0 +1,132 @@
+"""The agent's bulk I/O. Each method runs in its own thread."""
+
+import mmap
+import os
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from stepmark.agent.machine import StartRestore, StartRewrite, StartUpload
+from stepmark.errors import CorruptionError
+from stepmark.parts.archive import read_archive_object
+from stepmark.parts.blocks import BlockView, combine_digests, encode_bitmap, find_changed_blocks
+from stepmark.parts.download import download_object, download_part, get_buffer_size, matches_digest
+from stepmark.parts.fragment_source import RemoteFragmentSource
+from stepmark.parts.priority import lower_thread_priority
+from stepmark.parts.shared_buffer import SharedBuffer
+from stepmark.parts.upload import Transfer, TransferError, Uploader
+from stepmark.protocol.agent import PreparedPart, Rewrite, RewriteResult, Upload
+from stepmark.protocol.config import NodeConfig
+from stepmark.quorum.record import ObjectKey, OutputSegment
+
+MAX_DELTA_FRACTION = 0.5
+
+
+class Transfers:
+    def __init__(self, config: NodeConfig, buffers: list[SharedBuffer]) -> None:
+        self.source = RemoteFragmentSource(config.credentials, config.job.failure_timeout)
+        self._job = config.job
+        self._data_dir = Path(config.data_dir)
+        self._buffers = buffers
+        self._uploader = Uploader(config.credentials, config.job)
+        self._rewrite_uploader = Uploader(config.credentials, config.job)
+        self._base_digests: dict[bytes, list[bytes]] = {}
+
+    def upload(self, action: StartUpload, transfer: Transfer) -> Upload:
+        lower_thread_priority(self._job.background_niceness)
+        if not action.snapshot.held:
+            transfer.bytes_per_second = self._job.upload_bytes_per_second
+        try:
+            return Upload(action.snapshot, self._prepare_part(action, transfer))
+        except TransferError as error:
+            return Upload(action.snapshot, error=str(error))
+
+    def restore(
+        self, action: StartRestore, transfer: Transfer, report_wait: Callable[[str], object]
+    ) -> tuple[bool, str | None]:
+        """Return whether the buffer holds the part, and the damage if it never can."""
+        part = action.restore.part
+        buffer = self._buffers[action.buffer_index].get_view(get_buffer_size(part))
+        if not action.download:
+            return matches_digest(buffer[: part.size], part.digest), None
+        delay = 0.01
+        self.source.timeout_seconds = self._job.failure_timeout / 2
+        while not transfer.cancelled.is_set():
+            try:
+                digests = download_part(self.source, part, buffer, transfer)
+            except CorruptionError as error:
+                return False, str(error)
+            except TransferError as error:
+                delay = min(2 * delay, 1.0)
+                if delay > 0.1:
+                    report_wait(str(error))
+                self.source.timeout_seconds = min(1.5 * self.source.timeout_seconds, 60.0)
+                transfer.cancelled.wait(delay)
+            else:
+                self._base_digests = {part.base.digest: digests}
+                return True, None
+        return False, None
+
+    def rewrite(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
+        lower_thread_priority(self._job.background_niceness)
+        transfer.bytes_per_second = self._job.upload_bytes_per_second
+        key = action.rewrite.key
+        try:
+            view = BlockView(self._spool_sources(action.rewrite, transfer))
+            digest = combine_digests(view.compute_block_digests())
+            stored = self._rewrite_uploader.upload(view, key, digest, action.placement, transfer)
+        except (TransferError, CorruptionError, OSError) as error:
+            return RewriteResult(key, None, str(error))
+        return RewriteResult(key, stored)
+
+    def _prepare_part(self, action: StartUpload, transfer: Transfer) -> PreparedPart:
+        snapshot, placement = action.snapshot, action.placement
+        output_end = snapshot.output_start + snapshot.output_size - snapshot.output_offset
+        buffer = self._buffers[action.buffer_index].get_view(max(snapshot.part_size, output_end))
+        key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
+        part = buffer[: snapshot.part_size]
+        digests = BlockView(part).compute_block_digests()
+        digest = combine_digests(digests)
+        delta_base = action.delta_base or b""
+        base_digests = self._base_digests.get(delta_base, [])
+        changed = find_changed_blocks(base_digests, digests)
+        base = delta = output = None
+        if self._job.delta_uploads and 0 < len(changed) <= MAX_DELTA_FRACTION * len(digests):
+            delta_digest = combine_digests([digests[index] for index in changed])
+            view = BlockView(part, changed)
+            delta = self._uploader.upload(view, key, delta_digest, placement, transfer)
+        else:
+            base = self._uploader.upload(BlockView(part), key, digest, placement, transfer)
+            self._base_digests = {delta_base: base_digests, digest: digests}
+        if snapshot.has_new_output:
+            view = BlockView(buffer[snapshot.output_start : output_end])
+            output_digest = combine_digests(view.compute_block_digests())
+            output_key = key._replace(kind="output")
+            stored = self._uploader.upload(view, output_key, output_digest, placement, transfer)
+            output = OutputSegment(snapshot.output_offset, view.size, stored)
+        return PreparedPart(
+            digest,
+            base,
+            delta,
+            delta_base=delta_base if delta else b"",
+            changed_blocks=encode_bitmap(changed) if delta else b"",
+            output=output,
+            sent_bytes=transfer.remote_bytes,
+            stored_bytes=transfer.total_bytes,
+        )
+
+    def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> memoryview:
+        """Concatenate the sources in a temporary file, so that the kernel may page them out."""
+        capacity = sum(source.size for source in rewrite.sources)
+        with tempfile.TemporaryFile(dir=self._data_dir) as file:
+            os.posix_fallocate(file.fileno(), 0, capacity)
+            buffer = memoryview(mmap.mmap(file.fileno(), capacity))
+        offset = 0
+        for source, size in zip(rewrite.sources, rewrite.sizes, strict=True):
+            target = buffer[offset : offset + source.size]
+            if rewrite.archive_url and not source.holders:
+                read_archive_object(rewrite.archive_url, source, target)
+            else:
+                download_object(self.source, source, BlockView(target), transfer)
+            offset += size
+        return buffer[:offset]

@@ -1,0 +1,93 @@
+"""Shows a job's progress: live on a terminal, as plain lines otherwise."""
+
+import datetime
+import re
+import sys
+import time
+from contextlib import suppress
+
+from rich.console import Console
+from rich.progress import BarColumn, Progress, TextColumn
+
+from stepmark.protocol.control import JobStatus
+
+PLAIN_LINE_SECONDS = 2.0
+_CONTROL_CHARACTERS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
+_FRACTION = re.compile(r" (\d+)/(\d+)$")
+
+
+def escape_controls(text: str) -> str:
+    """Keep a job's text from acting as terminal commands."""
+    return _CONTROL_CHARACTERS.sub(lambda match: f"\\x{ord(match[0]):02x}", text)
+
+
+def format_duration(seconds: float) -> str:
+    return str(datetime.timedelta(seconds=round(max(0.0, seconds))))
+
+
+def format_status_line(status: JobStatus) -> str:
+    total = "" if status.step_count is None else f"/{status.step_count}"
+    fields = [
+        f"{status.state}: step {status.step}{total}",
+        f"committed {status.committed_step}",
+        f"generation {status.generation}",
+    ]
+    if status.seconds_left is not None and status.state == "running":
+        fields.append(f"{format_duration(status.seconds_left)} left")
+    return ", ".join(fields) + (f"; {escape_controls(status.message)}" if status.message else "")
+
+
+class ProgressDisplay:
+    """Progress goes to standard error, and what the job prints to standard output."""
+
+    def __init__(self) -> None:
+        console = Console(stderr=True, markup=False, highlight=False, emoji=False)
+        self._progress = Progress(
+            BarColumn(bar_width=20),
+            TextColumn("{task.description}", markup=False),
+            console=console,
+            transient=True,
+            redirect_stdout=False,
+            refresh_per_second=4,
+            disable=not console.is_terminal,
+        )
+        self._task = self._progress.add_task("starting", total=None)
+        self._shown: JobStatus | None = None
+        self._line_time = 0.0
+
+    def __enter__(self) -> "ProgressDisplay":
+        if not self._progress.disable:
+            self._progress.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if not self._progress.disable:
+            self._progress.stop()
+
+    def show_status(self, status: JobStatus) -> None:
+        shown, line = self._shown, format_status_line(status)
+        is_new = shown is None or (shown.state, shown.generation) != (
+            status.state,
+            status.generation,
+        )
+        if self._progress.disable:
+            is_due = time.monotonic() - self._line_time >= PLAIN_LINE_SECONDS
+            is_new = is_new or (is_due and shown is not None and format_status_line(shown) != line)
+        else:
+            fraction = _FRACTION.search(status.message)
+            done, total = (
+                map(int, fraction.groups()) if fraction else (status.step, status.step_count)
+            )
+            self._progress.update(self._task, description=line, completed=done, total=total)
+        if is_new:
+            self._shown, self._line_time = status, time.monotonic()
+            with suppress(BrokenPipeError):
+                self._progress.console.print(line, soft_wrap=True)
+
+    def show_log_line(self, line: bytes) -> None:
+        text = escape_controls(line.decode(errors="replace").rstrip("\r\n").rpartition("\r")[2])
+        if sys.stdout.isatty() and not self._progress.disable:
+            self._progress.console.print(text, soft_wrap=True)
+        else:
+            with suppress(OSError):  # A closed reader must not block or end the job.
+                print(text, flush=True)

@@ -1,0 +1,109 @@
+"""The commands that read a job."""
+
+import datetime
+import sys
+from collections import Counter
+from typing import Annotated
+
+import msgspec
+import typer
+from typer import Option
+
+from stepmark.cli.display import escape_controls, format_duration, format_status_line
+from stepmark.cli.options import open_job, use_options
+from stepmark.protocol.text import join_names
+from stepmark.reader.job import Job
+from stepmark.reader.verify import verify_job
+
+JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.format(msgspec.json.encode(value)).decode())
+
+
+@use_options(job=open_job)
+def show_status(job: Job, as_json: JsonFlag = False) -> None:
+    """Show the state, the progress and the nodes of a job."""
+    status = job.get_status()
+    if as_json:
+        print_json(status)
+        return
+    lines = [format_status_line(status)]
+    if status.last_commit_age_seconds is not None:
+        lines.append(f"last commit: {format_duration(status.last_commit_age_seconds)} ago")
+    if status.redundancy is not None:
+        lines.append(f"redundancy: {status.redundancy} more storage nodes may be lost")
+    if status.waiting_for_ranks:
+        lines.append(f"others wait for rank: {join_names(status.waiting_for_ranks)}")
+    if status.nodes:
+        counts = Counter(node.role for node in status.nodes)
+        ranks = sum(node.rank is not None for node in status.nodes)
+        leaders = join_names(node.name for node in status.nodes if node.leader)
+        lines.append(
+            f"live: {ranks} of {status.workers} ranks, {counts['agent'] - ranks} spares, "
+            f"{counts['storage']} storage nodes, {counts['coordinator']} coordinators "
+            f"(leader: {leaders})"
+        )
+    print(escape_controls("\n".join(lines)))
+
+
+@use_options(job=open_job)
+def write_output(
+    job: Job, rank: Annotated[int | None, Option(min=0, help="Only this rank.")] = None
+) -> None:
+    """Write the committed output, in rank order and then step order."""
+    view = job.get_view()
+    if rank is not None and view.record.world_size:
+        view.check_rank(rank)
+    if checkpoint := view.record.get_newest_checkpoint():
+        for index, part in enumerate(checkpoint.parts):
+            if rank in (None, index):
+                sys.stdout.buffer.writelines(job.iterate_output(index, part.output_size))
+    sys.stdout.buffer.flush()
+
+
+@use_options(job=open_job)
+def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
+    """List the retained checkpoints, oldest first."""
+    rows = [
+        {
+            "step": checkpoint.step,
+            "generation": checkpoint.generation,
+            "time": f"{datetime.datetime.fromtimestamp(checkpoint.unix_time, datetime.UTC):%FT%TZ}",
+            "state_bytes": sum(part.size for part in checkpoint.parts),
+            "output_bytes": sum(part.output_size for part in checkpoint.parts),
+            "pinned": checkpoint.pinned,
+        }
+        for checkpoint in job.get_view().record.checkpoints
+    ]
+    if as_json:
+        print_json(rows)
+    elif not rows:
+        print("no committed checkpoint")
+    else:
+        widths = {name: max(len(name), *(len(str(row[name])) for row in rows)) for name in rows[0]}
+        print("  ".join(name.rjust(width) for name, width in widths.items()))
+        for row in rows:
+            print("  ".join(str(row[name]).rjust(width) for name, width in widths.items()))
+
+
+@use_options(job=open_job)
+def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
+    """Read every retained byte and report the remaining redundancy. Exit 1 if data is lost."""
+    results = list(verify_job(job))
+    problems = [problem for health in results for problem in health.problems]
+    redundancy = min((health.redundancy for health in results), default=None)
+    lost_count = sum(health.redundancy < 0 for health in results)
+    size = sum(health.stored.size for health in results)
+    if as_json:
+        counts = {"objects": len(results), "bytes": size, "unreadable_objects": lost_count}
+        print_json({**counts, "redundancy": redundancy, "problems": problems})
+    else:
+        summary = f"verified {len(results)} objects ({size} bytes): "
+        if lost_count:
+            summary += f"{lost_count} cannot be read"
+        elif redundancy is not None:
+            summary += f"all are readable; redundancy {redundancy}"
+        print(escape_controls("\n".join([*problems, summary.removesuffix(": ")])))
+    raise typer.Exit(1 if lost_count else 0)

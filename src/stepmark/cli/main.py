@@ -1,0 +1,39 @@
+"""Entry point of the stepmark command."""
+
+import sys
+
+import typer
+
+from stepmark.cli import inspect, operate, run
+from stepmark.cli.display import escape_controls
+from stepmark.errors import StepmarkError, UsageError
+
+app = typer.Typer(
+    help="Consistent checkpoints and bit-exact restarts for lockstep jobs.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+COMMANDS = {
+    "run": run.run_local_job,
+    "node": run.run_machine,
+    "status": inspect.show_status,
+    "output": inspect.write_output,
+    "checkpoints": inspect.list_checkpoints,
+    "verify": inspect.verify_storage,
+    "checkpoint": operate.save_checkpoint,
+    "stop": operate.stop_job,
+    "drain": operate.drain_machine,
+    "pin": operate.pin_checkpoint,
+    "rollback": operate.roll_back,
+}
+for name, command in COMMANDS.items():
+    app.command(name)(command)
+
+
+def main() -> None:
+    try:
+        app(prog_name="stepmark")
+    except (StepmarkError, OSError) as error:
+        print(f"error: {escape_controls(str(error))}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, UsageError) else 1)

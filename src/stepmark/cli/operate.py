@@ -1,0 +1,150 @@
+"""The commands that change a job."""
+
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from typing import Annotated
+
+from typer import Argument, Option
+
+from stepmark.cli.display import format_status_line
+from stepmark.cli.options import create_positive_option, open_job, use_options
+from stepmark.errors import StepmarkError, UsageError
+from stepmark.launch.launcher import SilentObserver, run_launch
+from stepmark.launch.plan import plan_local_cluster
+from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
+from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
+from stepmark.protocol.text import join_names
+from stepmark.quorum.record import Record
+from stepmark.reader.job import Job
+
+POLL_SECONDS = 0.1
+Timeout = Annotated[float, create_positive_option("Seconds to wait for the result.")]
+Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
+
+
+@use_options(job=open_job)
+def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
+    """Commit a checkpoint and end the job. The same run command resumes it."""
+    status = _repeat_until(job, Command("stop"), timeout, _has_ended)
+    while job.local_dir and job.is_running():  # The directory is free for a resume on return.
+        time.sleep(POLL_SECONDS)
+    print(format_status_line(status))
+
+
+@use_options(job=open_job)
+def save_checkpoint(job: Job, timeout: Timeout = 600.0) -> None:
+    """Commit a checkpoint now, and wait for it."""
+    status = job.get_status()
+    if _has_ended(status):
+        raise UsageError(f"the job is not running: {format_status_line(status)}")
+    step = status.step + 1
+    status = _repeat_until(
+        job,
+        Command("checkpoint", step),
+        timeout,
+        lambda s: s.committed_step >= step or _has_ended(s),
+    )
+    if status.committed_step < step and status.state != "finished":
+        raise StepmarkError(f"the job ended before the checkpoint: {format_status_line(status)}")
+    print(f"committed step {status.committed_step}")
+
+
+@use_options(job=open_job)
+def drain_machine(
+    job: Job,
+    machine: Annotated[str, Argument(help="HOST or HOST:PORT; in a local run, a node's name.")],
+    timeout: Timeout = 600.0,
+) -> None:
+    """Move a machine's ranks and data elsewhere without repeating a step."""
+    status = job.get_status()
+    machines = {node.machine for node in status.nodes}
+    matches = [name for name in machines if machine in (name, name.partition(":")[0])]
+    if len(matches) != 1:
+        raise UsageError(
+            f"{machine!r} must name one live machine of: {join_names(matches or machines)}"
+        )
+    command = Command("drain", machine=matches[0])
+    is_seen = False
+
+    def is_drained(status: JobStatus) -> bool:
+        nonlocal is_seen
+        is_seen = is_seen or command.machine in status.draining
+        has_left = is_seen and all(node.machine != command.machine for node in status.nodes)
+        return (
+            command.machine in status.drained
+            or (has_left and status.is_leader)
+            or _has_ended(status)
+        )
+
+    agents = [node for node in status.nodes if node.role == "agent"]
+    remaining_count = sum(node.machine != command.machine for node in agents)
+    if remaining_count < min(status.workers, len(agents)):
+        raise UsageError(
+            f"{remaining_count} agents would remain for {status.workers} workers; add a spare first"
+        )
+    status = _repeat_until(job, command, timeout, is_drained)
+    print(format_status_line(status) if _has_ended(status) else f"{command.machine} is drained")
+
+
+@use_options(job=open_job)
+def pin_checkpoint(
+    job: Job,
+    step: Step,
+    remove: Annotated[bool, Option("--remove", help="Unpin the checkpoint.")] = False,
+    timeout: Timeout = 60.0,
+) -> None:
+    """Retain a checkpoint until it is unpinned."""
+    job.get_view().find_checkpoint(step)
+
+    def is_applied(_: Record) -> bool:
+        return job.get_view().find_checkpoint(step).pinned != remove
+
+    _edit_record(job, Command("unpin" if remove else "pin", step), timeout, is_applied)
+    print(f"{'unpinned' if remove else 'pinned'} the checkpoint of step {step}")
+
+
+@use_options(job=open_job)
+def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
+    """Go back to an older checkpoint. Newer checkpoints and their output are deleted."""
+    view = job.get_view()
+    view.find_checkpoint(step)
+    if not _has_ended(job.get_status()):
+        raise UsageError("the job is running; end it with `stepmark stop` first")
+    command = Command("rollback", step, newest_step=view.find_checkpoint().step)
+    _edit_record(job, command, timeout, lambda record: record.checkpoints[-1].step == step)
+    print(f"the job resumes from step {step}")
+
+
+def _has_ended(status: JobStatus) -> bool:
+    return status.state in (*FINAL_STATES, "interrupted")
+
+
+def _repeat_until(
+    job: Job, command: Command, timeout: float, is_done: Callable[[JobStatus], bool]
+) -> JobStatus:
+    deadline = time.monotonic() + timeout
+    while not is_done(status := job.get_status([command])):
+        if time.monotonic() > deadline:
+            raise StepmarkError(
+                f"{command.action} is pending after {timeout:g} s: {format_status_line(status)}"
+            )
+        time.sleep(POLL_SECONDS)
+    return status
+
+
+def _edit_record(
+    job: Job, command: Command, timeout: float, is_applied: Callable[[Record], bool]
+) -> None:
+    """An edit needs a quorum, so the storage nodes of a local job that has ended are started."""
+
+    def apply(running: Job) -> None:
+        _repeat_until(running, command, timeout, lambda _: is_applied(job.get_view(True).record))
+
+    if job.local_dir is None or job.is_running():
+        apply(job)
+        return
+    with ExitStack() as resources:
+        config = JobConfig(storage_nodes=MINIMUM_VOTERS)
+        plan = plan_local_cluster(resources, job.local_dir, config, 0, 1)
+        run_launch(plan, SilentObserver(), serve=lambda: apply(Job.open_directory(plan.run_dir)))

@@ -1,0 +1,207 @@
+"""Groups of options that several commands share."""
+
+import functools
+import inspect
+import math
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+from typer import Option
+
+from stepmark.errors import UsageError
+from stepmark.protocol.config import JobConfig
+from stepmark.reader.job import Job
+from stepmark.reader.run_directory import read_token
+from stepmark.transport.handshake import Credentials, TlsFiles
+from stepmark.transport.sockets import Address
+
+DEFAULT_PORT = 7450
+MAX_WORKERS = 16384
+DEFAULTS = JobConfig()
+
+
+def use_options(**builders: Callable[..., Any]) -> Callable[[Any], Any]:
+    """Replace each named parameter of a function with the parameters of its builder."""
+
+    def decorate(function: Callable[..., Any]) -> Callable[..., Any]:
+        groups = {name: inspect.signature(build).parameters for name, build in builders.items()}
+        own = {n: p for n, p in inspect.signature(function).parameters.items() if n not in groups}
+        merged = own | {name: p for group in groups.values() for name, p in group.items()}
+
+        @functools.wraps(function)
+        def call(**values: Any) -> Any:
+            built = {n: builders[n](**{key: values[key] for key in groups[n]}) for n in groups}
+            return function(**{name: values[name] for name in own}, **built)
+
+        parameters = [p.replace(kind=inspect.Parameter.KEYWORD_ONLY) for p in merged.values()]
+        call.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+        call.__annotations__ = {name: p.annotation for name, p in merged.items()}
+        return call
+
+    return decorate
+
+
+def check_positive(value: float | None) -> float | None:
+    if value is not None and not 0 < value < math.inf:
+        raise typer.BadParameter(f"{value} is not a positive number")
+    return value
+
+
+def create_positive_option(description: str, panel: str | None = None) -> Any:
+    return Option(help=description, callback=check_positive, rich_help_panel=panel)
+
+
+def create_job_config(
+    checkpoint_steps: Annotated[
+        int | None, Option(min=1, help="Checkpoint at multiples of this step count.")
+    ] = None,
+    checkpoint_seconds: Annotated[
+        float | None, create_positive_option("Checkpoint interval. Default: from measured cost.")
+    ] = None,
+    keep_checkpoints: Annotated[
+        int, Option(min=2, max=100, help="Unpinned checkpoints to retain.")
+    ] = DEFAULTS.keep_checkpoints,
+    failure_timeout: Annotated[
+        float, create_positive_option("Seconds of silence after which a node counts as failed.")
+    ] = DEFAULTS.failure_timeout,
+    step_timeout: Annotated[
+        float | None,
+        create_positive_option("Seconds to wait for a straggler. Default: a rollback's cost."),
+    ] = None,
+    restart_limit: Annotated[
+        int, Option(min=1, help="Exceptions at one step that stop the job.")
+    ] = DEFAULTS.restart_limit,
+    allow_change: Annotated[
+        list[str] | None, Option(help="Resume although this named setting differs. Repeatable.")
+    ] = None,
+    replay_check: Annotated[
+        bool, Option(help="Stop if a repeated step gives another exchange or output.")
+    ] = True,
+    accept_bare_majority: Annotated[
+        bool,
+        Option(
+            "--accept-bare-majority",
+            help="Start from a majority of restarted storage nodes, trusting that none has an "
+            "old disk image.",
+        ),
+    ] = False,
+    from_archive: Annotated[
+        str | None, Option(help="Create the job from this archive (a directory or URL).")
+    ] = None,
+    seconds_between_failures: Annotated[
+        float, create_positive_option("M in the automatic interval sqrt(2CM).", "Tuning")
+    ] = DEFAULTS.seconds_between_failures,
+    data_fragments: Annotated[
+        int,
+        Option(
+            min=1, max=24, help="Widest Reed-Solomon code; 1 replicates.", rich_help_panel="Tuning"
+        ),
+    ] = DEFAULTS.data_fragments,
+    upload_mb_per_second: Annotated[
+        float | None, create_positive_option("Upload rate limit for each worker.", "Tuning")
+    ] = None,
+    background_niceness: Annotated[
+        int, Option(min=0, max=19, help="Nice value of upload threads.", rich_help_panel="Tuning")
+    ] = DEFAULTS.background_niceness,
+    delta_uploads: Annotated[
+        bool,
+        Option(help="Send only changed blocks if most are unchanged.", rich_help_panel="Tuning"),
+    ] = True,
+    preload_spares: Annotated[
+        bool, Option(help="Load a suspected rank's part into a spare.", rich_help_panel="Tuning")
+    ] = True,
+    relay_record: Annotated[
+        bool, Option(help="Spread the control record through a tree.", rich_help_panel="Tuning")
+    ] = True,
+    scrub_seconds: Annotated[
+        float, create_positive_option("Interval between checks of stored fragments.", "Tuning")
+    ] = DEFAULTS.scrub_seconds,
+    trace_state: Annotated[bool, Option("--trace-state", hidden=True)] = False,
+) -> JobConfig:
+    if checkpoint_steps and checkpoint_seconds:
+        raise UsageError("--checkpoint-steps and --checkpoint-seconds exclude each other")
+    return JobConfig(
+        archive_url=from_archive,
+        checkpoint_steps=checkpoint_steps,
+        checkpoint_seconds=checkpoint_seconds,
+        seconds_between_failures=seconds_between_failures,
+        keep_checkpoints=keep_checkpoints,
+        failure_timeout=failure_timeout,
+        step_timeout=step_timeout,
+        restart_limit=restart_limit,
+        allowed_changes=tuple(allow_change or ()),
+        accept_bare_majority=accept_bare_majority,
+        replay_check=replay_check,
+        data_fragments=data_fragments,
+        upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,
+        background_niceness=background_niceness,
+        delta_uploads=delta_uploads,
+        preload_spares=preload_spares,
+        relay_record=relay_record,
+        scrub_seconds=scrub_seconds,
+        trace_state=trace_state,
+    )
+
+
+def _create_file_option(description: str, variable: str) -> Any:
+    return Option(
+        help=description, envvar=variable, exists=True, dir_okay=False, rich_help_panel="Security"
+    )
+
+
+def create_credentials(
+    token_file: Annotated[
+        Path | None, _create_file_option("File with the job's secret token.", "STEPMARK_TOKEN_FILE")
+    ] = None,
+    job_name: Annotated[
+        str, Option(help="Tells apart jobs that share a token.", rich_help_panel="Security")
+    ] = "default",
+    tls_certificate: Annotated[
+        Path | None, _create_file_option("PEM certificate.", "STEPMARK_TLS_CERTIFICATE")
+    ] = None,
+    tls_key: Annotated[
+        Path | None, _create_file_option("PEM private key.", "STEPMARK_TLS_KEY")
+    ] = None,
+    tls_authority: Annotated[
+        Path | None, _create_file_option("PEM certificate of the signer.", "STEPMARK_TLS_AUTHORITY")
+    ] = None,
+) -> Credentials | None:
+    paths = [str(path.resolve()) for path in (tls_certificate, tls_key, tls_authority) if path]
+    if len(paths) not in (0, 3):
+        raise UsageError("TLS needs all of --tls-certificate, --tls-key and --tls-authority")
+    if token_file is None:
+        return None
+    credentials = Credentials(read_token(token_file), job_name, TlsFiles(*paths) if paths else None)
+    _ = credentials.client_context  # Refuses unusable TLS files now, not at each connection.
+    return credentials
+
+
+def parse_hosts(hosts: str, default_port: int = DEFAULT_PORT) -> tuple[Address, ...]:
+    addresses = []
+    for entry in hosts.replace(",", " ").split():
+        host, _, port = entry.partition(":")
+        if not host or (port and not (port.isdecimal() and 0 < int(port) < 65536)):
+            raise UsageError(f"--join entry {entry!r} must be HOST or HOST:PORT")
+        addresses.append((host, int(port or default_port)))
+    if not addresses:
+        raise UsageError("--join names no host")
+    return tuple(dict.fromkeys(addresses))
+
+
+@use_options(credentials=create_credentials)
+def open_job(
+    credentials: Credentials | None,
+    run_dir: Annotated[Path | None, Option("--dir", help="The run directory.")] = None,
+    join: Annotated[
+        str | None, Option(help="Coordinator hosts of a job on many machines: HOST[:PORT],...")
+    ] = None,
+) -> Job:
+    if run_dir and not join:
+        return Job.open_directory(run_dir)
+    if run_dir or not join:
+        raise UsageError("pass either --dir or --join")
+    if credentials is None:
+        raise UsageError("--join needs --token-file")
+    return Job(parse_hosts(join), credentials, None)

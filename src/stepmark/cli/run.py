@@ -1,0 +1,130 @@
+"""The commands that start a job."""
+
+import os
+import socket
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+from typer import Argument, Option
+
+from stepmark.cli.display import ProgressDisplay, format_status_line
+from stepmark.cli.options import (
+    DEFAULT_PORT,
+    MAX_WORKERS,
+    create_credentials,
+    create_job_config,
+    parse_hosts,
+    use_options,
+)
+from stepmark.errors import UsageError
+from stepmark.launch.launcher import run_launch
+from stepmark.launch.plan import LaunchPlan, MachineOptions, plan_local_cluster, plan_machine
+from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
+from stepmark.transport.handshake import Credentials
+
+EXIT_CODES = {"finished": 0, "failed": 1, "stopped": os.EX_TEMPFAIL}
+MAX_COORDINATORS = 9
+TARGET_HELP = "FILE.py:FUNCTION or MODULE:FUNCTION."
+Arguments = Annotated[list[str] | None, Argument(help="After --: the strings in worker.args.")]
+RunDirectory = Annotated[Path, Option("--dir", file_okay=False, help="Holds this machine's data.")]
+
+
+@use_options(job=create_job_config)
+def run_local_job(
+    job: JobConfig,
+    target: Annotated[str, Argument(help=TARGET_HELP)],
+    workers: Annotated[int, Option(min=1, max=MAX_WORKERS, help="Number of ranks.")],
+    run_dir: RunDirectory,
+    args: Arguments = None,
+    spares: Annotated[int, Option(min=0, max=MAX_WORKERS, help="Agents without a rank.")] = 0,
+    storage_nodes: Annotated[int, Option(min=MINIMUM_VOTERS, max=MAX_WORKERS)] = 5,
+    coordinators: Annotated[
+        int, Option(min=1, max=MAX_COORDINATORS, help="One leader; the others stand by.")
+    ] = 1,
+) -> None:
+    """Run a job on this machine, or resume the job in the run directory."""
+    job = replace(
+        job, target=target, args=tuple(args or ()), workers=workers, storage_nodes=storage_nodes
+    )
+    with ExitStack() as resources:
+        _launch(plan_local_cluster(resources, run_dir, job, spares, coordinators))
+
+
+@use_options(job=create_job_config, credentials=create_credentials)
+def run_machine(
+    job: JobConfig,
+    credentials: Credentials | None,
+    token_file: Path | None,
+    run_dir: RunDirectory,
+    join: Annotated[
+        str, Option(help="HOST[:PORT],... The first --coordinators of them run a coordinator.")
+    ],
+    target: Annotated[
+        str | None, Argument(help=f"{TARGET_HELP} Without it, only serve the stored job.")
+    ] = None,
+    args: Arguments = None,
+    workers: Annotated[int, Option(min=0, max=MAX_WORKERS, help="Ranks in the whole job.")] = 0,
+    create: Annotated[
+        bool, Option("--create", help="Create the job if every storage node is empty.")
+    ] = False,
+    storage_nodes: Annotated[
+        int | None,
+        Option(
+            min=MINIMUM_VOTERS, help="Storage nodes to wait for. Default: one for each machine."
+        ),
+    ] = None,
+    coordinators: Annotated[int, Option(min=1, max=MAX_COORDINATORS)] = 3,
+    agents: Annotated[int, Option(min=0, max=1024, help="Worker slots on this machine.")] = 1,
+    storage: Annotated[bool, Option(help="Run a storage node on this machine.")] = True,
+    host: Annotated[
+        str | None,
+        Option(help="The name by which others reach this machine. Default: its host name."),
+    ] = None,
+    bind: Annotated[str, Option(help="The interface to listen on.")] = "0.0.0.0",
+    port: Annotated[
+        int, Option(min=1, max=64000, help="The first of 2 + --agents consecutive ports.")
+    ] = DEFAULT_PORT,
+    failure_domain: Annotated[
+        str | None, Option(help="A rack or zone. Default: this machine alone.")
+    ] = None,
+    keep_serving: Annotated[
+        bool, Option("--keep-serving", help="Serve readers after the job, until SIGTERM.")
+    ] = False,
+) -> None:
+    """Run this machine's share of a job. Give every machine the same command."""
+    if credentials is None or token_file is None:
+        raise UsageError("stepmark node needs --token-file, with the same secret on every machine")
+    if target and not workers:
+        raise UsageError("stepmark node needs --workers to run a target")
+    job = replace(
+        job,
+        target=target,
+        args=tuple(args or ()),
+        workers=workers if target else 0,
+        storage_nodes=storage_nodes or max(MINIMUM_VOTERS, workers // max(1, agents)),
+        create=create or job.archive_url is not None,
+    )
+    options = MachineOptions(
+        parse_hosts(join, port)[:coordinators],
+        token_file,
+        credentials,
+        host or socket.gethostname(),
+        port,
+        agents,
+        storage,
+        failure_domain,
+        bind,
+    )
+    with ExitStack() as resources:
+        _launch(plan_machine(resources, run_dir, job, options), keep_serving or target is None)
+
+
+def _launch(plan: LaunchPlan, keep_serving: bool = False) -> None:
+    with ProgressDisplay() as display:
+        status = run_launch(plan, display, keep_serving)
+    print(format_status_line(status), file=sys.stderr)
+    raise typer.Exit(EXIT_CODES[status.state])

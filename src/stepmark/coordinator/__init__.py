@@ -1,0 +1,1 @@
+"""The coordinator: assigns ranks, commits checkpoints and detects failures."""

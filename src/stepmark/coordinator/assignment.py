@@ -1,0 +1,100 @@
+"""Chooses the agent of each rank."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from stepmark.exchange.topology import get_peer_ranks
+from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.fingerprint import describe_differences
+from stepmark.protocol.text import get_natural_order
+from stepmark.quorum.record import Checkpoint, Record
+
+Link = frozenset[int]
+"""The process ids of two agents."""
+
+
+def choose_environment(
+    record: Record, agents: Collection[AgentReport], allowed_changes: Collection[str]
+) -> dict[str, str]:
+    """Return the checkpoint's environment; where it is free, that of most agents."""
+    counts = Counter(
+        tuple(sorted(report.environment.items()))
+        for report in agents
+        if report.environment is not None and report.load_error is None
+    )
+    common = dict(counts.most_common(1)[0][0]) if counts else {}
+    if not record.checkpoints:
+        return common
+    fixed = {
+        name: value for name, value in record.environment.items() if name not in allowed_changes
+    }
+    return fixed | {name: value for name, value in common.items() if name in allowed_changes}
+
+
+def find_refusal(report: AgentReport, environment: Mapping[str, str]) -> str | None:
+    """Return why the agent may not run the job, if its worker has loaded and is unfit."""
+    if report.load_error:
+        return f"{report.info.name} cannot load the job: {report.load_error}"
+    if report.environment is None or report.environment == environment:
+        return None
+    differences = describe_differences(environment, report.environment)
+    return f"{report.info.name} differs from the job: {differences}"
+
+
+def assign_ranks(
+    world_size: int,
+    agents: Collection[AgentReport],
+    checkpoint: Checkpoint | None,
+    evicted: Collection[int],
+    broken_links: Collection[Link],
+) -> list[int]:
+    """Return the process id for each rank. Needs at least world_size agents.
+
+    A rank stays with the agent that holds its part, unless that agent must start a new worker
+    and a spare is ready.
+    """
+    ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
+    ordered = sorted(agents, key=lambda report: get_natural_order(report.info.name))
+    is_fit = {
+        r.info.process_id: r.worker_is_ready and r.info.process_id not in evicted for r in ordered
+    }
+    chosen: dict[int, int] = {}
+    spares: list[int] = []
+    for fit in (True, False):
+        group = [report for report in ordered if is_fit[report.info.process_id] == fit]
+        unclaimed = []
+        for report in sorted(group, key=lambda report: report.last_rank is None):
+            held = (ranks_by_digest[d] for d in report.part_digests if d in ranks_by_digest)
+            rank = next(held, None) if report.last_rank is None else report.last_rank
+            if rank is None or rank in chosen or rank >= world_size:
+                unclaimed.append(report.info.process_id)
+            else:
+                chosen[rank] = report.info.process_id
+        vacant = [rank for rank in range(world_size) if rank not in chosen]
+        chosen.update(zip(vacant, unclaimed, strict=False))
+        spares += unclaimed[len(vacant) :]
+    return _avoid_links(
+        [chosen[rank] for rank in range(world_size)] + spares, world_size, broken_links
+    )
+
+
+def _avoid_links(order: list[int], world_size: int, broken_links: Collection[Link]) -> list[int]:
+    """Swap agents, spares first, until no exchange peers share a broken link, if possible."""
+
+    def count_broken(index: int) -> int:
+        if index >= world_size:
+            return 0
+        peers = get_peer_ranks(index, world_size)
+        return sum(frozenset((order[index], order[peer])) in broken_links for peer in peers)
+
+    affected = set[int]().union(*broken_links)
+    suspects = [rank for rank in range(world_size) if order[rank] in affected]
+    for rank in sorted(suspects, key=count_broken, reverse=True):
+        for other in reversed(range(len(order))):
+            if not count_broken(rank):
+                break
+            before = count_broken(rank) + count_broken(other)
+            order[rank], order[other] = order[other], order[rank]
+            if count_broken(rank) + count_broken(other) >= before:
+                order[rank], order[other] = order[other], order[rank]
+    return order[:world_size]

@@ -1,0 +1,133 @@
+"""The prepare phase of one checkpoint, and the manifest that results from it."""
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.confirmation import HolderConfirmation
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.placement import StorageMap
+from stepmark.errors import MismatchError
+from stepmark.protocol.agent import AgentReport, PreparedPart, Snapshot, Upload
+from stepmark.protocol.fingerprint import describe_differences
+from stepmark.protocol.text import join_names
+from stepmark.quorum.record import Checkpoint, Part, Record, StoredObject, truncate_output
+
+
+class AttemptFailed(Exception):
+    """The attempt is aborted. The job goes on."""
+
+
+class CheckpointAttempt:
+    def __init__(self, context: Context, generation: int, number: int, timeout: float) -> None:
+        """The attempt fails if it makes no progress for timeout seconds after a snapshot."""
+        self.number = number
+        self.snapshot_time: float | None = None
+        """When the first rank took its snapshot."""
+        self.uploads: list[Upload] = []
+        """By rank, once every rank is prepared."""
+        self.confirmation: HolderConfirmation | None = None
+        self._context = context
+        self._generation = generation
+        self._timeout = timeout
+        self._progress: tuple[int, ...] = ()
+        self._progress_time = 0.0
+
+    def advance(self, now: float, reports: list[AgentReport]) -> bool:
+        """Return whether the manifest may be committed now. reports is indexed by rank."""
+        if self.confirmation is None:
+            self._collect_uploads(now, reports)
+        if self.confirmation is None:
+            return False
+        is_confirmed = self.confirmation.advance(now)
+        if self.confirmation.error:
+            raise AttemptFailed(self.confirmation.error)
+        return is_confirmed
+
+    def add_checkpoint(
+        self, record: Record, reports: list[AgentReport], storage: StorageMap, unix_time: float
+    ) -> Record:
+        snapshot = self.uploads[0].snapshot
+        previous = record.get_newest_checkpoint()
+        parts, outputs = [], dict(record.outputs)
+        for rank, (upload, report) in enumerate(zip(self.uploads, reports, strict=True)):
+            prepared, output_size = upload.prepared, upload.snapshot.output_size
+            assert prepared
+            _check_same_boundary(rank, upload.snapshot, snapshot)
+            if segment := prepared.output:
+                outputs[rank] = (*truncate_output(outputs.get(rank, ()), segment.offset), segment)
+            if sum(segment.size for segment in outputs.get(rank, ())) != output_size:
+                raise AttemptFailed(f"the output of rank {rank} has a gap before {output_size}")
+            base = prepared.base or _find_delta_base(previous, rank, prepared, storage)
+            parts.append(
+                Part(
+                    upload.snapshot.part_size,
+                    prepared.digest,
+                    base,
+                    prepared.delta,
+                    prepared.changed_blocks,
+                    output_size,
+                    report.step_digests if self._is_own(report.upload) else (),
+                )
+            )
+        added = Checkpoint(snapshot.step, self._generation, self.number, unix_time, tuple(parts))
+        checkpoints = (*record.checkpoints, added)
+        first_kept = len(checkpoints) - self._context.config.keep_checkpoints
+        return replace(
+            record,
+            checkpoints=tuple(c for i, c in enumerate(checkpoints) if i >= first_kept or c.pinned),
+            outputs=outputs,
+            finished=False,
+            input_fingerprint=snapshot.input_fingerprint,
+        )
+
+    def _is_own(self, upload: Upload | None) -> bool:
+        expected = (self._generation, self.number)
+        return (
+            upload is not None and (upload.snapshot.generation, upload.snapshot.attempt) == expected
+        )
+
+    def _collect_uploads(self, now: float, reports: list[AgentReport]) -> None:
+        prepared: dict[int, Upload] = {}
+        started_count = transferred_bytes = 0
+        for rank, report in enumerate(reports):
+            upload = report.upload
+            if upload is None or not self._is_own(upload):
+                continue
+            if upload.error:
+                raise AttemptFailed(f"rank {rank}: {upload.error}")
+            if self.snapshot_time is None:
+                self.snapshot_time = now - report.snapshot_age_seconds
+            started_count += 1
+            transferred_bytes += report.transferred_bytes
+            if upload.prepared:
+                prepared[rank] = upload
+        missing_ranks = [rank for rank in range(len(reports)) if rank not in prepared]
+        if not missing_ranks:
+            self.uploads = list(prepared.values())
+            objects = [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
+            self.confirmation = HolderConfirmation(
+                self._context, self._generation, self.number, objects
+            )
+        elif (progress := (started_count, len(prepared), transferred_bytes)) != self._progress:
+            self._progress, self._progress_time = progress, now
+        elif started_count and now - self._progress_time > self._timeout:
+            raise AttemptFailed(
+                f"no progress for {self._timeout:g} s; missing ranks: {join_names(missing_ranks)}"
+            )
+
+
+def _check_same_boundary(rank: int, snapshot: Snapshot, first: Snapshot) -> None:
+    if (snapshot.step, snapshot.final) != (first.step, first.final):
+        raise AttemptFailed(f"rank {rank} is at step {snapshot.step}, rank 0 at {first.step}")
+    if differences := describe_differences(first.input_fingerprint, snapshot.input_fingerprint):
+        raise MismatchError(f"the loader of rank {rank} differs from rank 0's: {differences}")
+
+
+def _find_delta_base(
+    previous: Checkpoint | None, rank: int, prepared: PreparedPart, storage: StorageMap
+) -> StoredObject:
+    base = previous.parts[rank].base if previous else None
+    if base is None or base.digest != prepared.delta_base:
+        raise AttemptFailed(f"rank {rank} sent changes to a part that is not the newest")
+    if storage.get_redundancy(base) < storage.parity_count:
+        raise AttemptFailed(f"rank {rank} sent changes to a part that has lost a fragment")
+    return base

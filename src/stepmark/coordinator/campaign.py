@@ -1,0 +1,213 @@
+"""When a coordinator creates the job, stands for election, and steps down."""
+
+import random
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.placement import choose_parity_count
+from stepmark.coordinator.registry import Registry
+from stepmark.protocol.config import JobConfig
+from stepmark.protocol.text import join_names
+from stepmark.quorum.proposer import LiveNodes, Phase, Proposer
+from stepmark.quorum.record import NO_VERSION, Record, has_quorum
+
+
+class Campaign:
+    def __init__(
+        self,
+        coordinator_id: int,
+        priority: int,
+        config: JobConfig,
+        registry: Registry,
+        proposer: Proposer,
+        rng: random.Random,
+        archived: Record | None,
+    ) -> None:
+        """The coordinator of priority 0 stands first, and is the only one that creates a job."""
+        self.message = "waiting for storage nodes"
+        self.is_hopeless = False
+        """No election can succeed without an operator."""
+        self._id = coordinator_id
+        self._priority = priority
+        self._config = config
+        self._registry = registry
+        self._proposer = proposer
+        self._rng = rng
+        self._archived = archived
+        self._may_create = config.create
+        self._start_time: float | None = None
+        self._contested_time: float | None = None
+        self._hopeless_time: float | None = None
+        self._loss_count = 0
+
+    def advance(self, now: float, may_stand: bool) -> None:
+        proposer, registry = self._proposer, self._registry
+        if proposer.committed is None:
+            registry.select_most_common_job()
+        proposer.minimum_sequence = max(
+            (r.record_sequence for r in registry.agents.values() if r.job_id == registry.job_id),
+            default=0,
+        )
+        if proposer.phase is not Phase.STANDBY:
+            self._check_competitors(now, registry.storage)
+        problem = None
+        if proposer.phase is Phase.STANDBY and may_stand:
+            problem = self._stand_if_needed(now, registry.storage)
+        elif proposer.phase is Phase.LEADING:
+            self._loss_count = 0
+        if proposer.phase is not Phase.STANDBY:
+            self.message = self.describe_missing_quorum() or "electing a leader"
+        self._hopeless_time = (self._hopeless_time or now) if problem else None
+        self.is_hopeless = now - (self._hopeless_time or now) > self._config.failure_timeout
+        self.message = problem or self.message
+
+    def describe_missing_quorum(self) -> str:
+        record, nodes = self._proposer.known, self._registry.storage
+        if record is None:
+            return ""
+        is_behind = record.version.sequence < self._proposer.minimum_sequence
+        if self._proposer.has_quorum(record, nodes) and not is_behind:
+            return ""
+        voters = {voter for voters in record.get_voter_sets() for voter in voters}
+        names = join_names(record.node_names[voter] for voter in voters - nodes.keys())
+        if is_behind:
+            return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"
+        return f"waiting for a quorum of storage nodes; missing: {names}"
+
+    def _stand_if_needed(self, now: float, nodes: LiveNodes) -> str | None:
+        """Return a problem that waiting cannot solve, if there is one."""
+        supporters = {
+            node: report
+            for node, report in nodes.items()
+            if report.leader_is_silent or report.promised_to == self._id
+        }
+        start_time, self._start_time = self._start_time, None
+        if not supporters:
+            self.message = "standing by" if nodes else "waiting for storage nodes"
+            return None
+        if any(report.accepted != NO_VERSION for report in nodes.values()):
+            self._may_create = False
+        elif (problem := self._prepare_creation(nodes)) or not self._proposer.known:
+            return problem
+        record = self._proposer.fetch_highest_record(now, nodes)
+        if record is None:
+            return None
+        if not self._proposer.has_quorum(record, supporters):
+            self.message = self.describe_missing_quorum() or "standing by"
+            return self._find_lost_quorum(record, nodes) if supporters == nodes else None
+        if start_time is None:
+            backoff = self._rng.uniform(0, 2 ** min(self._loss_count, 3) - 1)
+            start_time = now + (self._priority / 3 + backoff) * self._config.retry_seconds
+        if now < start_time:
+            self._start_time = start_time
+        else:
+            self._start_generation(nodes)
+        return None
+
+    def _start_generation(self, nodes: LiveNodes) -> None:
+        highest = max(report.promised_generation for report in nodes.values())
+        self._proposer.start_generation(max(highest, self._proposer.generation) + 1)
+        self._contested_time = None
+
+    def _prepare_creation(self, nodes: LiveNodes) -> str | None:
+        config = self._config
+        self._proposer.known = None
+        self.message = f"waiting for storage nodes: {len(nodes)} of {config.storage_nodes} are up"
+        if len(nodes) < config.storage_nodes:
+            return None
+        if not self._may_create or any(r.job_id for r in self._registry.agents.values()):
+            return (
+                f"none of the {len(nodes)} storage nodes holds a job: their data is lost, "
+                "or this is a new job on many machines, which needs --create"
+            )
+        if self._priority == 0:
+            self._proposer.known = self._create_record(nodes)
+        return None
+
+    def _create_record(self, nodes: LiveNodes) -> Record:
+        record = Record(
+            job_id=1 + self._rng.getrandbits(62),
+            version=NO_VERSION,
+            world_size=self._config.workers,
+            voters=tuple(sorted(nodes)),
+            node_names={node: report.info.name for node, report in nodes.items()},
+            parity_count=choose_parity_count(nodes.values()),
+        )
+        if (archived := self._archived) is None:
+            return record
+        # Generation 0 keeps the archived keys apart from those of this job.
+        archived = archived.replace_objects(
+            {
+                stored.key: replace(
+                    stored, key=stored.key._replace(generation=0, attempt=index), holders=()
+                )
+                for index, stored in enumerate(archived.iterate_objects())
+            }
+        )
+        return replace(
+            record,
+            world_size=archived.world_size,
+            checkpoints=tuple(replace(c, generation=0, attempt=0) for c in archived.checkpoints),
+            outputs=archived.outputs,
+            environment=archived.environment,
+            input_fingerprint=archived.input_fingerprint,
+            archive_url=self._config.archive_url,
+        )
+
+    def _find_lost_quorum(self, record: Record, nodes: LiveNodes) -> str | None:
+        live_names = {report.info.name for report in nodes.values()}
+        lost = {
+            node: name
+            for node, name in record.node_names.items()
+            if node not in nodes and name in live_names
+        }
+        vote = self._config.accept_bare_majority
+        if has_quorum(record, {node: vote for node in record.node_names if node not in lost}):
+            return None
+        if not has_quorum(record, {node: True for node in record.node_names if node not in lost}):
+            return f"a majority of storage nodes lost their data: {join_names(lost.values())}"
+        if any(report.confirmed for report in nodes.values()) and self._proposer.committed:
+            return None
+        return (
+            f"storage nodes {join_names(lost.values())} lost their data, and too few remain to "
+            "rule out an old disk image; if no disk was restored from an older copy, "
+            "rerun with --accept-bare-majority"
+        )
+
+    def _check_competitors(self, now: float, nodes: LiveNodes) -> None:
+        proposer = self._proposer
+        generation = proposer.generation
+        is_electing = proposer.phase is Phase.ELECTING
+        lost = {
+            node
+            for node, report in nodes.items()
+            if report.promised_generation > generation
+            or (
+                is_electing
+                and report.promised_generation == generation
+                and report.promised_to != self._id
+            )
+        }
+        is_beaten = any(
+            nodes[node].accepted.generation >= generation + (not is_electing) for node in lost
+        )
+        is_creating = proposer.known is not None and proposer.known.version == NO_VERSION
+        is_contested = bool(lost) or (is_creating and is_electing)
+        self._contested_time = (self._contested_time or now) if is_contested else None
+        timeout = (
+            self._config.retry_seconds if is_electing and lost else self._config.failure_timeout
+        )
+        if not is_beaten and now - (self._contested_time or now) <= timeout:
+            return
+        followers = {node: report for node, report in nodes.items() if node not in lost}
+        if (
+            not is_beaten
+            and not is_electing
+            and proposer.known
+            and proposer.has_quorum(proposer.known, followers)
+        ):
+            self._start_generation(nodes)  # Wins back the nodes that a failed candidate took.
+        else:
+            proposer.hand_over(nodes)
+            self._contested_time = None
+            self._loss_count += 1

@@ -1,0 +1,122 @@
+"""The sequence of checkpoint attempts in one generation: when each is due, and how it ended."""
+
+import math
+import statistics
+from collections.abc import Callable
+
+from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.placement import StorageMap
+from stepmark.protocol.agent import AgentReport, Permit, Snapshot
+from stepmark.quorum.record import Record
+
+MINIMUM_INTERVAL_SECONDS = 1.0
+PROGRESS_TIMEOUTS = 4
+
+
+class Checkpoints:
+    def __init__(
+        self, context: Context, now: float, record: Record, allocate_attempt: Callable[[], int]
+    ) -> None:
+        self.attempt: CheckpointAttempt | None = None
+        self.permit: Permit | None = None
+        self.committed: Snapshot | None = None
+        """Rank 0's snapshot in the last checkpoint that this generation committed."""
+        self.last_error = ""
+        self.has_garbage = False
+        """An aborted attempt has left fragments that the next record write retires."""
+        self.boundary_time = now
+        """When the job was at the step that it would roll back to."""
+        self._context = context
+        self._generation = record.version.generation
+        self._allocate_attempt = allocate_attempt
+        self._has_checkpoint = bool(record.checkpoints)
+        self._is_ready = self._is_proposed = False
+        self._abort_count = 0
+        self._retry_time = now
+
+    def get_interval_seconds(self) -> float | None:
+        config = self._context.config
+        if config.checkpoint_steps or config.checkpoint_seconds:
+            return config.checkpoint_seconds
+        cost = self._context.gauges.get("checkpoint_cost_seconds", 0.0)
+        if not self._has_checkpoint:
+            return 0.0  # The first checkpoint measures the cost.
+        return max(MINIMUM_INTERVAL_SECONDS, math.sqrt(2 * cost * config.seconds_between_failures))
+
+    def advance(
+        self, now: float, reports: list[AgentReport], can_store: bool, due: bool, hold: bool
+    ) -> None:
+        if self._is_proposed or (self.committed and self.committed.held):
+            return
+        if self.attempt is None:
+            if now < self._retry_time or not can_store:
+                return
+            timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
+            timeout *= 2 ** min(self._abort_count, 6)
+            number = self._allocate_attempt()
+            self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
+        try:
+            self._is_ready = self.attempt.advance(now, reports)
+        except AttemptFailed as error:
+            self._abort(now, error)
+            return
+        if self.attempt.snapshot_time is None or self.permit is None:
+            interval = self.get_interval_seconds()
+            due = due or hold or (interval is not None and now - self.boundary_time >= interval)
+            self.permit = Permit(self.attempt.number, due, hold)
+
+    def update_record(
+        self, now: float, record: Record, reports: list[AgentReport], storage: StorageMap
+    ) -> Record:
+        """Add the manifest if it is ready. The caller must propose the result."""
+        if self.attempt is None or not self._is_ready:
+            return record
+        unix_time = now + self._context.unix_time_offset
+        try:
+            record = self.attempt.add_checkpoint(record, reports, storage, unix_time)
+        except AttemptFailed as error:
+            self._abort(now, error)
+        else:
+            self._is_proposed = True
+        return record
+
+    def list_open_attempts(self) -> list[int]:
+        return [self.attempt.number] if self.attempt and not self._is_proposed else []
+
+    def handle_write_committed(self, now: float) -> None:
+        attempt = self.attempt
+        if attempt is None or attempt.snapshot_time is None or not self._is_proposed:
+            return
+        snapshots = [upload.snapshot for upload in attempt.uploads]
+        prepared = [upload.prepared for upload in attempt.uploads if upload.prepared]
+        figures = {
+            "commit_latency_seconds": now - attempt.snapshot_time,
+            "pause_seconds": statistics.median(s.pause_seconds for s in snapshots),
+            "max_pause_seconds": max(s.pause_seconds for s in snapshots),
+            "checkpoint_cost_seconds": statistics.median(s.cost_seconds for s in snapshots),
+            "part_bytes": sum(s.part_size for s in snapshots),
+            "sent_bytes": sum(part.sent_bytes for part in prepared),
+            "stored_bytes": sum(part.stored_bytes for part in prepared),
+        }
+        self.committed = snapshot = snapshots[0]
+        self._context.gauges.update(figures)
+        self._context.log_event(
+            "commit", step=snapshot.step, attempt=attempt.number, held=snapshot.held, **figures
+        )
+        self.boundary_time = attempt.snapshot_time
+        self._has_checkpoint, self._abort_count, self.last_error = True, 0, ""
+        self._close_attempt()
+
+    def _abort(self, now: float, error: AttemptFailed) -> None:
+        assert self.attempt
+        self._context.log_event("abort", attempt=self.attempt.number, message=str(error))
+        self.last_error = f"the last checkpoint was aborted: {error}"
+        self.has_garbage = True
+        self._retry_time = now + min(0.1 * 2 ** min(self._abort_count, 10), 10.0)
+        self._abort_count += 1
+        self._close_attempt()
+
+    def _close_attempt(self) -> None:
+        self.attempt = self.permit = None
+        self._is_ready = self._is_proposed = False

@@ -1,0 +1,41 @@
+"""What the parts of a coordinator share."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from stepmark.coordinator.registry import Registry
+from stepmark.protocol.actions import Send
+from stepmark.protocol.config import JobConfig
+from stepmark.quorum.messages import NodeInfo
+
+
+@dataclass(frozen=True)
+class LogEvent:
+    """An entry of the event log. docs/monitoring.md lists the names and fields."""
+
+    name: str
+    fields: dict[str, object]
+
+
+CoordinatorAction = Send | LogEvent
+
+
+@dataclass
+class Context:
+    info: NodeInfo
+    config: JobConfig
+    registry: Registry
+    unix_time_offset: float = 0.0
+    """Added to `now` to label checkpoints. No decision depends on it."""
+    generation: int = 0
+    """The last generation that this coordinator led."""
+    actions: list[CoordinatorAction] = field(default_factory=list)
+    event_counts: Counter[str] = field(default_factory=Counter)
+    gauges: dict[str, float] = field(default_factory=dict)
+
+    def send(self, process_id: int, message: object) -> None:
+        self.actions.append(Send(process_id, message))
+
+    def log_event(self, name: str, **fields: object) -> None:
+        self.event_counts[name] += 1
+        self.actions.append(LogEvent(name, {"generation": self.generation, **fields}))

@@ -1,0 +1,92 @@
+"""Builds each agent's directive, and sends it until the agent reports it."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.placement import StorageMap
+from stepmark.protocol.agent import AgentDirective, Assignment, Permit, Restore, Rewrite
+from stepmark.quorum.record import Record
+from stepmark.transport.sockets import Address
+
+
+@dataclass(frozen=True)
+class DirectiveInputs:
+    """Everything that directives depend on. They are rebuilt only when it changes."""
+
+    record: Record
+    storage: StorageMap
+    assignments: Mapping[int, Assignment]
+    restores: Mapping[int, int]
+    """The rank whose part each agent must load."""
+    rewrites: Mapping[int, Rewrite]
+    permit: Permit | None
+    committed_attempt: int
+    coordinators: tuple[Address, ...]
+
+
+class Directives:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._inputs: DirectiveInputs | None = None
+        self._sequence = 0
+        self._sent: dict[int, tuple[AgentDirective, float]] = {}
+
+    def send(self, now: float, inputs: DirectiveInputs) -> None:
+        context, is_changed = self._context, inputs != self._inputs
+        self._inputs = inputs
+        self._sequence += 1
+        checkpoint = inputs.record.get_newest_checkpoint()
+        buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
+        previously_sent, self._sent = self._sent, {}
+        for process_id, report in context.registry.agents.items():
+            directive, send_time = previously_sent.get(process_id, (None, float("-inf")))
+            if directive is None or is_changed:
+                built = _build_directive(inputs, process_id, report.info.machine, buffer_size)
+                if directive is None or replace(built, sequence=directive.sequence) != directive:
+                    directive, send_time = replace(built, sequence=self._sequence), float("-inf")
+            is_known = (report.generation, report.directive_sequence) >= (
+                directive.generation,
+                directive.sequence,
+            )
+            if not is_known and now - send_time >= 2 * context.config.heartbeat_seconds:
+                context.send(process_id, directive)
+                send_time = now
+            self._sent[process_id] = (directive, send_time)
+
+
+def _build_directive(
+    inputs: DirectiveInputs, process_id: int, machine: str, buffer_size: int
+) -> AgentDirective:
+    record, storage = inputs.record, inputs.storage
+    checkpoint = record.get_newest_checkpoint()
+    assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
+    restore = delta_base = placement = None
+    if checkpoint and (rank := inputs.restores.get(process_id)) is not None:
+        part = checkpoint.parts[rank]
+        holders = (node for stored in part.list_objects() for node in stored.holders)
+        restore = Restore(rank, checkpoint.step, part, storage.resolve_holders(record, holders))
+    if checkpoint and assignment:
+        base = checkpoint.parts[assignment.rank].base
+        delta_base = base.digest if storage.get_redundancy(base) >= storage.parity_count else None
+    if assignment:
+        placement = storage.get_placement(machine, assignment.rank / record.world_size)
+    elif rewrite:
+        placement = storage.get_placement(machine, rewrite.key.rank / record.world_size)
+    is_spare = inputs.assignments and not assignment
+    return AgentDirective(
+        generation=record.version.generation,
+        record_sequence=record.version.sequence,
+        job_id=record.job_id,
+        assignment=assignment,
+        restore=restore,
+        permit=inputs.permit if assignment else None,
+        committed_attempt=inputs.committed_attempt,
+        placement=placement,
+        delta_base=delta_base,
+        rewrite=rewrite,
+        spare_buffer_size=buffer_size if is_spare else None,
+        coordinators=inputs.coordinators,
+    )

@@ -1,0 +1,210 @@
+"""Decides from the ranks' reports whether a generation has failed, and who is to blame."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from stepmark.coordinator.assignment import Link
+from stepmark.protocol.agent import NOT_WAITING, AgentReport, Failure
+from stepmark.protocol.config import JobConfig
+from stepmark.protocol.text import join_names
+
+ATTRIBUTION_SECONDS = 0.3
+"""An error may be the effect of a peer's death, which is reported a moment later."""
+EXIT_LIMIT_FACTOR = 4
+MINORITY_WAIT_FACTOR = 10
+STARTUP_TIMEOUT_SECONDS = 300.0
+ALL_RANKS_TIMEOUT_SECONDS = 1800.0
+BROKEN_LINK_SECONDS = 600.0
+
+
+@dataclass(frozen=True)
+class Verdict:
+    cause: str
+    ranks: tuple[int, ...]
+    message: str
+    stops_job: bool = False
+
+
+@dataclass
+class FailureHistory:
+    """What a coordinator remembers from one generation to the next."""
+
+    evicted: set[int] = field(default_factory=set)
+    broken_links: dict[Link, float] = field(default_factory=dict)
+    counts: Counter[tuple[str, int]] = field(default_factory=Counter)
+    """Failures by cause and step."""
+    recovery_seconds: float = 2.0
+    longest_legitimate_wait: float = 0.0
+
+    def list_broken_links(self, now: float) -> set[Link]:
+        self.broken_links = {link: end for link, end in self.broken_links.items() if end > now}
+        return set(self.broken_links)
+
+
+class FailureDetector:
+    def __init__(self, config: JobConfig, history: FailureHistory, generation: int) -> None:
+        self.lagging_ranks: tuple[int, ...] = ()
+        """The ranks that others have been waiting for."""
+        self.suspected_ranks: tuple[int, ...] = ()
+        """Lagging ranks that have used half of their timeout."""
+        self._config = config
+        self._history = history
+        self._generation = generation
+        self._failure_times: dict[int, float] = {}
+        self._repeated_wait = 0.0
+
+    def check(self, now: float, reports: list[AgentReport], redo_seconds: float) -> Verdict | None:
+        """reports is indexed by rank. redo_seconds is the age of the rollback point."""
+        failures = {
+            rank: report.failure
+            for rank, report in enumerate(reports)
+            if report.failure
+            and (report.failure.generation == self._generation or report.failure.cause == "replay")
+        }
+        if failures:
+            return self._judge_failures(now, reports, failures)
+        if any(report.generation != self._generation for report in reports):
+            return self._check_unreachable(reports, redo_seconds)
+        return self._check_stragglers(reports, redo_seconds) or self._check_links(now, reports)
+
+    def _check_unreachable(self, reports: list[AgentReport], seconds: float) -> Verdict | None:
+        """An agent whose reports arrive, but that hears no directive, never joins."""
+        if seconds < 4 * self._config.failure_timeout:
+            return None
+        ranks = tuple(
+            r for r, report in enumerate(reports) if report.generation != self._generation
+        )
+        self._history.evicted.update(reports[rank].info.process_id for rank in ranks)
+        return Verdict("unreachable", ranks, f"rank {join_names(ranks)} did not join")
+
+    def _judge_failures(
+        self, now: float, reports: list[AgentReport], failures: dict[int, Failure]
+    ) -> Verdict | None:
+        for rank in failures:
+            self._failure_times.setdefault(rank, now)
+        order = ("replay", "fatal", "exit", "exception", "exchange")
+        rank = min(
+            failures,
+            key=lambda r: (
+                order.index(failures[r].cause),
+                failures[r].cause == "replay" and failures[r].peer_rank != r,
+                self._failure_times[r],
+            ),
+        )
+        failure, limit = failures[rank], self._config.restart_limit
+        message = f"rank {rank} at step {failure.step}: {failure.message}"
+        is_settled = now - min(self._failure_times.values()) >= ATTRIBUTION_SECONDS
+        if failure.cause not in ("fatal", "exit") and not is_settled:
+            return None
+        if failure.cause in ("replay", "fatal"):
+            return Verdict(failure.cause, (rank,), message, stops_job=True)
+        if failure.cause == "exchange":
+            return self._blame_link(now, reports, rank, failure.peer_rank, message)
+        self._history.counts[failure.cause, failure.step] += 1
+        count = self._history.counts[failure.cause, failure.step]
+        if count >= (limit if failure.cause == "exception" else EXIT_LIMIT_FACTOR * limit):
+            message = f"{count} failures at the same step; the last on {message}"
+            return Verdict(failure.cause, (rank,), message, stops_job=True)
+        return Verdict(failure.cause, (rank,), message)
+
+    def _check_stragglers(self, reports: list[AgentReport], redo_seconds: float) -> Verdict | None:
+        waits = sorted((r.stalled_seconds for r in reports if _is_waiting(r)), reverse=True)
+        # A step that is slow on most ranks has no straggler, however fast the others are.
+        half_count = -(-len(reports) // 2)
+        wait = waits[half_count - 1] if len(waits) >= half_count else 0.0
+        wait = max(wait, waits[0] / MINORITY_WAIT_FACTOR) if waits else 0.0
+        lagging, suspected, overdue, repeated_wait = [], [], [], 0.0
+        for rank, report in enumerate(reports):
+            if report.stalled_seconds < 1.0 and not self._config.step_timeout:
+                continue
+            activity, suspended = report.progress.activity, report.progress.suspended
+            if not suspended and (
+                _is_waiting(report) or activity in ("holding", "finishing", "returned")
+            ):
+                continue
+            delay = report.stalled_seconds if suspended else min(wait, report.stalled_seconds)
+            timeout = self._get_timeout(report, redo_seconds)
+            if activity == "stepping" and self._history.counts["straggler", report.progress.step]:
+                repeated_wait = max(repeated_wait, delay)
+            if delay >= min(1.0, timeout / 2):
+                lagging.append(rank)
+            if delay >= timeout / 2:
+                suspected.append(rank)
+            if delay >= timeout or report.stalled_seconds >= max(
+                timeout, ALL_RANKS_TIMEOUT_SECONDS * self._get_backoff(report)
+            ):
+                overdue.append(rank)
+        self._learn_from_repeated_wait(repeated_wait)
+        self.lagging_ranks, self.suspected_ranks = tuple(lagging), tuple(suspected)
+        if not overdue:
+            return None
+        first = reports[overdue[0]]
+        self._history.counts["straggler", first.progress.step] += 1
+        self._history.evicted.update(reports[rank].info.process_id for rank in overdue)
+        message = (
+            f"rank {join_names(overdue)} made no progress for {first.stalled_seconds:.1f} s "
+            f"at step {first.progress.step}"
+        )
+        return Verdict("straggler", tuple(overdue), message)
+
+    def _learn_from_repeated_wait(self, wait: float) -> None:
+        """A step that stalled again after an eviction, and then ended, is legitimately slow."""
+        if wait == 0.0:
+            history = self._history
+            history.longest_legitimate_wait = max(
+                history.longest_legitimate_wait, self._repeated_wait
+            )
+        self._repeated_wait = wait
+
+    def _get_backoff(self, report: AgentReport) -> float:
+        return 4.0 ** self._history.counts["straggler", report.progress.step]
+
+    def _get_timeout(self, report: AgentReport, redo_seconds: float) -> float:
+        """Wait about as long as a rollback would cost."""
+        config, history = self._config, self._history
+        rollback_seconds = redo_seconds - report.stalled_seconds + history.recovery_seconds
+        timeout = config.step_timeout or max(2 * config.failure_timeout, rollback_seconds)
+        if report.progress.suspended:
+            return timeout
+        if report.progress.activity != "stepping":
+            timeout = max(timeout, STARTUP_TIMEOUT_SECONDS)
+        return max(timeout * self._get_backoff(report), 2 * history.longest_legitimate_wait)
+
+    def _check_links(self, now: float, reports: list[AgentReport]) -> Verdict | None:
+        """When no rank is computing and none makes progress, a link between two has failed."""
+        timeout = 2 * self._config.failure_timeout
+        waiting = {}
+        for rank, report in enumerate(reports):
+            is_waiting = _is_waiting(report)
+            is_idle = is_waiting or report.progress.activity in ("holding", "returned")
+            if not is_idle or report.stalled_seconds < timeout or report.progress.suspended:
+                return None
+            if is_waiting:
+                waiting[rank] = report.progress.waiting_for
+        if not waiting:
+            return None
+        if min(waiting.values()) < 0:  # An external collective reports no progress of its own.
+            step = reports[0].progress.step
+            if reports[0].stalled_seconds < timeout * 4.0 ** (
+                1 + self._history.counts["link", step]
+            ):
+                return None
+            self._history.counts["link", step] += 1
+        rank = max(
+            waiting, key=lambda r: (waiting.get(waiting[r]) == r, reports[r].stalled_seconds)
+        )
+        message = f"all ranks are blocked in the exchange; rank {rank} waits for {waiting[rank]}"
+        return self._blame_link(now, reports, rank, waiting[rank], message)
+
+    def _blame_link(
+        self, now: float, reports: list[AgentReport], rank: int, peer_rank: int, message: str
+    ) -> Verdict:
+        if not 0 <= peer_rank < len(reports):
+            return Verdict("link", (rank,), message)
+        link = frozenset(reports[index].info.process_id for index in (rank, peer_rank))
+        self._history.broken_links[link] = now + BROKEN_LINK_SECONDS
+        return Verdict("link", (rank, peer_rank), message)
+
+
+def _is_waiting(report: AgentReport) -> bool:
+    return report.progress.waiting_for != NOT_WAITING

@@ -1,0 +1,167 @@
+"""The ranks of one generation: forming the group, and following it until it ends."""
+
+from collections.abc import Callable, Collection
+
+from stepmark.coordinator.assignment import assign_ranks, choose_environment, find_refusal
+from stepmark.coordinator.checkpoints import Checkpoints
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.failures import FailureDetector, FailureHistory, Verdict
+from stepmark.errors import MismatchError
+from stepmark.exchange.topology import get_peer_ranks
+from stepmark.protocol.agent import AgentReport, Assignment
+from stepmark.protocol.text import join_names
+from stepmark.quorum.record import Record
+
+PROGRESS_EVENT_SECONDS = 5.0
+SUSPICION_HEARTBEATS = 2.5
+
+
+class GroupFormation:
+    def __init__(self, context: Context, history: FailureHistory) -> None:
+        self.message = ""
+        self._context = context
+        self._history = history
+        self._refusal_time: float | None = None
+
+    def assign(
+        self, now: float, record: Record, excluded: Collection[int]
+    ) -> dict[int, Assignment]:
+        """Return the assignments by process id in rank order; none if agents are lacking."""
+        config, history = self._context.config, self._history
+        agents = [
+            report
+            for process_id, report in self._context.registry.agents.items()
+            if process_id not in excluded and report.job_id in (0, record.job_id)
+        ]
+        environment = choose_environment(record, agents, config.allowed_changes)
+        refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
+        fit = [r for r in agents if r.environment is not None and not refusals[r.info.process_id]]
+        if len(fit) < record.world_size:
+            self._explain_shortage(now, record, agents, [r for r in refusals.values() if r])
+            return {}
+        checkpoint = record.get_newest_checkpoint()
+        links = history.list_broken_links(now)
+        process_ids = assign_ranks(record.world_size, fit, checkpoint, history.evicted, links)
+        addresses = [self._context.registry.agents[key].info.address for key in process_ids]
+        evicted, history.evicted = history.evicted, set()
+        return {
+            process_id: Assignment(
+                rank,
+                record.world_size,
+                {peer: addresses[peer] for peer in get_peer_ranks(rank, record.world_size)},
+                checkpoint.step if checkpoint else None,
+                environment,
+                record.input_fingerprint,
+                restart_worker=process_id in evicted,
+            )
+            for rank, process_id in enumerate(process_ids)
+        }
+
+    def _explain_shortage(
+        self, now: float, record: Record, agents: list[AgentReport], refusals: list[str]
+    ) -> None:
+        usable_count = len(agents) - len(refusals)
+        if usable_count >= record.world_size:
+            self.message, self._refusal_time = "", None
+            return
+        self.message = (
+            f"waiting for a node: {usable_count} agents are up for {record.world_size} workers, "
+            "and there is no spare"
+        )
+        is_refused = len(agents) >= record.world_size
+        self._refusal_time = (self._refusal_time or now) if is_refused else None
+        # An agent that is still on its way could make up for an unfit spare.
+        timeout = self._context.config.failure_timeout if usable_count else 0.0
+        if self._refusal_time is not None and now - self._refusal_time >= timeout:
+            raise MismatchError(refusals[0])
+
+
+class Group:
+    def __init__(
+        self,
+        context: Context,
+        history: FailureHistory,
+        now: float,
+        record: Record,
+        assignments: dict[int, Assignment],
+        allocate_attempt: Callable[[], int],
+    ) -> None:
+        self.assignments = assignments
+        self.checkpoints = Checkpoints(context, now, record, allocate_attempt)
+        self.detector = FailureDetector(context.config, history, record.version.generation)
+        self.reports: list[AgentReport] = []
+        """By rank."""
+        self.is_running = False
+        """Every rank has restored its state."""
+        self.has_returned = False
+        first = next(iter(assignments.values()))
+        self.environment = first.environment
+        self.step = self._start_step = first.start_step or 0
+        self.step_count: int | None = None
+        self._context = context
+        self._history = history
+        self._generation = record.version.generation
+        self._start_time = self._event_time = now
+        self._preloads: dict[int, int] = {}
+
+    def observe(self, now: float) -> Verdict | None:
+        agents = self._context.registry.agents
+        if lost := tuple(a.rank for key, a in self.assignments.items() if key not in agents):
+            return Verdict(
+                "lost", lost, f"the agent of rank {join_names(lost)} exited or is silent"
+            )
+        self.reports = [agents[process_id] for process_id in self.assignments]
+        for rank, report in enumerate(self.reports):
+            if refusal := find_refusal(report, self.environment):
+                return Verdict("unfit", (rank,), refusal)
+        if all(report.progress.generation == self._generation for report in self.reports):
+            self._observe_progress(now)
+        return self.detector.check(now, self.reports, now - self.checkpoints.boundary_time)
+
+    def get_seconds_left(self, now: float) -> float | None:
+        if self.step_count is None or self.step <= self._start_step:
+            return None
+        seconds_per_step = (now - self._start_time) / (self.step - self._start_step)
+        return seconds_per_step * max(0, self.step_count - self.step)
+
+    def list_restores(self, now: float, spares: list[int]) -> dict[int, int]:
+        """Return the rank whose part each agent must load. Spares preload suspected ranks."""
+        if not self.is_running:
+            return {key: assignment.rank for key, assignment in self.assignments.items()}
+        config, registry = self._context.config, self._context.registry
+        if not config.preload_spares or not spares:
+            return {}
+        limit = max(SUSPICION_HEARTBEATS * config.heartbeat_seconds, config.failure_timeout / 4)
+        suspects = set(self.detector.suspected_ranks).union(
+            assignment.rank
+            for key, assignment in self.assignments.items()
+            if key in registry.agents and registry.get_silence_seconds(now, key) > limit
+        )
+        kept = {
+            key: rank for key, rank in self._preloads.items() if rank in suspects and key in spares
+        }
+        idle = [
+            key
+            for key in spares
+            if key not in kept
+            and registry.agents[key].worker_is_ready
+            and registry.get_silence_seconds(now, key) <= limit
+        ]
+        self._preloads = kept | dict(zip(idle, sorted(suspects - set(kept.values())), strict=False))
+        return self._preloads
+
+    def _observe_progress(self, now: float) -> None:
+        activities = {report.progress.activity for report in self.reports}
+        if not activities.isdisjoint(("idle", "starting")):
+            return
+        self.step = max(self.step, *(report.progress.step for report in self.reports))
+        self.step_count = self.reports[0].progress.step_count
+        self.has_returned = activities == {"returned"}
+        if not self.is_running:
+            self.is_running = True
+            self._history.recovery_seconds = now - self._start_time
+            self._start_time = self._event_time = self.checkpoints.boundary_time = now
+            self._context.log_event("running", step=self._start_step)
+        elif now - self._event_time >= PROGRESS_EVENT_SECONDS:
+            self._event_time = now
+            self._context.log_event("progress", step=self.step, step_count=self.step_count)

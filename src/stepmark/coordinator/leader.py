@@ -1,0 +1,244 @@
+"""Leads one generation, from its write-back until it ends."""
+
+import enum
+from typing import Literal
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.directives import DirectiveInputs, Directives
+from stepmark.coordinator.failures import FailureHistory
+from stepmark.coordinator.group import Group, GroupFormation
+from stepmark.coordinator.membership import Membership, update_node_names
+from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.placement import StorageMap
+from stepmark.coordinator.rewrites import Rewrites
+from stepmark.errors import StepmarkError
+from stepmark.quorum.messages import FragmentsConfirmed
+from stepmark.quorum.proposer import Proposer
+from stepmark.quorum.record import Outcome
+
+
+class Decision(enum.Enum):
+    CONTINUE = enum.auto()
+    START_GENERATION = enum.auto()
+    HAND_OVER = enum.auto()
+
+
+class Leader:
+    def __init__(
+        self,
+        context: Context,
+        proposer: Proposer,
+        history: FailureHistory,
+        membership: Membership,
+        operations: Operations,
+    ) -> None:
+        assert proposer.committed
+        self.record = proposer.committed
+        """Always committed."""
+        self.generation = proposer.generation
+        self.group: Group | None = None
+        self.formation = GroupFormation(context, history)
+        self.rewrites = Rewrites(context, self.generation, self._allocate_attempt)
+        self.draining: set[int] = set()
+        self.storage = StorageMap({}, (), 1, 1)
+        self._context = context
+        self._proposer = proposer
+        self._history = history
+        self._membership = membership
+        self._operations = operations
+        self._directives = Directives(context)
+        self._storage_inputs: tuple[object, ...] = ()
+        self._next_attempt = 1
+        self._must_stop = False
+        self._outcome: Outcome | None = None
+        """Decided, and perhaps not yet committed."""
+
+    def get_outcome(self) -> Outcome | None:
+        """Return the committed outcome if it applies to this launch."""
+        outcome, context = self.record.outcome, self._context
+        if outcome is None or context.info.launch_id in outcome.launch_ids:
+            return outcome
+        if context.config.target is None:
+            return outcome
+        return (
+            outcome if outcome.blocking and "replay" not in context.config.allowed_changes else None
+        )
+
+    def handle_confirmation(self, reply: FragmentsConfirmed) -> None:
+        attempt = self.group and self.group.checkpoints.attempt
+        tasks = self.rewrites.tasks.values()
+        for confirmation in (attempt and attempt.confirmation, *(t.confirmation for t in tasks)):
+            if confirmation:
+                confirmation.handle_reply(reply)
+
+    def advance(self, now: float) -> Decision:
+        self._observe_commit(now)
+        self._observe_storage(now)
+        decision = Decision.CONTINUE
+        try:
+            if self._outcome is None and self.record.outcome is None:
+                decision = self._advance_job(now)
+            if decision is Decision.CONTINUE:
+                self._advance_rewrites(now)
+                self._write_record(now)
+        except StepmarkError as error:
+            self._end_job("failed", str(error))
+        if decision is Decision.CONTINUE:
+            self._send_directives(now)
+        return decision
+
+    def _allocate_attempt(self) -> int:
+        self._next_attempt += 1
+        return self._next_attempt - 1
+
+    def _observe_commit(self, now: float) -> None:
+        committed = self._proposer.committed
+        if committed is None or committed is self.record:
+            return
+        previous, self.record = self.record, committed
+        if self.group:
+            self.group.checkpoints.handle_write_committed(now)
+        if committed.voters != previous.voters:
+            self._context.log_event("membership", voter_count=len(committed.voters))
+        if (outcome := committed.outcome) and outcome != previous.outcome:
+            self._context.log_event("outcome", state=outcome.state, message=outcome.message)
+
+    def _observe_storage(self, now: float) -> None:
+        record, registry, operations = self.record, self._context.registry, self._operations
+        draining = {info.process_id for info in operations.list_draining_processes()}
+        can_drain = not draining or operations.can_continue_without(draining, record)
+        self._must_stop = operations.stop_requested or not can_drain
+        self.draining = set() if self._must_stop else draining
+        inputs = (registry.storage_revision, record.parity_count, self.draining)
+        if inputs != self._storage_inputs:
+            self._storage_inputs = inputs
+            width = self._context.config.data_fragments
+            self.storage = StorageMap(registry.storage, self.draining, record.parity_count, width)
+        self._membership.observe(now, record, registry.storage)
+        self.rewrites.plan(record, self.storage, self._membership.recently_absent)
+
+    def _advance_job(self, now: float) -> Decision:
+        context, record = self._context, self.record
+        if self.group is None:
+            self._form_group(now)
+        if (group := self.group) is None:
+            is_leaving = context.info.process_id in self.draining
+            return Decision.HAND_OVER if is_leaving else Decision.CONTINUE
+        if verdict := group.observe(now):
+            context.log_event("failure", step=group.step, **vars(verdict))
+            if not verdict.stops_job:
+                return Decision.START_GENERATION
+            self._end_job("failed", verdict.message, blocking=verdict.cause == "replay")
+            return Decision.CONTINUE
+        committed = group.checkpoints.committed
+        is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
+        is_held = committed is not None and committed.held and not committed.final
+        if group.has_returned:
+            self._end_job("finished")
+        elif self._must_stop and (is_held or not group.is_running):
+            self._end_job("stopped")
+        elif is_held:
+            context.log_event("drain", step=group.step)
+            is_leaving = context.info.process_id in self.draining
+            return Decision.HAND_OVER if is_leaving else Decision.START_GENERATION
+        else:
+            newest = record.get_newest_checkpoint()
+            due = (newest.step if newest else 0) < self._operations.required_step
+            hold = self._must_stop or is_moving
+            group.checkpoints.advance(now, group.reports, self.storage.can_store(), due, hold)
+        return Decision.CONTINUE
+
+    def _form_group(self, now: float) -> None:
+        context, record = self._context, self.record
+        if context.config.target is None or self._must_stop:
+            self._end_job("stopped")
+            return
+        if record.world_size != context.config.workers and record.checkpoints:
+            raise StepmarkError(
+                f"cannot resume with --workers {context.config.workers}: "
+                f"the checkpoint has a worker count of {record.world_size}"
+            )
+        # A pending write may retire the fragments that a restore would read.
+        if self._proposer.pending or self.rewrites.import_count:
+            return
+        if record.world_size != context.config.workers or context.info.process_id in self.draining:
+            return
+        if assignments := self.formation.assign(now, record, self.draining):
+            self.group = Group(
+                context, self._history, now, record, assignments, self._allocate_attempt
+            )
+            context.log_event("assignment", step=self.group.step, workers=record.world_size)
+
+    def _end_job(
+        self,
+        state: Literal["finished", "stopped", "failed"],
+        message: str = "",
+        blocking: bool = False,
+    ) -> None:
+        others = (report.info for report in self._context.registry.coordinators.values())
+        launch_ids = {info.launch_id for info in (self._context.info, *others)}
+        self._outcome = self._outcome or Outcome(
+            state, message, blocking, tuple(sorted(launch_ids))
+        )
+
+    def _list_spares(self) -> list[int]:
+        busy = self.draining.union(self.group.assignments if self.group else ())
+        return [key for key in self._context.registry.agents if key not in busy]
+
+    def _is_restoring(self) -> bool:
+        return self.group is not None and not self.group.is_running
+
+    def _advance_rewrites(self, now: float) -> None:
+        agents = []
+        if not self._is_restoring() and self._outcome is None and self.record.outcome is None:
+            agents = self._list_spares() + list(self.group.assignments if self.group else ())
+        self.rewrites.advance(now, self.record, self.storage, agents)
+
+    def _write_record(self, now: float) -> None:
+        """Propose everything that is ready, in one write."""
+        proposer, nodes, group = self._proposer, self._context.registry.storage, self.group
+        if proposer.pending:
+            return
+        record = self._membership.update_record(self.record, nodes, self.draining)
+        outcome = self.get_outcome() or self._outcome
+        if outcome != record.outcome:
+            finished = record.finished or (outcome is not None and outcome.state == "finished")
+            record = replace(record, outcome=outcome, finished=finished)
+        if not record.checkpoints and self._context.config.workers not in (0, record.world_size):
+            record = replace(record, world_size=self._context.config.workers)
+        if group and outcome is None:
+            updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
+            if updated is not record:
+                record = replace(updated, environment=group.environment)
+        if not self._is_restoring():
+            record = self.rewrites.update_record(record)
+        record = self._operations.update_record(record)
+        has_garbage = self.rewrites.has_garbage or (group and group.checkpoints.has_garbage)
+        if record is self.record and not has_garbage and not proposer.needs_confirming_write(nodes):
+            return
+        self.rewrites.has_garbage = False
+        open_attempts = self.rewrites.list_open_attempts()
+        if group:
+            group.checkpoints.has_garbage = False
+            open_attempts += group.checkpoints.list_open_attempts() if outcome is None else []
+        record = replace(
+            record, next_attempt=self._next_attempt, open_attempts=tuple(open_attempts)
+        )
+        proposer.propose(update_node_names(record, nodes), nodes)
+
+    def _send_directives(self, now: float) -> None:
+        group = self.group
+        committed = group and group.checkpoints.committed
+        inputs = DirectiveInputs(
+            self.record,
+            self.storage,
+            group.assignments if group else {},
+            group.list_restores(now, self._list_spares()) if group else {},
+            {process_id: task.rewrite for process_id, task in self.rewrites.tasks.items()},
+            group.checkpoints.permit if group else None,
+            committed.attempt if committed else 0,
+            self._proposer.coordinators,
+        )
+        self._directives.send(now, inputs)

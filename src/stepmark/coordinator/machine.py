@@ -1,0 +1,168 @@
+"""Decisions of a coordinator. No I/O happens here; time and randomness are inputs.
+
+Messages only update what is known. advance() makes the decisions, in time linear in the cluster.
+"""
+
+import random
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.campaign import Campaign
+from stepmark.coordinator.context import Context, CoordinatorAction
+from stepmark.coordinator.failures import FailureHistory
+from stepmark.coordinator.leader import Decision, Leader
+from stepmark.coordinator.membership import Membership
+from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.registry import Registry, Report
+from stepmark.coordinator.status import add_leader_status, list_nodes
+from stepmark.protocol.config import JobConfig
+from stepmark.protocol.control import (
+    Command,
+    CoordinatorList,
+    CoordinatorReport,
+    JobState,
+    JobStatus,
+    RecordReply,
+)
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent
+from stepmark.quorum.proposer import Phase, Proposer
+from stepmark.quorum.record import Record
+
+CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
+
+
+class CoordinatorMachine:
+    def __init__(
+        self,
+        info: NodeInfo,
+        config: JobConfig,
+        priority: int,
+        rng: random.Random,
+        archived: Record | None = None,
+    ) -> None:
+        self.registry = Registry(config.failure_timeout)
+        self.context = context = Context(info, config, self.registry)
+        self.proposer = Proposer(
+            info.process_id, config.retry_seconds, context.send, config.relay_record
+        )
+        self.proposer.accept_bare_majority = config.accept_bare_majority
+        self.leader: Leader | None = None
+        self._campaign = Campaign(
+            info.process_id, priority, config, self.registry, self.proposer, rng, archived
+        )
+        self._history = FailureHistory()
+        self._membership = Membership(config.failure_timeout)
+        self._operations = Operations(info, self.registry)
+        self._clock: float | None = None
+        self._report_count = 0
+        self._outnumbered_time: float | None = None
+
+    def handle_message(self, now: float, message: CoordinatorMessage) -> bool:
+        """Return whether advance() should be called before the next tick."""
+        self._observe_clock(now)
+        match message:
+            case RecordContent():
+                self.proposer.handle_content(message)
+            case FragmentsConfirmed():
+                if self.leader:
+                    self.leader.handle_confirmation(message)
+            case Command():
+                self._operations.handle_command(message, self.leader is not None)
+            case CoordinatorReport() if message.info.process_id == self.context.info.process_id:
+                return False
+            case _:
+                return self.registry.add_report(now, message)
+        return True
+
+    def handle_disconnect(self, process_id: int) -> None:
+        self.registry.remove_process(process_id)
+
+    def advance(self, now: float) -> list[CoordinatorAction]:
+        """Call at least every config.heartbeat_seconds."""
+        self._observe_clock(now)
+        context, proposer, registry = self.context, self.proposer, self.registry
+        registry.remove_silent_processes(now)
+        addresses = (report.info.address for report in registry.coordinators.values())
+        proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
+        draining = {info.process_id for info in self._operations.list_draining_processes()}
+        is_leaving = context.info.process_id in draining and registry.coordinators.keys() - draining
+        self._campaign.advance(now, may_stand=not is_leaving and not self._is_outnumbered(now))
+        proposer.advance(now, registry.storage)
+        if proposer.phase is Phase.LEADING:
+            self._lead(now)
+        if proposer.phase is not Phase.LEADING:
+            self.leader = None
+        proposer.send_messages(now, registry.storage)
+        actions, context.actions = context.actions, []
+        return actions
+
+    def create_report(self) -> CoordinatorReport:
+        """Return the heartbeat for the other coordinators."""
+        self._report_count += 1
+        return CoordinatorReport(self.context.info, self._report_count, len(self.registry.agents))
+
+    def get_coordinator_list(self) -> CoordinatorList:
+        return CoordinatorList(self.proposer.coordinators)
+
+    def get_record(self) -> RecordReply:
+        record, leader = self.proposer.committed, self.leader
+        if record is None or leader is None:
+            return RecordReply(b"", ())
+        holders = leader.storage.resolve_holders(record, record.node_names)
+        return RecordReply(encode_envelope(record), holders)
+
+    def get_status(self, now: float, include_nodes: bool) -> JobStatus:
+        context, record, campaign = self.context, self.proposer.committed, self._campaign
+        checkpoint = record.get_newest_checkpoint() if record else None
+        missing_quorum = campaign.describe_missing_quorum()
+        state: JobState = "waiting" if missing_quorum else "recovering" if record else "starting"
+        counters = {f"{name}_count": float(n) for name, n in context.event_counts.items()}
+        status = JobStatus(
+            state="failed" if campaign.is_hopeless else state,
+            message=campaign.message,
+            generation=record.version.generation if record else 0,
+            step=checkpoint.step if checkpoint else 0,
+            committed_step=checkpoint.step if checkpoint else 0,
+            workers=record.world_size if record else context.config.workers,
+            last_commit_age_seconds=(
+                now + context.unix_time_offset - checkpoint.unix_time if checkpoint else None
+            ),
+            record_sequence=record.version.sequence if record else 0,
+            is_leader=record is not None and self.proposer.phase is not Phase.STANDBY,
+            coordinators=self.proposer.coordinators,
+            counters=counters | context.gauges,
+            nodes=list_nodes(context, self.leader) if include_nodes else (),
+        )
+        if self.leader is None:
+            return status
+        return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
+
+    def _observe_clock(self, now: float) -> None:
+        tolerance = 2 * self.context.config.heartbeat_seconds
+        if self._clock is not None and now - self._clock > tolerance:
+            self.registry.extend_deadlines(now - self._clock)
+        self._clock = now
+
+    def _is_outnumbered(self, now: float) -> bool:
+        """Whether another coordinator has long reached enough agents while this one has not."""
+        config, registry = self.context.config, self.registry
+        others = max((r.agent_count for r in registry.coordinators.values()), default=0)
+        is_outnumbered = len(registry.agents) < config.workers <= others
+        self._outnumbered_time = (self._outnumbered_time or now) if is_outnumbered else None
+        return now - (self._outnumbered_time or now) > 2 * config.failure_timeout
+
+    def _lead(self, now: float) -> None:
+        context, proposer = self.context, self.proposer
+        if self.leader is None or self.leader.generation != proposer.generation:
+            self.leader = Leader(
+                context, proposer, self._history, self._membership, self._operations
+            )
+            self.registry.job_id = self.leader.record.job_id
+            context.generation = proposer.generation
+            context.log_event("generation", leader=context.info.name)
+        decision = self.leader.advance(now)
+        if decision is Decision.START_GENERATION:
+            proposer.start_generation(proposer.generation + 1)
+        elif decision is Decision.HAND_OVER or self._is_outnumbered(now):
+            proposer.hand_over(self.registry.storage)

@@ -1,0 +1,67 @@
+"""Admits live storage nodes as voters and removes dead ones, through a joint membership."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.placement import choose_parity_count
+from stepmark.protocol.config import MINIMUM_VOTERS
+from stepmark.quorum.proposer import LiveNodes
+from stepmark.quorum.record import Record, has_quorum
+
+ABSENCE_TIMEOUTS = 3
+"""A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
+
+
+class Membership:
+    def __init__(self, failure_timeout: float) -> None:
+        self.recently_absent: frozenset[int] = frozenset()
+        self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
+        self._absence_times: dict[int, float] = {}
+
+    def observe(self, now: float, record: Record, nodes: LiveNodes) -> None:
+        absent = record.node_names.keys() - nodes.keys()
+        self._absence_times = {node: self._absence_times.get(node, now) for node in absent}
+        live_names = {report.info.name for report in nodes.values()} if absent else set()
+        self.recently_absent = frozenset(
+            node
+            for node, time in self._absence_times.items()
+            if now - time < self._grace_seconds and record.node_names[node] not in live_names
+        )
+
+    def update_record(self, record: Record, nodes: LiveNodes, draining: Collection[int]) -> Record:
+        """Apply the next step of a membership change. record's membership must be committed."""
+        if record.next_voters:
+            return replace(record, voters=record.next_voters, next_voters=())
+        voters = set(record.voters)
+        target = voters & self.recently_absent
+        target.update(
+            node
+            for node, report in nodes.items()
+            if report.disk_is_healthy
+            and report.info.process_id not in draining
+            and (report.confirmed or node in voters)
+        )
+        if target == voters:
+            return record
+        leaving = sorted(voters - target, key=lambda node: (node not in nodes, node))
+        target.update(leaving[: max(0, MINIMUM_VOTERS - len(target))])
+        joint = replace(
+            record,
+            next_voters=tuple(sorted(target)),
+            parity_count=max(record.parity_count, choose_parity_count(nodes.values())),
+        )
+        votes = {node: report.confirmed for node, report in nodes.items() if report.disk_is_healthy}
+        return joint if target != voters and has_quorum(joint, votes) else record
+
+
+def update_node_names(record: Record, nodes: LiveNodes) -> Record:
+    """Keep the name of every voter and holder, and no other."""
+    node_ids = {*record.voters, *record.next_voters}
+    for stored in record.iterate_objects():
+        node_ids.update(stored.holders)
+    names = {
+        node: nodes[node].info.name if node in nodes else record.node_names[node]
+        for node in sorted(node_ids)
+    }
+    return replace(record, node_names=names)

@@ -1,0 +1,115 @@
+"""The I/O layer of a coordinator."""
+
+import asyncio
+import logging
+import random
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from stepmark.coordinator.context import LogEvent
+from stepmark.coordinator.machine import CoordinatorMachine, CoordinatorMessage
+from stepmark.coordinator.registry import Report
+from stepmark.protocol.config import EVENT_LOG_NAME, NodeConfig
+from stepmark.protocol.control import (
+    CoordinatorList,
+    CoordinatorReport,
+    RecordRequest,
+    StatusRequest,
+)
+from stepmark.quorum.messages import NodeInfo
+from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
+
+ADVANCE_GAP_FACTOR = 3
+"""The wait after each advance(), as a multiple of its duration, so that reports are batched."""
+Request = CoordinatorMessage | StatusRequest | RecordRequest
+_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+logger = logging.getLogger(__name__)
+
+
+class CoordinatorNode:
+    def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
+        self._config = config
+        self._tasks = tasks
+        Path(config.data_dir).mkdir(parents=True, exist_ok=True)
+        archived = None
+        if config.job.create and config.job.archive_url:
+            from stepmark.parts.archive import read_archive_record  # Slow to import.
+
+            archived = read_archive_record(config.job.archive_url)
+        priority = config.coordinators.index(config.address)
+        self._machine = CoordinatorMachine(info, config.job, priority, random.Random(), archived)
+        self._channels: dict[int, Channel] = {}
+        self._wake = asyncio.Event()
+        self._event_writer = ThreadPoolExecutor(1)
+        self._links: CoordinatorLinks[CoordinatorList] = CoordinatorLinks(
+            tasks,
+            config.coordinators,
+            config.credentials,
+            config.job.failure_timeout,
+            msgspec.msgpack.Decoder(CoordinatorList),
+            lambda message, _: self._links.add_addresses(message.coordinators),
+            lambda channel, _: channel.send(self._machine.create_report()),
+        )
+
+    async def run(self, listener: socket.socket) -> None:
+        await serve_channels(listener, self._config.credentials, self._serve)
+        self._tasks.create_task(self._send_heartbeats())
+        while True:
+            self._wake.clear()
+            start_time = time.monotonic()
+            self._advance(start_time)
+            await asyncio.sleep(min(0.05, ADVANCE_GAP_FACTOR * (time.monotonic() - start_time)))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(min(0.1, self._config.job.heartbeat_seconds)):
+                    await self._wake.wait()
+
+    def close(self) -> None:
+        self._event_writer.shutdown()
+
+    def _advance(self, now: float) -> None:
+        self._machine.context.unix_time_offset = time.time() - now
+        for action in self._machine.advance(now):
+            if isinstance(action, LogEvent):
+                entry = {"time": time.time(), "event": action.name}
+                self._event_writer.submit(self._append_event, entry | action.fields)
+            elif channel := self._channels.get(action.process_id):
+                channel.send(action.message)
+
+    def _append_event(self, entry: dict[str, object]) -> None:
+        try:
+            with (Path(self._config.run_dir) / EVENT_LOG_NAME).open("ab") as log:
+                log.write(msgspec.json.encode(entry) + b"\n")
+        except OSError as error:
+            logger.warning("cannot write the event log: %s", error)
+
+    async def _send_heartbeats(self) -> None:
+        while True:
+            await asyncio.sleep(self._config.job.retry_seconds)
+            self._links.publish(self._machine.create_report())
+
+    async def _serve(self, channel: Channel) -> None:
+        machine, process_id = self._machine, None
+        async for message in channel.iterate(_DECODER):
+            now = time.monotonic()
+            if isinstance(message, StatusRequest):
+                channel.send(machine.get_status(now, message.include_nodes))
+            elif isinstance(message, RecordRequest):
+                channel.send(machine.get_record())
+            else:
+                if process_id is None and isinstance(message, Report):
+                    process_id = message.info.process_id
+                    self._channels[process_id] = channel
+                if machine.handle_message(now, message):
+                    self._wake.set()
+                if isinstance(message, CoordinatorReport):
+                    self._links.add_addresses([message.info.address])
+                    channel.send(machine.get_coordinator_list())
+        if process_id is not None and self._channels.get(process_id) is channel:
+            del self._channels[process_id]
+            machine.handle_disconnect(process_id)
+            self._wake.set()

@@ -1,0 +1,87 @@
+"""Operator requests. Every coordinator keeps them, so that they survive a failover."""
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.placement import count_domains
+from stepmark.coordinator.registry import Registry
+from stepmark.protocol.config import MINIMUM_VOTERS
+from stepmark.protocol.control import Command
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import Outcome, Record, truncate_output
+
+
+class Operations:
+    def __init__(self, info: NodeInfo, registry: Registry) -> None:
+        self.stop_requested = False
+        self.required_step = 0
+        """A checkpoint is due until one at or after this step has committed."""
+        self._info = info
+        self._registry = registry
+        self._draining: set[tuple[int, str]] = set()
+        self._edits: list[Command] = []
+
+    def handle_command(self, command: Command, is_leader: bool) -> None:
+        match command.action:
+            case "stop":
+                self.stop_requested = True
+            case "checkpoint":
+                self.required_step = max(self.required_step, command.step)
+            case "drain":
+                self._draining.update(
+                    (info.launch_id, info.machine)
+                    for info in self._list_processes()
+                    if info.machine == command.machine
+                )
+            case _ if is_leader and command not in self._edits:
+                self._edits.append(command)
+
+    def list_draining_processes(self) -> list[NodeInfo]:
+        if not self._draining:
+            return []
+        return [i for i in self._list_processes() if (i.launch_id, i.machine) in self._draining]
+
+    def can_continue_without(self, process_ids: set[int], record: Record) -> bool:
+        registry = self._registry
+        storage = [r for r in registry.storage.values() if r.info.process_id not in process_ids]
+        coordinators = {self._info.process_id, *registry.coordinators} - process_ids
+        loses_agent = not process_ids.isdisjoint(registry.agents)
+        return (
+            bool(coordinators)
+            and (len(registry.agents.keys() - process_ids) >= record.world_size or not loses_agent)
+            and count_domains(storage) > record.parity_count
+            and len(storage) >= MINIMUM_VOTERS - 1
+        )
+
+    def update_record(self, record: Record) -> Record:
+        """Apply the queued edits of checkpoints. The caller must propose the result."""
+        edits, self._edits = self._edits, []
+        for edit in edits:
+            steps = [checkpoint.step for checkpoint in record.checkpoints]
+            if edit.step not in steps:
+                continue
+            index = steps.index(edit.step)
+            if edit.action != "rollback":
+                checkpoints = list(record.checkpoints)
+                checkpoints[index] = replace(checkpoints[index], pinned=edit.action == "pin")
+                record = replace(record, checkpoints=tuple(checkpoints))
+            elif record.outcome and steps[-1] == edit.newest_step:
+                record = _roll_back(record, index, record.outcome)
+        return record
+
+    def _list_processes(self) -> list[NodeInfo]:
+        return [self._info, *self._registry.list_processes()]
+
+
+def _roll_back(record: Record, index: int, outcome: Outcome) -> Record:
+    target = record.checkpoints[index]
+    outputs = {
+        rank: truncate_output(segments, target.parts[rank].output_size)
+        for rank, segments in record.outputs.items()
+    }
+    return replace(
+        record,
+        checkpoints=record.checkpoints[: index + 1],
+        outputs=outputs,
+        finished=False,
+        outcome=Outcome("stopped", f"rolled back to step {target.step}", False, outcome.launch_ids),
+    )

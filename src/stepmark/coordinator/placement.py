@@ -1,0 +1,95 @@
+"""Where fragments may go, and which stored fragments are available."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+
+from stepmark.protocol.agent import Holder, Placement
+from stepmark.protocol.text import get_natural_order
+from stepmark.quorum.messages import StorageReport
+from stepmark.quorum.proposer import LiveNodes
+from stepmark.quorum.record import Record, StoredObject
+
+REDIRECT_CANDIDATES = 2
+
+
+def count_domains(reports: Iterable[StorageReport]) -> int:
+    return len({report.info.failure_domain for report in reports})
+
+
+def choose_parity_count(reports: Iterable[StorageReport]) -> int:
+    return 2 if count_domains(reports) >= 5 else 1
+
+
+class StorageMap:
+    """A view of the live storage nodes. It is rebuilt when they change."""
+
+    def __init__(
+        self, nodes: LiveNodes, draining: Collection[int], parity_count: int, data_fragments: int
+    ) -> None:
+        self.parity_count = parity_count
+        self._nodes = dict(nodes)
+        self._nodes_by_name = {report.info.name: report for report in nodes.values()}
+        self._missing = {(node, key) for node, r in nodes.items() for key in r.missing_keys}
+        self._usable = {
+            node
+            for node, report in nodes.items()
+            if report.disk_is_healthy and report.info.process_id not in draining
+        }
+        by_domain: dict[str, list[StorageReport]] = defaultdict(list)
+        for report in sorted(nodes.values(), key=lambda r: get_natural_order(r.info.name)):
+            if report.node_id in self._usable and report.confirmed:
+                by_domain[report.info.failure_domain].append(report)
+        # Neighbours on the ring are in different domains, and change only near a failed node.
+        rows = itertools.zip_longest(*by_domain.values())
+        self._ring = [report for row in rows for report in row if report]
+        self._machine_indexes = {r.info.machine: index for index, r in enumerate(self._ring)}
+        self.domain_count = len(by_domain)
+        self._width = min(self.domain_count, data_fragments + parity_count + REDIRECT_CANDIDATES)
+        self._placements: dict[tuple[int, bool], Placement] = {}
+
+    def can_store(self) -> bool:
+        return self.domain_count > self.parity_count
+
+    def get_placement(self, machine: str, ring_fraction: float) -> Placement:
+        """Start at the machine's own storage node if it has one, else at ring_fraction."""
+        start = self._machine_indexes.get(machine, int(ring_fraction * len(self._ring)))
+        is_local = machine in self._machine_indexes
+        if (start, is_local) not in self._placements:
+            candidates: dict[str, Holder] = {}
+            for offset in range(len(self._ring)):
+                report = self._ring[(start + offset) % len(self._ring)]
+                holder = Holder(report.node_id, report.info.name, report.info.address)
+                candidates.setdefault(report.info.failure_domain, holder)
+                if len(candidates) == self._width:
+                    break
+            local_node_id = self._ring[start].node_id if is_local else 0
+            self._placements[start, is_local] = Placement(
+                tuple(candidates.values()), self.parity_count, local_node_id
+            )
+        return self._placements[start, is_local]
+
+    def resolve_holders(self, record: Record, node_ids: Iterable[int]) -> tuple[Holder, ...]:
+        """A node that lost its identity answers for it: with the fragment, or that it is lost."""
+        holders = []
+        for node_id in dict.fromkeys(node_ids):
+            name = record.node_names[node_id]
+            report = self._nodes.get(node_id) or self._nodes_by_name.get(name)
+            holders.append(Holder(node_id, name, report.info.address if report else None))
+        return tuple(holders)
+
+    def get_redundancy(self, stored: StoredObject, assumed_live: Collection[int] = ()) -> int:
+        """Return how many more holders of stored may fail. It is negative if too few remain."""
+        intact_count = sum(
+            (node in self._usable and (node, stored.key) not in self._missing)
+            or node in assumed_live
+            for node in stored.holders
+        )
+        return intact_count - stored.data_count
+
+    def may_be_readable(self, record: Record, stored: StoredObject) -> bool:
+        holders = self.resolve_holders(record, stored.holders)
+        readable = [
+            h for h in holders if h.address and (h.node_id, stored.key) not in self._missing
+        ]
+        return len(readable) >= stored.data_count

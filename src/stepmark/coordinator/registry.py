@@ -1,0 +1,104 @@
+"""The latest report of every live process."""
+
+from collections import Counter
+
+from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.control import CoordinatorReport
+from stepmark.quorum.messages import NodeInfo, StorageReport
+
+Report = StorageReport | AgentReport | CoordinatorReport
+
+
+class Registry:
+    def __init__(self, failure_timeout: float) -> None:
+        self.storage: dict[int, StorageReport] = {}
+        """By node identity. Nodes that hold another job are left out."""
+        self.agents: dict[int, AgentReport] = {}
+        self.coordinators: dict[int, CoordinatorReport] = {}
+        self.storage_revision = 0
+        """Grows when a change affects where fragments are, or may be put."""
+        self.job_id = 0
+        self._failure_timeout = failure_timeout
+        self._reports: dict[int, Report] = {}
+        self._report_times: dict[int, float] = {}
+
+    def add_report(self, now: float, report: Report) -> bool:
+        """Return whether the report calls for a decision before the next tick."""
+        process_id = report.info.process_id
+        previous = self._reports.get(process_id)
+        if previous and previous.counter >= report.counter:
+            return False
+        self._reports[process_id] = report
+        self._report_times[process_id] = now
+        if isinstance(report, StorageReport):
+            return self._add_storage_report(report)
+        if isinstance(report, CoordinatorReport):
+            self.coordinators[process_id] = report
+            return previous is None
+        self.agents[process_id] = report
+        return not isinstance(previous, AgentReport) or _summarize(previous) != _summarize(report)
+
+    def remove_process(self, process_id: int) -> None:
+        report = self._reports.pop(process_id, None)
+        self._report_times.pop(process_id, None)
+        self.agents.pop(process_id, None)
+        self.coordinators.pop(process_id, None)
+        if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
+            del self.storage[report.node_id]
+            self.storage_revision += 1
+
+    def remove_silent_processes(self, now: float) -> None:
+        deadline = now - self._failure_timeout
+        for process_id in [key for key, time in self._report_times.items() if time < deadline]:
+            self.remove_process(process_id)
+
+    def extend_deadlines(self, seconds: float) -> None:
+        """Discount time in which this process was paused and could hear nobody."""
+        for process_id in self._report_times:
+            self._report_times[process_id] += seconds
+
+    def get_silence_seconds(self, now: float, process_id: int) -> float:
+        return now - self._report_times[process_id]
+
+    def list_processes(self) -> list[NodeInfo]:
+        return [report.info for report in self._reports.values()]
+
+    def select_most_common_job(self) -> None:
+        """Before this coordinator has led, follow the job that most storage nodes hold."""
+        reports = [r for r in self._reports.values() if isinstance(r, StorageReport)]
+        counts = Counter(report.job_id for report in reports if report.job_id)
+        if counts and counts[self.job_id] < max(counts.values()):
+            self.job_id = counts.most_common(1)[0][0]
+            self.storage = {r.node_id: r for r in reports if r.job_id in (0, self.job_id)}
+            self.storage_revision += 1
+
+    def _add_storage_report(self, report: StorageReport) -> bool:
+        if report.job_id not in (0, self.job_id) and self.job_id:
+            self.storage.pop(report.node_id, None)
+            return False
+        previous = self.storage.get(report.node_id)
+        self.storage[report.node_id] = report
+        if previous is None or _get_availability(previous) != _get_availability(report):
+            self.storage_revision += 1
+            return True
+        return _get_vote(previous) != _get_vote(report)
+
+
+def _get_availability(report: StorageReport) -> tuple[object, ...]:
+    return report.info.process_id, report.confirmed, report.disk_is_healthy, report.missing_keys
+
+
+def _get_vote(report: StorageReport) -> tuple[object, ...]:
+    return report.promised_generation, report.accepted, report.probe, report.leader_is_silent
+
+
+def _summarize(report: AgentReport) -> tuple[object, ...]:
+    return (
+        report.worker_is_ready,
+        report.load_error,
+        report.progress.generation,
+        report.progress.activity,
+        report.failure,
+        report.upload and (report.upload.prepared is None, report.upload.error),
+        report.rewrite is None,
+    )

@@ -1,0 +1,175 @@
+"""Repair of damaged objects, compaction of output, and import from an archive.
+
+All three are one operation: an agent reads objects and stores them again under a new key, and
+a commit then replaces the old objects with the new one.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.confirmation import HolderConfirmation
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.placement import StorageMap
+from stepmark.errors import StepmarkError
+from stepmark.protocol.agent import Rewrite
+from stepmark.quorum.record import ObjectKey, OutputSegment, Record, StoredObject
+
+MERGE_COUNT = 8
+MAX_MERGED_BYTES = 1 << 30
+IMPORT_FAILURE_LIMIT = 3
+
+Plan = tuple[tuple[StoredObject, ...], tuple[int, ...]]
+"""The sources of a rewrite, and the bytes to take from each."""
+
+
+@dataclass
+class _Task:
+    rewrite: Rewrite
+    start_time: float
+    stored: StoredObject | None = None
+    confirmation: HolderConfirmation | None = None
+    is_ready: bool = False
+
+
+class Rewrites:
+    def __init__(
+        self, context: Context, generation: int, allocate_attempt: Callable[[], int]
+    ) -> None:
+        self.tasks: dict[int, _Task] = {}
+        """By the process id of the agent."""
+        self.has_garbage = False
+        self.redundancy: int | None = None
+        self.import_count = 0
+        self._context = context
+        self._generation = generation
+        self._allocate_attempt = allocate_attempt
+        self._plans: list[Plan] = []
+        self._live_keys: set[ObjectKey] = set()
+        self._planned_for: tuple[object, ...] = ()
+        self._retry_times: dict[ObjectKey, float] = {}
+        self._failure_counts: Counter[ObjectKey] = Counter()
+
+    def plan(self, record: Record, storage: StorageMap, recently_absent: Collection[int]) -> None:
+        if self._planned_for == (inputs := (record.version, storage, recently_absent)):
+            return
+        self._planned_for = inputs
+        objects = {stored.key: stored for stored in record.iterate_objects()}
+        self._live_keys = set(objects)
+        self._retry_times = {key: t for key, t in self._retry_times.items() if key in objects}
+        self._failure_counts = Counter(
+            {key: self._failure_counts[key] for key in self._retry_times}
+        )
+        redundancies = {key: storage.get_redundancy(stored) for key, stored in objects.items()}
+        self.redundancy = min(redundancies.values(), default=None)
+        self.import_count = sum(not stored.holders for stored in objects.values())
+        damaged = [
+            stored
+            for key, stored in objects.items()
+            if redundancies[key] < storage.parity_count
+            and storage.get_redundancy(stored, recently_absent) < storage.parity_count
+            and (not stored.holders or storage.may_be_readable(record, stored))
+        ]
+        damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
+        self._plans = [((stored,), (stored.size,)) for stored in damaged]
+        for segments in () if self.import_count else record.outputs.values():
+            if merged := find_segments_to_merge(segments):
+                self._plans.append((tuple(s.stored for s in merged), tuple(s.size for s in merged)))
+
+    def advance(self, now: float, record: Record, storage: StorageMap, agents: list[int]) -> None:
+        """agents lists the process ids that may get a task, in order of preference."""
+        for process_id, task in list(self.tasks.items()):
+            if error := self._advance_task(now, process_id, task):
+                self._fail(now, process_id, error)
+        if not self._plans or not storage.can_store():
+            return
+        limit = len(agents) if self.import_count else max(2, len(agents) // 8)
+        idle_agents = [
+            process_id for process_id in reversed(agents) if process_id not in self.tasks
+        ]
+        busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
+        for sources, sizes in self._plans:
+            if not idle_agents or len(self.tasks) >= limit:
+                break
+            if any(s.key in busy or now < self._retry_times.get(s.key, now) for s in sources):
+                continue
+            busy.update(source.key for source in sources)
+            key = ObjectKey(self._generation, self._allocate_attempt(), *sources[0].key[2:])
+            holders = storage.resolve_holders(record, (n for s in sources for n in s.holders))
+            rewrite = Rewrite(key, sources, sizes, holders, record.archive_url)
+            self.tasks[idle_agents.pop()] = _Task(rewrite, now)
+
+    def update_record(self, record: Record) -> Record:
+        """Apply the finished tasks. The caller must propose the result."""
+        replacements: dict[ObjectKey, StoredObject] = {}
+        for process_id, task in list(self.tasks.items()):
+            if not task.is_ready or task.stored is None:
+                continue
+            del self.tasks[process_id]
+            self.has_garbage = True
+            if len(task.rewrite.sources) == 1:
+                replacements[task.rewrite.sources[0].key] = task.stored
+            else:
+                record = _apply_merge(record, task.rewrite, task.stored)
+            key, source_count = task.stored.key, len(task.rewrite.sources)
+            self._context.log_event("rewrite", rank=key.rank, kind=key.kind, sources=source_count)
+        return record.replace_objects(replacements) if replacements else record
+
+    def list_open_attempts(self) -> list[int]:
+        return [task.rewrite.key.attempt for task in self.tasks.values()]
+
+    def _advance_task(self, now: float, process_id: int, task: _Task) -> str | None:
+        report, key = self._context.registry.agents.get(process_id), task.rewrite.key
+        if not self._live_keys.issuperset(source.key for source in task.rewrite.sources):
+            return "the object was retired"
+        if task.confirmation is None:
+            if report is None:
+                return "the agent failed"
+            if report.rewrite is None or report.rewrite.key != key:
+                return None
+            if (stored := report.rewrite.stored) is None:
+                return report.rewrite.error
+            task.stored = stored
+            task.confirmation = HolderConfirmation(self._context, *key[:2], [stored])
+        task.is_ready = task.confirmation.advance(now)
+        return task.confirmation.error
+
+    def _fail(self, now: float, process_id: int, error: str) -> None:
+        source = self.tasks.pop(process_id).rewrite.sources[0]
+        self.has_garbage = True
+        if source.key not in self._live_keys:
+            return
+        self._failure_counts[source.key] += 1
+        failure_count = self._failure_counts[source.key]
+        delay = self._context.config.retry_seconds * 2 ** min(failure_count, 8)
+        self._retry_times[source.key] = now + delay
+        self._context.log_event("rewrite_failed", rank=source.key.rank, message=error)
+        if not source.holders and failure_count >= IMPORT_FAILURE_LIMIT:
+            raise StepmarkError(f"cannot import the archive: {error}")
+
+
+def find_segments_to_merge(segments: tuple[OutputSegment, ...]) -> tuple[OutputSegment, ...]:
+    """Size-tiered compaction, which keeps the count of segments logarithmic in their bytes.
+
+    The last segment is left out, because the next checkpoint may replace it.
+    """
+    for start in range(len(segments) - MERGE_COUNT):
+        window = segments[start : start + MERGE_COUNT]
+        total = sum(segment.size for segment in window)
+        if 3 * window[0].size <= total <= MAX_MERGED_BYTES:
+            return window
+    return ()
+
+
+def _apply_merge(record: Record, rewrite: Rewrite, stored: StoredObject) -> Record:
+    rank, count = stored.key.rank, len(rewrite.sources)
+    segments = record.outputs[rank]
+    expected = list(zip(rewrite.sources, rewrite.sizes, strict=True))
+    for start in range(len(segments)):
+        if [(s.stored, s.size) for s in segments[start : start + count]] == expected:
+            merged = OutputSegment(segments[start].offset, stored.size, stored)
+            segments = (*segments[:start], merged, *segments[start + count :])
+            return replace(record, outputs={**record.outputs, rank: segments})
+    return record

@@ -1,0 +1,101 @@
+"""What a coordinator tells commands and launchers about the job."""
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.leader import Leader
+from stepmark.protocol.config import Role
+from stepmark.protocol.control import JobState, JobStatus, NodeStatus
+from stepmark.protocol.text import get_natural_order, join_names
+from stepmark.quorum.messages import NodeInfo
+
+
+def add_leader_status(status: JobStatus, now: float, context: Context, leader: Leader) -> JobStatus:
+    """status.message names the missing storage nodes if there is no quorum."""
+    group = leader.group
+    state, message = _get_state(leader, status.message)
+    processes = [context.info, *context.registry.list_processes()] if leader.draining else []
+    draining = [info for info in processes if info.process_id in leader.draining]
+    busy = _list_busy_processes(context, leader) if draining else set()
+    machines = {info.machine for info in draining}
+    busy_machines = {info.machine for info in draining if info.process_id in busy}
+    return replace(
+        status,
+        state=state,
+        message=message,
+        is_leader=True,
+        step=max(status.step, group.step if group and state != "stopped" else 0),
+        committed_step=0 if leader.rewrites.import_count else status.committed_step,
+        step_count=group.step_count if group else None,
+        seconds_left=group.get_seconds_left(now) if group else None,
+        checkpoint_interval_seconds=group.checkpoints.get_interval_seconds() if group else None,
+        redundancy=leader.rewrites.redundancy,
+        waiting_for_ranks=group.detector.lagging_ranks if group else (),
+        draining=tuple(sorted(busy_machines)),
+        drained=tuple(sorted(machines - busy_machines)),
+    )
+
+
+def list_nodes(context: Context, leader: Leader | None) -> tuple[NodeStatus, ...]:
+    registry = context.registry
+    assignments = leader.group.assignments if leader and leader.group else {}
+    voters = set(leader.record.voters) if leader else set()
+    nodes = [_describe_node("coordinator", context.info, leader=leader is not None)]
+    nodes += [_describe_node("coordinator", r.info) for r in registry.coordinators.values()]
+    nodes += [
+        _describe_node("storage", r.info, voter=n in voters) for n, r in registry.storage.items()
+    ]
+    nodes += [
+        _describe_node("agent", report.info, assignments[key].rank if key in assignments else None)
+        for key, report in registry.agents.items()
+    ]
+    return tuple(sorted(nodes, key=lambda node: (node.role, get_natural_order(node.name))))
+
+
+def _describe_node(
+    role: Role, info: NodeInfo, rank: int | None = None, leader: bool = False, voter: bool = False
+) -> NodeStatus:
+    return NodeStatus(
+        role, info.name, info.machine, info.pid, info.data_dir, info.address, rank, leader, voter
+    )
+
+
+def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
+    group, storage = leader.group, leader.storage
+    if outcome := leader.get_outcome():
+        return outcome.state, outcome.message
+    if quorum_message:
+        return "waiting", quorum_message
+    preparing: JobState = "recovering" if leader.record.checkpoints else "starting"
+    if leader.rewrites.import_count:
+        return "starting", f"importing the archive: {leader.rewrites.import_count} objects are left"
+    if group is None:
+        return (
+            ("waiting", leader.formation.message) if leader.formation.message else (preparing, "")
+        )
+    if not group.is_running:
+        blocked = [r.notice for r in group.reports if r.notice and r.restoring]
+        notice = next((report.notice for report in group.reports if report.notice), "")
+        return ("waiting", blocked[0]) if blocked else (preparing, notice)
+    if not storage.can_store():
+        return "running", (
+            f"checkpoints need {storage.parity_count + 1} failure domains, "
+            f"and {storage.domain_count} are up"
+        )
+    if ranks := group.detector.lagging_ranks:
+        return "running", f"waiting for rank {join_names(ranks)}"
+    return "running", group.checkpoints.last_error
+
+
+def _list_busy_processes(context: Context, leader: Leader) -> set[int]:
+    """Return the processes that the job still depends on."""
+    record, nodes = leader.record, context.registry.storage
+    needed = {node for stored in record.iterate_objects() for node in stored.holders}
+    remaining = [r for r in nodes.values() if r.info.process_id not in leader.draining]
+    if len(remaining) > 2:  # Otherwise the node keeps its vote, as a voter that is down.
+        needed.update(record.voters, record.next_voters)
+    return {
+        context.info.process_id,
+        *(leader.group.assignments if leader.group else ()),
+        *(nodes[node].info.process_id for node in needed if node in nodes),
+    }

@@ -1,0 +1,175 @@
+"""Runs the nodes of this machine until the job has ended."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from stepmark.errors import UsageError
+from stepmark.launch.plan import LaunchPlan
+from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
+from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
+from stepmark.reader.client import ControlClient
+from stepmark.reader.run_directory import CREATED_NAME
+from stepmark.storage.files import replace_file
+
+POLL_SECONDS = 0.05
+LINGER_SECONDS = 30.0
+"""How long a coordinator waits for the other machines to learn that the job has ended."""
+
+
+class Observer(Protocol):
+    def show_status(self, status: JobStatus) -> None: ...
+
+    def show_log_line(self, line: bytes) -> None:
+        """Called in a background thread."""
+
+
+class SilentObserver:
+    def show_status(self, status: JobStatus) -> None:
+        pass
+
+    def show_log_line(self, line: bytes) -> None:
+        pass
+
+
+class _StatusPoller:
+    """Polls in a thread, so that a silent coordinator does not delay the restart of a node."""
+
+    def __init__(self, plan: LaunchPlan) -> None:
+        self.status: JobStatus | None = None
+        self.commands: Sequence[Command] = ()
+        self.include_nodes = False
+        self.client = ControlClient(plan.coordinators, plan.credentials)
+        self._interval = max(POLL_SECONDS, plan.job.heartbeat_seconds * 2 if plan.machine else 0)
+        self._closed = threading.Event()
+        threading.Thread(target=self._poll, daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+
+    def _poll(self) -> None:
+        while not self._closed.wait(self._interval):
+            self.status = self.client.get_status(self.include_nodes, self.commands)
+        self.client.close()
+
+
+def run_launch(
+    plan: LaunchPlan,
+    observer: Observer,
+    keep_serving: bool = False,
+    serve: Callable[[], None] | None = None,
+) -> JobStatus:
+    """Return the final status. SIGTERM stops a local job, and drains one machine of many.
+
+    After the job, storage nodes and coordinators run on while serve is called, and with
+    keep_serving until SIGTERM.
+    """
+    is_terminating = threading.Event()
+    with (
+        _forward_logs(observer) as log_descriptor,
+        closing(_StatusPoller(plan)) as poller,
+        _handle_sigterm(is_terminating.set),
+    ):
+        supervisor = Supervisor(plan.nodes, log_descriptor)
+        exit_timeout = 0.0
+        try:
+            status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
+            poller.commands = ()
+            supervisor.stop(["agent"])
+            if serve:
+                serve()
+            if keep_serving:
+                observer.show_status(status)
+            while keep_serving and not is_terminating.is_set():
+                supervisor.poll(POLL_SECONDS)
+            if plan.machine and plan.machine not in status.drained and not keep_serving:
+                supervisor.stop(["storage"])
+                _linger(plan, supervisor, poller)
+            exit_timeout = EXIT_TIMEOUT_SECONDS
+        finally:
+            supervisor.stop(["agent", "coordinator", "storage"], exit_timeout)
+    return status
+
+
+def _wait_for_end(
+    plan: LaunchPlan,
+    supervisor: Supervisor,
+    poller: _StatusPoller,
+    observer: Observer,
+    is_terminating: threading.Event,
+) -> JobStatus:
+    is_created = False
+    start_time = progress_time = time.monotonic()
+    while True:
+        supervisor.poll(POLL_SECONDS)
+        status = poller.status
+        if is_terminating.is_set():
+            poller.commands = [
+                Command("drain", machine=plan.machine) if plan.machine else Command("stop")
+            ]
+        if not is_terminating.is_set() or (
+            status and status.is_leader and status.state != "waiting"
+        ):
+            progress_time = time.monotonic()
+        elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
+            message = "no checkpoint could be committed after SIGTERM"
+            return replace(status or JobStatus(state="stopped"), state="stopped", message=message)
+        if status is None:
+            if (error := poller.client.authentication_error) and not is_created:
+                raise UsageError(error)
+            if not is_created and time.monotonic() - start_time > plan.job.failure_timeout:
+                observer.show_status(JobStatus(state="waiting", message="no coordinator answers"))
+            continue
+        if status.generation and not is_created:
+            replace_file(plan.run_dir / CREATED_NAME, b"")
+            supervisor.forbid_creation()
+            is_created = True
+        if plan.machine in status.drained:
+            return replace(status, state="stopped", message=f"machine {plan.machine} is drained")
+        if status.state in FINAL_STATES:
+            return status
+        observer.show_status(status)
+
+
+def _linger(plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller) -> None:
+    """A machine ends its agents and storage node once it has seen the final state."""
+    poller.include_nodes = True
+    deadline = time.monotonic() + LINGER_SECONDS
+    while any(node.role == "coordinator" for node in plan.nodes) and time.monotonic() < deadline:
+        if poller.status and {node.role for node in poller.status.nodes} == {"coordinator"}:
+            return
+        supervisor.poll(POLL_SECONDS)
+
+
+@contextmanager
+def _handle_sigterm(handle: Callable[[], None]) -> Iterator[None]:
+    previous = signal.signal(signal.SIGTERM, lambda *_: handle())
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGTERM, previous)
+
+
+@contextmanager
+def _forward_logs(observer: Observer) -> Iterator[int]:
+    """Yield the descriptor that all nodes print to."""
+    read_descriptor, write_descriptor = os.pipe()
+
+    def forward() -> None:
+        with open(read_descriptor, "rb") as pipe:
+            for line in pipe:
+                observer.show_log_line(line)
+
+    thread = threading.Thread(target=forward, daemon=True)
+    thread.start()
+    try:
+        yield write_descriptor
+    finally:
+        os.close(write_descriptor)
+        thread.join(1.0)

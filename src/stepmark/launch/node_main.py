@@ -1,0 +1,89 @@
+"""Entry point of a storage node, coordinator or agent.
+
+Standard input delivers the NodeConfig, which holds the token. Its end tells the node to exit.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+import socket
+import sys
+from collections.abc import Callable
+from typing import Protocol
+
+import msgspec
+
+from stepmark.errors import StepmarkError
+from stepmark.protocol.config import NodeConfig, Role
+from stepmark.protocol.process import bind_to_parent
+from stepmark.quorum.messages import NodeInfo
+from stepmark.transport.sockets import receive_message
+
+PERMANENT_FAILURE_EXIT_CODE = os.EX_CONFIG
+
+
+class Node(Protocol):
+    async def run(self, listener: socket.socket) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class _Shutdown(Exception):
+    """Cancels the node's other tasks."""
+
+
+def _import_node_class(role: Role) -> Callable[[NodeConfig, NodeInfo, asyncio.TaskGroup], Node]:
+    if role == "storage":
+        from stepmark.storage.node import StorageNode
+
+        return StorageNode
+    if role == "coordinator":
+        from stepmark.coordinator.node import CoordinatorNode
+
+        return CoordinatorNode
+    from stepmark.agent.node import AgentNode
+
+    return AgentNode
+
+
+async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
+    info = NodeInfo(
+        1 + secrets.randbits(62),
+        config.launch_id,
+        config.name,
+        config.machine,
+        config.failure_domain,
+        config.address,
+        os.getpid(),
+        config.data_dir,
+    )
+    exit_code = 0
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            node = _import_node_class(config.role)(config, info, tasks)
+            tasks.create_task(node.run(socket.socket(fileno=config.listener_descriptor)))
+            launcher.setblocking(False)
+            await asyncio.get_running_loop().sock_recv(launcher, 1)
+            raise _Shutdown
+    except* _Shutdown:
+        await asyncio.to_thread(node.close)
+    except* StepmarkError as errors:
+        logging.error("%s", errors.exceptions[0])
+        exit_code = PERMANENT_FAILURE_EXIT_CODE
+    except* Exception:
+        logging.exception("the node failed, and will be restarted")
+        exit_code = 1
+    os._exit(exit_code)  # Transfer threads may be blocked on a silent peer.
+
+
+def main() -> None:
+    bind_to_parent()
+    launcher = socket.socket(fileno=sys.stdin.fileno())
+    config = receive_message(launcher, msgspec.msgpack.Decoder(NodeConfig))
+    logging.basicConfig(format=f"[{config.name.replace('%', '%%')}] %(message)s")
+    asyncio.run(_run_node(config, launcher))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,169 @@
+"""Decides which nodes run on this machine, and reserves their directory and ports."""
+
+import os
+import resource
+import secrets
+import socket
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from stepmark.errors import UsageError
+from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
+from stepmark.reader.run_directory import (
+    CREATED_NAME,
+    TOKEN_NAME,
+    list_storage_directories,
+    read_token,
+    write_launch_info,
+)
+from stepmark.storage.files import create_directory, lock_directory, replace_file
+from stepmark.transport.handshake import Credentials, TlsFiles
+from stepmark.transport.sockets import Address, create_listener
+
+LOOPBACK = "127.0.0.1"
+MAX_COPY_THREADS = 4
+
+
+@dataclass
+class LaunchPlan:
+    """Holds the directory lock and the listening sockets until it is closed."""
+
+    run_dir: Path
+    job: JobConfig
+    credentials: Credentials
+    machine: str | None
+    """None for a local cluster, in which each node counts as a machine."""
+    resources: ExitStack
+    nodes: list[NodeConfig] = field(default_factory=list)
+    coordinators: tuple[Address, ...] = ()
+    launch_id: int = field(default_factory=lambda: 1 + secrets.randbits(62))
+
+    def add_node(
+        self, role: Role, name: str, directory: str, bind: Address, host: str, domain: str | None
+    ) -> Address:
+        try:
+            listener = self.resources.enter_context(create_listener(*bind))
+        except OSError as error:
+            raise UsageError(f"cannot listen on {bind[0]}:{bind[1]} for {name}: {error}") from error
+        config = NodeConfig(
+            role=role,
+            name=name,
+            machine=self.machine or name,
+            failure_domain=domain or self.machine or name,
+            launch_id=self.launch_id,
+            address=(host, listener.getsockname()[1]),
+            listener_descriptor=listener.fileno(),
+            data_dir=str(self.run_dir / directory),
+            run_dir=str(self.run_dir),
+            coordinators=(),
+            credentials=self.credentials,
+            job=self.job,
+        )
+        self.nodes.append(config)
+        return config.address
+
+    def complete(self, coordinators: tuple[Address, ...], token_file: Path) -> None:
+        agent_count = min(self.job.workers, sum(node.role == "agent" for node in self.nodes))
+        cores_per_worker = len(os.sched_getaffinity(0)) // max(1, agent_count)
+        copy_threads = max(1, min(MAX_COPY_THREADS, cores_per_worker))
+        self.coordinators = coordinators
+        self.nodes = [
+            replace(node, coordinators=coordinators, copy_threads=copy_threads)
+            for node in self.nodes
+        ]
+        is_local = self.machine is None
+        write_launch_info(self.run_dir, coordinators, is_local, token_file, self.credentials)
+
+
+@dataclass(frozen=True)
+class MachineOptions:
+    join: tuple[Address, ...]
+    token_file: Path
+    credentials: Credentials
+    host: str
+    port: int
+    agent_count: int = 1
+    has_storage: bool = True
+    failure_domain: str | None = None
+    bind_host: str = "0.0.0.0"
+
+
+def plan_local_cluster(
+    resources: ExitStack,
+    run_dir: Path,
+    job: JobConfig,
+    spare_count: int,
+    coordinator_count: int,
+    tls: TlsFiles | None = None,
+) -> LaunchPlan:
+    run_dir = _prepare_directory(resources, run_dir, job)
+    token_file = run_dir / TOKEN_NAME
+    if not token_file.exists():
+        replace_file(token_file, secrets.token_hex(32).encode())
+    # Every stored node must run: it may hold a vote and fragments.
+    storage_names = {path.name for path in list_storage_directories(run_dir)}
+    storage_names.update(f"storage-{index}" for index in range(job.storage_nodes))
+    job = replace(job, create=job.target is not None and not (run_dir / CREATED_NAME).exists())
+    plan = LaunchPlan(run_dir, job, Credentials(read_token(token_file), tls=tls), None, resources)
+
+    def add_node(role: Role, name: str) -> Address:
+        return plan.add_node(role, name, name, (LOOPBACK, 0), LOOPBACK, None)
+
+    coordinators = [add_node("coordinator", f"coordinator-{i}") for i in range(coordinator_count)]
+    for name in sorted(storage_names):
+        add_node("storage", name)
+    for index in range(job.workers + spare_count if job.target else 0):
+        add_node("agent", f"agent-{index}")
+    plan.complete(tuple(coordinators), token_file)
+    return plan
+
+
+def plan_machine(
+    resources: ExitStack, run_dir: Path, job: JobConfig, options: MachineOptions
+) -> LaunchPlan:
+    """The coordinator listens on `port`, the storage node on the next, then one per agent."""
+    run_dir = _prepare_directory(resources, run_dir, job)
+    job = replace(job, create=job.create and not (run_dir / CREATED_NAME).exists())
+    host, port = options.host, options.port
+    own_entry = next((entry for entry in options.join if _is_same(entry, (host, port))), None)
+    plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources)
+
+    def add_node(role: Role, directory: str, offset: int, advertised_host: str = host) -> None:
+        bind, name = (options.bind_host, port + offset), f"{plan.machine}/{directory}"
+        plan.add_node(role, name, directory, bind, advertised_host, options.failure_domain)
+
+    if own_entry:
+        add_node("coordinator", "coordinator", 0, own_entry[0])
+    if options.has_storage:
+        add_node("storage", "storage", 1)
+    for index in range(options.agent_count if job.target else 0):
+        add_node("agent", f"agent-{index}", 2 + index)
+    plan.complete(options.join, options.token_file)
+    return plan
+
+
+def _is_same(first: Address, second: Address) -> bool:
+    try:
+        return first == second or (
+            first[1] == second[1]
+            and socket.gethostbyname(first[0]) == socket.gethostbyname(second[0])
+        )
+    except socket.gaierror:  # The name of a machine that is down may not resolve.
+        return False
+
+
+def _prepare_directory(resources: ExitStack, run_dir: Path, job: JobConfig) -> Path:
+    if job.target:
+        location, _ = split_target(job.target)
+        if location.endswith(".py") and not Path(location).is_file():
+            raise UsageError(f"target file {location} does not exist")
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    run_dir = run_dir.resolve()
+    create_directory(run_dir)
+    resources.callback(os.close, lock_directory(run_dir))
+    create_directory(run_dir / "logs")
+    return run_dir

@@ -1,0 +1,120 @@
+"""Keeps one process running for each node of this machine."""
+
+import os
+import selectors
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from stepmark.errors import StepmarkError
+from stepmark.launch.node_main import PERMANENT_FAILURE_EXIT_CODE
+from stepmark.protocol.config import NodeConfig, Role
+from stepmark.protocol.process import is_suspended
+from stepmark.transport.sockets import send_message
+
+EXIT_TIMEOUT_SECONDS = 6.0
+SUSPENSION_LIMIT_SECONDS = 120.0
+"""A process that stays stopped this long is killed and restarted, so that its slot is not lost."""
+
+
+@dataclass(eq=False)
+class _Slot:
+    config: NodeConfig
+    process: subprocess.Popen[bytes] | None = None
+    connection: socket.socket | None = None
+    exit_descriptor: int = -1
+    start_time: float = 0.0
+    restart_delay: float = 0.0
+    running_time: float = 0.0
+    """When the process was last seen not to be suspended."""
+
+
+class Supervisor:
+    """Use it from the main thread: the kernel ends a child when the starting thread ends."""
+
+    def __init__(self, configs: Sequence[NodeConfig], log_descriptor: int) -> None:
+        self._slots = [_Slot(config) for config in configs]
+        self._log_descriptor = log_descriptor
+        self._selector = selectors.DefaultSelector()
+        self._suspension_check_time = 0.0
+
+    def poll(self, timeout_seconds: float) -> None:
+        """Start the nodes that are due, and wait for one to exit."""
+        now = time.monotonic()
+        for slot in self._slots:
+            if slot.process is None and now >= slot.start_time:
+                self._start(slot)
+        if now >= self._suspension_check_time:
+            self._suspension_check_time = now + SUSPENSION_LIMIT_SECONDS / 20
+            self._kill_suspended(now)
+        for key, _ in self._selector.select(timeout_seconds):
+            slot = key.data
+            if self._reap(slot) == PERMANENT_FAILURE_EXIT_CODE:
+                raise StepmarkError(f"{slot.config.name} cannot run; its error is above")
+            is_crash_loop = time.monotonic() - slot.start_time < 1.0
+            slot.restart_delay = min(2 * slot.restart_delay + 0.02, 5.0) if is_crash_loop else 0.0
+            slot.start_time = time.monotonic() + slot.restart_delay
+
+    def forbid_creation(self) -> None:
+        """The job exists, so a coordinator that restarts must never create it again."""
+        for slot in self._slots:
+            slot.config = replace(slot.config, job=replace(slot.config.job, create=False))
+
+    def stop(self, roles: Collection[Role], timeout_seconds: float = EXIT_TIMEOUT_SECONDS) -> None:
+        """End the nodes with these roles for good, by force after timeout_seconds."""
+        running = [s for s in self._slots if s.config.role in roles and s.process]
+        deadline = time.monotonic() + timeout_seconds
+        for slot in running:
+            if slot.connection:
+                slot.connection.close()
+        for slot in running:
+            if slot.process and not is_suspended(slot.process.pid):
+                with selectors.DefaultSelector() as selector:
+                    selector.register(slot.exit_descriptor, selectors.EVENT_READ)
+                    selector.select(max(0.0, deadline - time.monotonic()))
+            self._reap(slot)
+        self._slots = [slot for slot in self._slots if slot.config.role not in roles]
+
+    def _start(self, slot: _Slot) -> None:
+        config = slot.config
+        slot.connection, theirs = socket.socketpair()
+        with theirs:
+            slot.process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "stepmark.launch.node_main", config.name],
+                stdin=theirs.fileno(),
+                stdout=self._log_descriptor,
+                stderr=self._log_descriptor,
+                pass_fds=(config.listener_descriptor,),
+                process_group=0,
+            )
+        slot.start_time = slot.running_time = time.monotonic()
+        slot.exit_descriptor = os.pidfd_open(slot.process.pid)
+        self._selector.register(slot.exit_descriptor, selectors.EVENT_READ, slot)
+        with suppress(ConnectionError):
+            send_message(slot.connection, config)
+
+    def _reap(self, slot: _Slot) -> int:
+        """Kill the process group, whose id stays reserved until its leader is waited for."""
+        assert slot.process and slot.connection
+        with suppress(ProcessLookupError):
+            os.killpg(slot.process.pid, signal.SIGKILL)
+        exit_code = slot.process.wait()
+        self._selector.unregister(slot.exit_descriptor)
+        os.close(slot.exit_descriptor)
+        slot.connection.close()
+        slot.process = slot.connection = None
+        return exit_code
+
+    def _kill_suspended(self, now: float) -> None:
+        for slot in self._slots:
+            if slot.process is None or not is_suspended(slot.process.pid):
+                slot.running_time = now
+            elif now - slot.running_time > SUSPENSION_LIMIT_SECONDS:
+                os.killpg(slot.process.pid, signal.SIGKILL)

@@ -1,0 +1,1 @@
+"""Digests, erasure coding and transfer of stored objects."""

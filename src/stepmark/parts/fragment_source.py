@@ -1,0 +1,82 @@
+"""Reads single fragments from storage nodes."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
+from functools import partial
+from typing import Protocol
+
+import msgspec
+
+from stepmark.parts.messages import (
+    CheckFragment,
+    FragmentHeader,
+    ReadFragment,
+    Refusal,
+    RefusedError,
+)
+from stepmark.protocol.agent import Holder
+from stepmark.quorum.record import FragmentId
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.pool import ConnectionPool
+from stepmark.transport.sockets import Address, receive_into, receive_message, send_message
+
+OpenFragment = tuple[FragmentHeader, Callable[[memoryview], None]]
+"""A fragment's header, and a function that fills a buffer with its next bytes."""
+_REPLY_DECODER: msgspec.msgpack.Decoder[FragmentHeader | Refusal] = msgspec.msgpack.Decoder(
+    FragmentHeader | Refusal
+)
+
+
+class FragmentSource(Protocol):
+    def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
+        """Raises RefusedError with reason "lost" if the node lacks it, else another OSError."""
+
+    def is_reachable(self, node_id: int) -> bool: ...
+
+    def get_name(self, node_id: int) -> str: ...
+
+    def report_corruption(self, fragment: FragmentId, node_id: int) -> None: ...
+
+
+class RemoteFragmentSource:
+    """generation and the holders may be updated while other threads read."""
+
+    def __init__(self, credentials: Credentials, timeout_seconds: float) -> None:
+        self.job_id = 0
+        self.generation: int | None = None
+        self.timeout_seconds = timeout_seconds
+        self._pool = ConnectionPool(credentials)
+        self._holders: dict[int, Holder] = {}
+
+    def update_holders(self, holders: Iterable[Holder]) -> None:
+        self._holders.update((holder.node_id, holder) for holder in holders)
+
+    def is_reachable(self, node_id: int) -> bool:
+        return self._holders[node_id].address is not None
+
+    def get_name(self, node_id: int) -> str:
+        return self._holders[node_id].name
+
+    @contextmanager
+    def open(self, fragment: FragmentId, node_id: int) -> Iterator[OpenFragment]:
+        with self._pool.borrow(self._get_address(node_id), self.timeout_seconds) as connection:
+            send_message(connection, ReadFragment(self.job_id, self.generation, fragment))
+            reply = receive_message(connection, _REPLY_DECODER)
+            if isinstance(reply, Refusal):
+                raise RefusedError(reply)
+            yield reply, partial(receive_into, connection)
+
+    def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
+        with (
+            suppress(OSError),
+            self._pool.take(self._get_address(node_id), self.timeout_seconds) as connection,
+        ):
+            send_message(connection, CheckFragment(fragment))
+
+    def close(self) -> None:
+        self._pool.close()
+
+    def _get_address(self, node_id: int) -> Address:
+        if address := self._holders[node_id].address:
+            return address
+        raise ConnectionError("node is unreachable")

@@ -1,0 +1,35 @@
+"""The bytes of a part: the serialized state, the unsealed end of the output, and a footer."""
+
+import struct
+from typing import NamedTuple
+
+from stepmark.errors import CorruptionError
+
+FORMAT_VERSION = 1
+_FOOTER = struct.Struct("<7Q")
+FOOTER_BYTES = _FOOTER.size
+
+
+class PartFooter(NamedTuple):
+    rank: int
+    step: int
+    state_size: int
+    output_tail_size: int
+    output_size: int
+    finish_called: int
+
+
+def encode_footer(footer: PartFooter) -> bytes:
+    return _FOOTER.pack(*footer, FORMAT_VERSION)
+
+
+def split_part(part: memoryview) -> tuple[memoryview, memoryview, PartFooter]:
+    """Return the state, the output tail and the footer of a part that matches its digest."""
+    if len(part) < FOOTER_BYTES:
+        raise CorruptionError(f"a part of {len(part)} bytes has no footer")
+    *fields, version = _FOOTER.unpack(part[-FOOTER_BYTES:])
+    footer = PartFooter(*fields)
+    size = footer.state_size + footer.output_tail_size + FOOTER_BYTES
+    if version != FORMAT_VERSION or size != len(part):
+        raise CorruptionError(f"a part of {len(part)} bytes has version={version} and {footer}")
+    return part[: footer.state_size], part[footer.state_size : -FOOTER_BYTES], footer

@@ -1,0 +1,62 @@
+"""The protocol on a storage node's port. A Refusal ends the connection.
+
+write: WriteFragment, <- Accepted, raw bytes, FragmentEnd, <- Accepted (verified and synced)
+read:  ReadFragment, <- FragmentHeader, <- raw bytes
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from stepmark.quorum.record import FragmentId
+
+
+class WriteFragment(Struct, frozen=True, tag=True):
+    job_id: int
+    fragment: FragmentId
+    size: Annotated[int, Meta(ge=0)]
+
+    @property
+    def generation(self) -> int:
+        return self.fragment.key.generation
+
+
+class FragmentEnd(Struct, frozen=True, tag=True):
+    digest: int
+
+
+class ReadFragment(Struct, frozen=True, tag=True):
+    job_id: int
+    generation: int | None
+    """None for a reader of committed data, which belongs to no generation."""
+    fragment: FragmentId
+
+
+class CheckFragment(Struct, frozen=True, tag=True):
+    """Asks the node to scrub a fragment that a reader found corrupt. It has no reply."""
+
+    fragment: FragmentId
+
+
+class FragmentHeader(Struct, frozen=True, tag=True):
+    fragment: FragmentId
+    size: int
+    digest: int
+
+
+class Accepted(Struct, frozen=True, tag=True):
+    pass
+
+
+class Refusal(Struct, frozen=True, tag=True):
+    reason: Literal["fenced", "catching_up", "other_job", "lost", "write_failed"]
+    message: str
+
+
+class RefusedError(OSError):
+    def __init__(self, refusal: Refusal) -> None:
+        super().__init__(f"{refusal.reason}: {refusal.message}")
+        self.reason = refusal.reason
+
+
+FragmentRequest = WriteFragment | ReadFragment | CheckFragment

@@ -1,0 +1,1 @@
+"""Settings and messages that more than one role uses."""

@@ -1,0 +1,184 @@
+"""Messages between coordinators and agents.
+
+Both directions carry complete state and are repeated, so loss and reordering do no harm.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ObjectKey, OutputSegment, Part, StoredObject
+from stepmark.transport.sockets import Address
+
+Activity = Literal["idle", "starting", "stepping", "holding", "finishing", "returned"]
+NOT_WAITING = -1
+WAITING_FOR_UNKNOWN_RANK = -2
+
+
+class Holder(Struct, frozen=True, array_like=True):
+    node_id: int
+    name: str
+    address: Address | None
+    """None while the node is unreachable."""
+
+
+class Placement(Struct, frozen=True, array_like=True):
+    """Live storage nodes in distinct failure domains, in order of preference."""
+
+    candidates: tuple[Holder, ...]
+    parity_count: int
+    local_node_id: int = 0
+
+
+class Assignment(Struct, frozen=True, array_like=True):
+    rank: int
+    world_size: int
+    peer_addresses: dict[int, Address]
+    start_step: int | None
+    """None when no checkpoint exists."""
+    environment: dict[str, str]
+    input_fingerprint: dict[str, str]
+    restart_worker: bool = False
+
+
+class Restore(Struct, frozen=True, array_like=True):
+    rank: int
+    step: int
+    part: Part
+    holders: tuple[Holder, ...]
+
+
+class Permit(Struct, frozen=True, array_like=True):
+    """Allows one snapshot. A higher attempt means that the lower ones are resolved."""
+
+    attempt: int
+    due: bool = False
+    hold: bool = False
+    """Stay at the boundary after the snapshot."""
+
+
+class Rewrite(Struct, frozen=True, array_like=True):
+    """Store the concatenation of the sources' first `sizes` bytes as a new object."""
+
+    key: ObjectKey
+    sources: tuple[StoredObject, ...]
+    sizes: tuple[int, ...]
+    holders: tuple[Holder, ...]
+    archive_url: str | None
+
+
+class AgentDirective(Struct, frozen=True, tag=True):
+    generation: int
+    sequence: int = 0
+    record_sequence: int = 0
+    job_id: int = 0
+    assignment: Assignment | None = None
+    restore: Restore | None = None
+    """Without an assignment, a request to preload the part."""
+    permit: Permit | None = None
+    committed_attempt: int = 0
+    placement: Placement | None = None
+    delta_base: bytes | None = None
+    """The digest of a fully redundant base that the next part may refer to."""
+    rewrite: Rewrite | None = None
+    spare_buffer_size: int | None = None
+    """Set for a spare: the bytes to touch in advance in each buffer."""
+    coordinators: tuple[Address, ...] = ()
+
+
+class Snapshot(Struct, frozen=True, tag=True):
+    """A filled buffer. The part is its first part_size bytes.
+
+    Bytes output_offset to output_size of the rank's output are at output_start in the buffer.
+    """
+
+    generation: int
+    attempt: int
+    step: int
+    part_size: int
+    output_start: int
+    output_offset: int
+    output_size: int
+    has_new_output: bool
+    held: bool
+    final: bool
+    input_fingerprint: dict[str, str]
+    pause_seconds: float = 0.0
+    cost_seconds: float = 0.0
+
+
+class PreparedPart(Struct, frozen=True, array_like=True):
+    """Objects whose every fragment is verified and synced. With a delta, base is None."""
+
+    digest: bytes
+    base: StoredObject | None
+    delta: StoredObject | None = None
+    delta_base: bytes = b""
+    changed_blocks: bytes = b""
+    output: OutputSegment | None = None
+    sent_bytes: int = 0
+    stored_bytes: int = 0
+
+    def list_objects(self) -> list[StoredObject]:
+        objects = (self.base, self.delta, self.output and self.output.stored)
+        return [stored for stored in objects if stored]
+
+
+class Upload(Struct, frozen=True, array_like=True):
+    snapshot: Snapshot
+    prepared: PreparedPart | None = None
+    error: str | None = None
+
+
+class RewriteResult(Struct, frozen=True, array_like=True):
+    key: ObjectKey
+    stored: StoredObject | None
+    error: str | None = None
+
+
+class Failure(Struct, frozen=True, tag=True):
+    generation: int
+    cause: Literal["exit", "exception", "exchange", "fatal", "replay"]
+    step: int
+    message: str
+    peer_rank: int = NOT_WAITING
+
+
+class Progress(Struct, frozen=True, array_like=True):
+    """A sample of what the worker is doing. change_count grows with each change."""
+
+    generation: int = 0
+    activity: Activity = "idle"
+    step: int = 0
+    step_count: int = 0
+    waiting_for: int = NOT_WAITING
+    change_count: int = 0
+    suspended: bool = False
+    """The process is stopped by a signal."""
+
+
+class AgentReport(Struct, frozen=True, tag=True):
+    info: NodeInfo
+    counter: int
+    generation: int
+    directive_sequence: int
+    job_id: int
+    record_sequence: int
+    """The highest committed record that this agent has heard of."""
+    worker_is_ready: bool
+    environment: dict[str, str] | None
+    load_error: str | None
+    last_rank: int | None
+    part_digests: tuple[bytes, ...]
+    """Parts that are in the agent's buffers or being downloaded."""
+    restoring: bool
+    progress: Progress
+    stalled_seconds: float
+    notice: str = ""
+    failure: Failure | None = None
+    upload: Upload | None = None
+    transferred_bytes: int = 0
+    snapshot_age_seconds: float = 0.0
+    step_digests: tuple[tuple[int, int], ...] = ()
+    rewrite: RewriteResult | None = None

@@ -1,0 +1,78 @@
+"""Settings of a job, and of one of its processes."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from stepmark.errors import UsageError
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.sockets import Address
+
+Role = Literal["storage", "coordinator", "agent"]
+EVENT_LOG_NAME = "events.jsonl"
+MINIMUM_VOTERS = 3
+OUTPUT_SEGMENT_BYTES = 1 << 20
+"""A rank's last output segment is rewritten with each checkpoint until it has this size."""
+
+
+class JobConfig(Struct, frozen=True, kw_only=True):
+    """docs/commands.md describes the options that set these fields."""
+
+    target: str | None = None
+    """None serves the stored job without running it."""
+    args: tuple[str, ...] = ()
+    workers: int = 0
+    storage_nodes: int = 5
+    create: bool = False
+    archive_url: str | None = None
+    checkpoint_steps: int | None = None
+    checkpoint_seconds: float | None = None
+    seconds_between_failures: float = 10_800.0
+    keep_checkpoints: int = 2
+    failure_timeout: float = 5.0
+    step_timeout: float | None = None
+    restart_limit: int = 3
+    allowed_changes: tuple[str, ...] = ()
+    accept_bare_majority: bool = False
+    replay_check: bool = True
+    data_fragments: int = 8
+    upload_bytes_per_second: float | None = None
+    background_niceness: int = 10
+    delta_uploads: bool = True
+    preload_spares: bool = True
+    relay_record: bool = True
+    scrub_seconds: float = 600.0
+    trace_state: bool = False
+
+    @property
+    def heartbeat_seconds(self) -> float:
+        """Frequent in a small job for live progress; bounded in total in a large one."""
+        return min(self.failure_timeout / 6, max(0.2, self.workers / 600))
+
+    @property
+    def retry_seconds(self) -> float:
+        return self.failure_timeout / 6
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True):
+    role: Role
+    name: str
+    machine: str
+    failure_domain: str
+    launch_id: int
+    address: Address
+    listener_descriptor: int
+    data_dir: str
+    run_dir: str
+    coordinators: tuple[Address, ...]
+    credentials: Credentials
+    job: JobConfig
+    copy_threads: int = 1
+
+
+def split_target(target: str) -> tuple[str, str]:
+    """Return the file or module, and the function name."""
+    location, _, name = target.rpartition(":")
+    if not location or not name.isidentifier():
+        raise UsageError(f"target {target!r} must be FILE.py:FUNCTION or MODULE:FUNCTION")
+    return location, name

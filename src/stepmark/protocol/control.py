@@ -1,0 +1,93 @@
+"""Messages between coordinators, and between a coordinator and commands or launchers."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from stepmark.protocol.agent import Holder
+from stepmark.protocol.config import Role
+from stepmark.quorum.messages import NodeInfo
+from stepmark.transport.sockets import Address
+
+JobState = Literal[
+    "starting", "waiting", "recovering", "running", "finished", "stopped", "failed", "interrupted"
+]
+FINAL_STATES = ("finished", "stopped", "failed")
+
+
+class CoordinatorReport(Struct, frozen=True, tag=True):
+    info: NodeInfo
+    counter: int
+    agent_count: int
+
+
+class CoordinatorList(Struct, frozen=True, tag=True):
+    coordinators: tuple[Address, ...]
+
+
+class NodeStatus(Struct, frozen=True):
+    role: Role
+    name: str
+    machine: str
+    pid: int
+    data_dir: str
+    address: Address
+    rank: int | None = None
+    leader: bool = False
+    voter: bool = False
+
+
+class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
+    """docs/commands.md describes the fields."""
+
+    state: JobState
+    message: str = ""
+    generation: int = 0
+    step: int = 0
+    step_count: int | None = None
+    committed_step: int = 0
+    workers: int = 0
+    seconds_left: float | None = None
+    last_commit_age_seconds: float | None = None
+    checkpoint_interval_seconds: float | None = None
+    redundancy: int | None = None
+    waiting_for_ranks: tuple[int, ...] = ()
+    record_sequence: int = 0
+    is_leader: bool = False
+    draining: tuple[str, ...] = ()
+    drained: tuple[str, ...] = ()
+    coordinators: tuple[Address, ...] = ()
+    counters: dict[str, float] = field(default_factory=dict)
+    nodes: tuple[NodeStatus, ...] = ()
+
+
+class StatusRequest(Struct, frozen=True, tag=True):
+    include_nodes: bool = True
+
+
+class Command(Struct, frozen=True, tag=True):
+    """An idempotent operator request, repeated until its effect shows in the status.
+
+    checkpoint: commit a checkpoint at or after `step`.
+    pin, unpin, rollback: apply to the retained checkpoint of `step`. A rollback applies only
+    while `newest_step` is the newest checkpoint's, so that a repeat discards nothing more.
+    """
+
+    action: Literal["stop", "checkpoint", "drain", "pin", "unpin", "rollback"]
+    step: int = 0
+    newest_step: int = 0
+    machine: str = ""
+
+
+class RecordRequest(Struct, frozen=True, tag=True):
+    pass
+
+
+class RecordReply(Struct, frozen=True, tag=True):
+    """The newest record that the coordinator has committed; empty if there is none."""
+
+    encoded_record: bytes
+    holders: tuple[Holder, ...]
+
+
+ControlRequest = StatusRequest | Command | RecordRequest

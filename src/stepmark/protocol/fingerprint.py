@@ -1,0 +1,15 @@
+"""Comparison of named settings that affect a job's results."""
+
+from collections.abc import Collection, Mapping
+
+
+def describe_differences(
+    expected: Mapping[str, str], actual: Mapping[str, str], allowed_changes: Collection[str] = ()
+) -> str:
+    """Return each difference by name, or an empty string if there is none."""
+    return "; ".join(
+        f"{name} is {actual.get(name, 'unset')}, expected {expected.get(name, 'unset')} "
+        f"(--allow-change {name} accepts this)"
+        for name in sorted(expected.keys() | actual.keys())
+        if expected.get(name) != actual.get(name) and name not in allowed_changes
+    )

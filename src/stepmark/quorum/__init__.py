@@ -1,0 +1,1 @@
+"""The control record: one replicated register whose Paxos ballot is the job's generation."""

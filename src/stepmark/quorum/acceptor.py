@@ -1,0 +1,64 @@
+"""A storage node's vote on the control record. No I/O happens here.
+
+The caller persists `state` whenever it differs from `durable`, and then assigns `durable`.
+Only `durable` may be reported to a coordinator.
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from stepmark.quorum.messages import StorageDirective, WriteRecord
+from stepmark.quorum.record import NO_VERSION, Version
+
+
+class AcceptorState(Struct, frozen=True):
+    node_id: int
+    job_id: int = 0
+    promised_generation: int = 0
+    promised_to: int = 0
+    accepted: Version = NO_VERSION
+    encoded_record: bytes = b""
+
+
+class Acceptor:
+    def __init__(self, state: AcceptorState, process_id: int) -> None:
+        self.state = state
+        self.durable = state
+        self.confirmed = False
+        """False until a leader has shown that this process is not running on an old disk."""
+        self.probe = 0
+        self._process_id = process_id
+
+    def admits(self, job_id: int, generation: int) -> bool:
+        return self.state.job_id in (0, job_id) and generation >= self.state.promised_generation
+
+    def handle_directive(self, directive: StorageDirective) -> bool:
+        """Grant the directive's generation if it is new. Return whether the sender holds it."""
+        if directive.generation > self.state.promised_generation:
+            self._promise(directive.generation, directive.coordinator_id)
+        if directive.coordinator_id != self.state.promised_to:
+            return False
+        self.probe = max(self.probe, directive.probe)
+        if (
+            directive.confirmed_process_id == self._process_id
+            and self.durable.accepted >= directive.committed
+        ):
+            self.confirmed = True
+        return True
+
+    def handle_write(self, write: WriteRecord) -> None:
+        """Accept the record. Only the winner of a generation writes, whoever was granted it."""
+        if write.version <= self.state.accepted:
+            return
+        self._promise(write.version.generation, write.coordinator_id)
+        self.state = replace(
+            self.state,
+            job_id=write.job_id,
+            accepted=write.version,
+            encoded_record=write.encoded_record,
+        )
+
+    def _promise(self, generation: int, coordinator_id: int) -> None:
+        if coordinator_id != self.state.promised_to:
+            self.probe = 0
+        self.state = replace(self.state, promised_generation=generation, promised_to=coordinator_id)

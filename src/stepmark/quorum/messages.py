@@ -1,0 +1,95 @@
+"""Messages between coordinators and storage nodes. Any may be lost, repeated or reordered."""
+
+from msgspec import Struct
+
+from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, Version
+from stepmark.transport.sockets import Address
+
+
+class NodeInfo(Struct, frozen=True, array_like=True):
+    """Facts about one process. process_id is random, and new each time the process starts."""
+
+    process_id: int
+    launch_id: int
+    name: str
+    machine: str
+    failure_domain: str
+    address: Address
+    pid: int = 0
+    data_dir: str = ""
+
+
+class StorageReport(Struct, frozen=True, tag=True):
+    """A node's durable state. It serves as heartbeat, pre-vote, promise and acknowledgement."""
+
+    info: NodeInfo
+    counter: int
+    node_id: int
+    job_id: int
+    confirmed: bool
+    promised_generation: int
+    promised_to: int
+    accepted: Version
+    probe: int
+    leader_is_silent: bool
+    disk_is_healthy: bool = True
+    missing_keys: tuple[ObjectKey, ...] = ()
+
+
+class StorageDirective(Struct, frozen=True, tag=True):
+    """Asks for a promise of generation, and is the leader's heartbeat and commit notice."""
+
+    job_id: int
+    generation: int
+    coordinator_id: int
+    probe: int
+    active: bool
+    """False while the sender lacks a quorum, so that it does not hold off other candidates."""
+    committed: Version = NO_VERSION
+    confirmed_process_id: int = 0
+    coordinators: tuple[Address, ...] = ()
+
+
+class WriteRecord(Struct, frozen=True, tag=True):
+    """Asks a node to store a record, and to pass it on to relay_targets."""
+
+    job_id: int
+    coordinator_id: int
+    version: Version
+    committed: Version
+    encoded_record: bytes
+    relay_targets: tuple[Address, ...] = ()
+
+
+class ReadRecord(Struct, frozen=True, tag=True):
+    pass
+
+
+class RecordContent(Struct, frozen=True, tag=True):
+    encoded_record: bytes
+
+
+class ConfirmFragments(Struct, frozen=True, tag=True):
+    """Asks whether this process verified each fragment and still holds it."""
+
+    generation: int
+    attempt: int
+    fragments: tuple[FragmentId, ...]
+
+
+class FragmentsConfirmed(Struct, frozen=True, tag=True):
+    generation: int
+    attempt: int
+    node_id: int
+    process_id: int
+    present: bool
+
+
+MessageToStorage = StorageDirective | WriteRecord | ReadRecord | ConfirmFragments
+RELAY_FAN_OUT = 16
+
+
+def split_relay_targets(targets: tuple[Address, ...]) -> list[slice]:
+    """Split targets into at most RELAY_FAN_OUT groups. The first of a group relays to the rest."""
+    size = max(1, -(-len(targets) // RELAY_FAN_OUT))
+    return [slice(start, start + size) for start in range(0, len(targets), size)]

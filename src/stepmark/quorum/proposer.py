@@ -1,0 +1,242 @@
+"""Election, write-back and commit of the control record. No I/O happens here.
+
+An election has two rounds. The first collects promises. The second, a probe, shows that a
+quorum of the same processes still held them at one instant; otherwise a node could forget its
+promise with an old disk image while the election is still collecting the others.
+"""
+
+import enum
+from collections.abc import Callable, Mapping
+
+from msgspec.structs import replace
+
+from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.messages import (
+    ReadRecord,
+    RecordContent,
+    StorageDirective,
+    StorageReport,
+    WriteRecord,
+    split_relay_targets,
+)
+from stepmark.quorum.record import NO_VERSION, Record, Version, has_quorum
+from stepmark.transport.sockets import Address
+
+LiveNodes = Mapping[int, StorageReport]
+
+
+class Phase(enum.Enum):
+    STANDBY = enum.auto()
+    ELECTING = enum.auto()
+    WRITING_BACK = enum.auto()
+    LEADING = enum.auto()
+
+
+class Proposer:
+    def __init__(
+        self,
+        coordinator_id: int,
+        retry_seconds: float,
+        send: Callable[[int, object], None],
+        relay: bool = True,
+    ) -> None:
+        self.phase = Phase.STANDBY
+        self.generation = 0
+        self.known: Record | None = None
+        """The highest record seen, committed or not. Before creation, the initial record."""
+        self.committed: Record | None = None
+        """The newest record that this process has committed."""
+        self.pending: Record | None = None
+        self.minimum_sequence = 0
+        """The highest commit that an agent has seen. An election may not end below it."""
+        self.accept_bare_majority = False
+        self.coordinators: tuple[Address, ...] = ()
+        self._id = coordinator_id
+        self._retry_seconds = retry_seconds
+        self._send = send
+        self._relay = relay
+        self._probe = 0
+        self._probe_rounds: list[tuple[int, set[int]]] = []
+        self._probe_time = self._read_time = float("-inf")
+        self._encoded_record = b""
+        self._confirming: set[int] = set()
+        self._confirmable: set[int] = set()
+        self._writes_sent: dict[int, float] = {}
+        self._directives_sent: dict[int, tuple[float, StorageDirective]] = {}
+
+    def handle_content(self, content: RecordContent) -> None:
+        record = decode_envelope(content.encoded_record, Record)
+        if self.phase in (Phase.STANDBY, Phase.ELECTING):
+            self.known = record
+
+    def fetch_highest_record(self, now: float, nodes: LiveNodes) -> Record | None:
+        """Return the highest record that nodes hold, or request it and return None."""
+        highest = max((report.accepted for report in nodes.values()), default=NO_VERSION)
+        if self.known and self.known.version == highest:
+            return self.known
+        if highest != NO_VERSION and now - self._read_time >= self._retry_seconds / 4:
+            self._read_time = now
+            self._probe += 1
+            holders = [report for report in nodes.values() if report.accepted == highest]
+            self._send(holders[self._probe % len(holders)].info.process_id, ReadRecord())
+        return None
+
+    def has_quorum(self, record: Record, nodes: LiveNodes) -> bool:
+        votes = {node: r.confirmed or self.accept_bare_majority for node, r in nodes.items()}
+        if record.version == NO_VERSION:  # Creation needs every founding node.
+            return votes.keys() >= set(record.voters)
+        return has_quorum(record, votes)
+
+    def start_generation(self, generation: int) -> None:
+        """Abandon the current generation. The election resolves any write that is pending."""
+        self.resign()
+        self.phase = Phase.ELECTING
+        self.generation = generation
+
+    def resign(self) -> None:
+        self.phase = Phase.STANDBY
+        self.pending = None
+        self._probe_rounds.clear()
+        self._probe_time = self._read_time = float("-inf")
+        self._confirmable = set()
+        self._directives_sent.clear()
+
+    def hand_over(self, nodes: LiveNodes) -> None:
+        """Resign, and tell the nodes so that a standby need not wait for a timeout."""
+        if self.known:
+            directive = StorageDirective(self.known.job_id, self.generation, self._id, 0, False)
+            for report in nodes.values():
+                self._send(report.info.process_id, directive)
+        self.resign()
+
+    def propose(self, record: Record, nodes: LiveNodes) -> None:
+        """Start writing record as the next version. It is committed once `pending` is None."""
+        if self.phase is not Phase.LEADING or self.pending or not self.committed:
+            raise RuntimeError(f"propose called in phase={self.phase} or during a write")
+        version = Version(self.generation, self.committed.version.sequence + 1)
+        self._start_write(replace(record, version=version), nodes)
+
+    def needs_confirming_write(self, nodes: LiveNodes) -> bool:
+        return not self._get_unconfirmed_processes(nodes) <= self._confirmable
+
+    def advance(self, now: float, nodes: LiveNodes) -> None:
+        """Act on the latest reports of the live nodes."""
+        if self.phase is Phase.ELECTING:
+            self._advance_election(now, nodes)
+        if record := self.pending:
+            acceptors = {node: r for node, r in nodes.items() if r.accepted == record.version}
+            if self.has_quorum(record, acceptors):
+                self.committed, self.pending = record, None
+                self._confirmable = self._confirming
+                self.phase = Phase.LEADING
+                self.accept_bare_majority &= not self._has_confirmed_quorum(record, nodes)
+
+    def send_messages(self, now: float, nodes: LiveNodes) -> None:
+        """Send whatever is new, and repeat what is unanswered. Silent nodes get nothing."""
+        if self.phase is Phase.STANDBY or self.known is None:
+            return
+        followers = {n: r for n, r in nodes.items() if r.promised_generation <= self.generation}
+        leading = self.phase is Phase.LEADING
+        committed = self.committed.version if leading and self.committed else NO_VERSION
+        self._send_directives(now, followers, self.known, committed)
+        if self.phase is not Phase.ELECTING:
+            self._send_writes(now, followers, self.known, committed)
+
+    def _has_confirmed_quorum(self, record: Record, nodes: LiveNodes) -> bool:
+        return has_quorum(record, {node: report.confirmed for node, report in nodes.items()})
+
+    def _advance_election(self, now: float, nodes: LiveNodes) -> None:
+        electors = {
+            node: report
+            for node, report in nodes.items()
+            if (report.promised_generation, report.promised_to) == (self.generation, self._id)
+        }
+        highest = max((report.accepted for report in nodes.values()), default=NO_VERSION)
+        known = self.known
+        if known and known.version == highest and not self.has_quorum(known, electors):
+            return
+        record = self.fetch_highest_record(now, electors)
+        if (
+            record is None
+            or record.version.sequence < self.minimum_sequence
+            or not self.has_quorum(record, electors)
+        ):
+            return
+        for probe, process_ids in self._probe_rounds:
+            steady = {
+                node: report
+                for node, report in electors.items()
+                if report.info.process_id in process_ids and report.probe >= probe
+            }
+            if self.has_quorum(record, steady):
+                self._write_back(record, nodes)
+                return
+        process_ids = {report.info.process_id for report in electors.values()}
+        is_repeat = self._probe_rounds and self._probe_rounds[-1][1] == process_ids
+        if not is_repeat and now - self._probe_time >= self._retry_seconds / 4:
+            self._probe += 1
+            self._probe_time = now
+            self._probe_rounds.append((self._probe, process_ids))
+
+    def _write_back(self, record: Record, nodes: LiveNodes) -> None:
+        self.phase = Phase.WRITING_BACK
+        version = Version(self.generation, record.version.sequence)
+        self._start_write(replace(record, version=version, next_attempt=0, open_attempts=()), nodes)
+
+    def _start_write(self, record: Record, nodes: LiveNodes) -> None:
+        self.known = self.pending = record
+        self._encoded_record = encode_envelope(record)
+        self._writes_sent.clear()
+        # A commit that began after a process started shows that the process has forgotten no
+        # promise of a newer generation.
+        self._confirming = self._get_unconfirmed_processes(nodes)
+
+    def _get_unconfirmed_processes(self, nodes: LiveNodes) -> set[int]:
+        return {
+            report.info.process_id
+            for report in nodes.values()
+            if not report.confirmed and report.promised_generation <= self.generation
+        }
+
+    def _send_directives(
+        self, now: float, nodes: LiveNodes, record: Record, committed: Version
+    ) -> None:
+        common = StorageDirective(
+            record.job_id,
+            self.generation,
+            self._id,
+            probe=self._probe_rounds[-1][0] if self._probe_rounds else 0,
+            active=self.has_quorum(record, nodes),
+            committed=committed,
+            coordinators=self.coordinators,
+        )
+        previously_sent, self._directives_sent = self._directives_sent, {}
+        for report in nodes.values():
+            process_id, directive = report.info.process_id, common
+            if process_id in self._confirmable and report.accepted >= committed:
+                directive = replace(common, confirmed_process_id=process_id)
+            sent = previously_sent.get(process_id)
+            if sent is None or sent[1] != directive or now - sent[0] >= self._retry_seconds:
+                self._send(process_id, directive)
+                sent = (now, directive)
+            self._directives_sent[process_id] = sent
+
+    def _send_writes(
+        self, now: float, nodes: LiveNodes, record: Record, committed: Version
+    ) -> None:
+        write = WriteRecord(
+            record.job_id, self._id, record.version, committed, self._encoded_record
+        )
+        behind = [report.info for report in nodes.values() if report.accepted < record.version]
+        if self._relay and not self._writes_sent:
+            # Sending n parts to n nodes is quadratic, so the first transmission uses a tree.
+            behind.sort(key=lambda info: info.name)
+            addresses = tuple(info.address for info in behind)
+            for group in split_relay_targets(addresses):
+                relayed = replace(write, relay_targets=addresses[group][1:])
+                self._send(behind[group][0].process_id, relayed)
+            self._writes_sent = {info.process_id: now for info in behind}
+        for info in behind:
+            if now - self._writes_sent.get(info.process_id, float("-inf")) >= self._retry_seconds:
+                self._writes_sent[info.process_id] = now
+                self._send(info.process_id, write)

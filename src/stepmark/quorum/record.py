@@ -1,0 +1,180 @@
+"""The content of the control record.
+
+Invariants:
+- One version has one content.
+- `version.sequence` never decreases from one committed record to the next.
+- The record names every live object. An object that a committed record has retired is never
+  named again, so it may be deleted at any later time.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import Literal, NamedTuple
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+
+class Version(NamedTuple):
+    generation: int
+    sequence: int
+
+
+NO_VERSION = Version(0, 0)
+
+
+class ObjectKey(NamedTuple):
+    generation: int
+    attempt: int
+    rank: int
+    kind: Literal["part", "output"]
+
+
+class FragmentId(NamedTuple):
+    key: ObjectKey
+    data_count: int
+    number: int
+
+
+class StoredObject(Struct, frozen=True, array_like=True):
+    """Immutable bytes. holders[i] is the node that stores fragment i; any data_count suffice.
+
+    An object without holders is still in the archive that the job was created from.
+    """
+
+    key: ObjectKey
+    size: int
+    digest: bytes
+    data_count: int
+    holders: tuple[int, ...]
+
+    def list_fragments(self) -> list[tuple[FragmentId, int]]:
+        return [
+            (FragmentId(self.key, self.data_count, number), holder)
+            for number, holder in enumerate(self.holders)
+        ]
+
+
+class Part(Struct, frozen=True, array_like=True):
+    """One rank's snapshot: base, overlaid with the blocks in delta that changed_blocks marks."""
+
+    size: int
+    digest: bytes
+    base: StoredObject
+    delta: StoredObject | None = None
+    changed_blocks: bytes = b""
+    output_size: int = 0
+    step_digests: tuple[tuple[int, int], ...] = ()
+    """Replay digests of the steps that finished between the boundary and the commit."""
+
+    def list_objects(self) -> list[StoredObject]:
+        return [self.base] if self.delta is None else [self.base, self.delta]
+
+
+class OutputSegment(Struct, frozen=True, array_like=True):
+    """The first `size` bytes of `stored` are a rank's output from `offset` on."""
+
+    offset: int
+    size: int
+    stored: StoredObject
+
+
+class Checkpoint(Struct, frozen=True):
+    """The manifest of the restore point that follows `step` completed steps."""
+
+    step: int
+    generation: int
+    attempt: int
+    unix_time: float
+    parts: tuple[Part, ...]
+    pinned: bool = False
+
+
+class Outcome(Struct, frozen=True):
+    """Why the launches in launch_ids ended. A later launch clears it unless it is blocking."""
+
+    state: Literal["finished", "stopped", "failed"]
+    message: str = ""
+    blocking: bool = False
+    launch_ids: tuple[int, ...] = ()
+
+
+class Record(Struct, frozen=True):
+    job_id: int
+    version: Version
+    world_size: int
+    voters: tuple[int, ...]
+    next_voters: tuple[int, ...] = ()
+    """Not empty during a membership change, which needs a quorum of both sets."""
+    node_names: dict[int, str] = field(default_factory=dict)
+    parity_count: int = 1
+    checkpoints: tuple[Checkpoint, ...] = ()
+    outputs: dict[int, tuple[OutputSegment, ...]] = field(default_factory=dict)
+    environment: dict[str, str] = field(default_factory=dict)
+    input_fingerprint: dict[str, str] = field(default_factory=dict)
+    next_attempt: int = 0
+    open_attempts: tuple[int, ...] = ()
+    archive_url: str | None = None
+    finished: bool = False
+    """Every rank's function has returned after the newest checkpoint."""
+    outcome: Outcome | None = None
+
+    def get_voter_sets(self) -> list[tuple[int, ...]]:
+        return [self.voters, self.next_voters] if self.next_voters else [self.voters]
+
+    def get_newest_checkpoint(self) -> Checkpoint | None:
+        return self.checkpoints[-1] if self.checkpoints else None
+
+    def iterate_objects(self) -> Iterator[StoredObject]:
+        """Yield every live object. A base that several checkpoints share is yielded for each."""
+        for checkpoint in reversed(self.checkpoints):
+            for part in checkpoint.parts:
+                yield from part.list_objects()
+        for segments in self.outputs.values():
+            for segment in segments:
+                yield segment.stored
+
+    def is_attempt_resolved(self, key: ObjectKey) -> bool:
+        """Whether no later record can name key unless this one does."""
+        if key.generation != self.version.generation:
+            return key.generation < self.version.generation
+        return key.attempt < self.next_attempt and key.attempt not in self.open_attempts
+
+    def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "Record":
+        def replace_in_part(part: Part) -> Part:
+            delta = part.delta and replacements.get(part.delta.key, part.delta)
+            return replace(part, base=replacements.get(part.base.key, part.base), delta=delta)
+
+        checkpoints = tuple(
+            replace(checkpoint, parts=tuple(map(replace_in_part, checkpoint.parts)))
+            for checkpoint in self.checkpoints
+        )
+        outputs = {
+            rank: tuple(
+                replace(segment, stored=replacements.get(segment.stored.key, segment.stored))
+                for segment in segments
+            )
+            for rank, segments in self.outputs.items()
+        }
+        return replace(self, checkpoints=checkpoints, outputs=outputs)
+
+
+def truncate_output(segments: tuple[OutputSegment, ...], size: int) -> tuple[OutputSegment, ...]:
+    return tuple(
+        replace(segment, size=min(segment.size, size - segment.offset))
+        for segment in segments
+        if segment.offset < size
+    )
+
+
+def has_quorum(record: Record, confirmed_by_node: Mapping[int, bool]) -> bool:
+    """Whether the nodes in confirmed_by_node are a quorum of each voter set of record.
+
+    An unconfirmed node may run on an old disk image. A quorum that counts one is large enough
+    to share two nodes with every majority, so one old disk cannot hide a commit or a promise.
+    """
+    for voters in record.get_voter_sets():
+        votes = [confirmed_by_node[voter] for voter in voters if voter in confirmed_by_node]
+        majority = len(voters) // 2 + 1
+        if sum(votes) < majority and len(votes) < len(voters) - majority + 2:
+            return False
+    return True

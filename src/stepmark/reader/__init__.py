@@ -1,0 +1,1 @@
+"""Reads a job's status, output and checkpoints. Readers start no generation."""

@@ -1,0 +1,63 @@
+"""Reads the directories of a local cluster's storage nodes, whether or not they are running."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from stepmark.errors import CorruptionError
+from stepmark.parts.fragment_source import OpenFragment
+from stepmark.parts.messages import Refusal, RefusedError
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.record import FragmentId, Record, has_quorum
+from stepmark.reader.run_directory import list_storage_directories
+from stepmark.storage.control_files import read_committed_record, read_state
+from stepmark.storage.fragment_store import open_fragment
+
+
+def find_committed_record(run_dir: Path) -> Record | None:
+    """Return the newest record that the files prove to be committed."""
+    directories = list_storage_directories(run_dir)
+    states = [state for path in directories if (state := read_state(path)) and state.job_id]
+    encoded = {state.accepted: state.encoded_record for state in states}
+    proven = []
+    for version in sorted(encoded, reverse=True):
+        record = decode_envelope(encoded[version], Record)
+        acceptors = {state.node_id: True for state in states if state.accepted == version}
+        # A leader writes the next version only after it has committed the last.
+        has_successor = any(
+            other.generation == version.generation and other > version for other in encoded
+        )
+        if has_successor or has_quorum(record, acceptors):
+            if version == max(encoded):
+                return record
+            proven.append(record)
+            break
+    proven += filter(None, map(read_committed_record, directories))
+    return max(proven, key=lambda record: record.version, default=None)
+
+
+class DiskFragmentSource:
+    def __init__(self, run_dir: Path, record: Record) -> None:
+        self._run_dir = run_dir
+        self._names = record.node_names
+
+    @contextmanager
+    def open(self, fragment: FragmentId, node_id: int) -> Iterator[OpenFragment]:
+        def read_into(buffer: memoryview) -> None:
+            if file.readinto(buffer) != len(buffer):
+                raise CorruptionError(f"{file.name} is truncated")
+
+        try:
+            with open_fragment(self._run_dir / self._names[node_id], fragment) as (file, header):
+                yield header, read_into
+        except (FileNotFoundError, CorruptionError) as error:
+            raise RefusedError(Refusal("lost", str(error))) from error
+
+    def is_reachable(self, node_id: int) -> bool:
+        return True
+
+    def get_name(self, node_id: int) -> str:
+        return self._names[node_id]
+
+    def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
+        """A running node finds it with its next scrub."""

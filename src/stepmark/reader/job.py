@@ -1,0 +1,189 @@
+"""A job as commands see it: through its run directory, or through its coordinators."""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import NoReturn, TypeVar
+
+from msgspec.structs import replace
+
+from stepmark.errors import CorruptionError, StepmarkError, UsageError
+from stepmark.parts.blocks import BlockView
+from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
+from stepmark.parts.fragment_source import FragmentSource, RemoteFragmentSource
+from stepmark.parts.upload import Transfer, TransferError
+from stepmark.protocol.control import Command, JobState, JobStatus
+from stepmark.protocol.text import join_names
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.record import NO_VERSION, Checkpoint, Record, StoredObject
+from stepmark.reader.client import ControlClient
+from stepmark.reader.disk import DiskFragmentSource, find_committed_record
+from stepmark.reader.run_directory import CREATED_NAME, read_launch_info
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.sockets import Address
+
+READ_TIMEOUT_SECONDS = 10.0
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(frozen=True)
+class CommittedView:
+    """A committed record, and access to the objects that it names."""
+
+    record: Record
+    source: FragmentSource
+
+    def find_checkpoint(self, step: int | None = None) -> Checkpoint:
+        """Return the retained checkpoint of step; by default the newest."""
+        checkpoints = self.record.checkpoints
+        for checkpoint in reversed(checkpoints):
+            if step in (None, checkpoint.step):
+                return checkpoint
+        if not checkpoints:
+            raise UsageError("the job has no committed checkpoint")
+        steps = join_names(checkpoint.step for checkpoint in checkpoints)
+        raise UsageError(f"no checkpoint of step {step} is retained; retained steps: {steps}")
+
+    def check_rank(self, rank: int) -> None:
+        if not 0 <= rank < self.record.world_size:
+            raise UsageError(f"rank={rank} is outside 0 to {self.record.world_size - 1}")
+
+    def read_object(self, stored: StoredObject) -> memoryview:
+        buffer = allocate_buffer(stored.size)
+        download_object(self.source, stored, BlockView(buffer), Transfer(self.record.job_id))
+        return buffer
+
+    def read_part(self, rank: int, step: int | None = None) -> memoryview:
+        self.check_rank(rank)
+        part = self.find_checkpoint(step).parts[rank]
+        buffer = allocate_buffer(get_buffer_size(part))
+        download_part(self.source, part, buffer, Transfer(self.record.job_id))
+        return buffer[: part.size]
+
+    def read_output(self, rank: int, offset: int) -> memoryview:
+        """Return rank's output from offset to the end of the segment that holds it."""
+        for segment in self.record.outputs.get(rank, ()):
+            if segment.offset <= offset < segment.offset + segment.size:
+                return self.read_object(segment.stored)[offset - segment.offset : segment.size]
+        raise StepmarkError(f"the output of rank {rank} was rolled back below offset {offset}")
+
+
+class Job:
+    def __init__(
+        self, coordinators: Sequence[Address], credentials: Credentials, local_dir: Path | None
+    ) -> None:
+        """local_dir is set if it holds every storage node."""
+        self.local_dir = local_dir
+        self._coordinators = coordinators
+        self._client = ControlClient(coordinators, credentials)
+        self._remote_source = RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)
+        self._view: CommittedView | None = None
+
+    @classmethod
+    def open_directory(cls, run_dir: Path) -> "Job":
+        info = read_launch_info(run_dir)
+        if info.is_local and not info.is_running():
+            return cls((), Credentials(""), run_dir)
+        return cls(info.coordinators, info.load_credentials(), run_dir if info.is_local else None)
+
+    def is_running(self) -> bool:
+        return self.local_dir is None or read_launch_info(self.local_dir).is_running()
+
+    def close(self) -> None:
+        self._client.close()
+        self._remote_source.close()
+
+    def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
+        status = self._client.get_status(commands=commands)
+        if self.local_dir is None:
+            return status or self._raise_unreachable()
+        if status and status.is_leader:
+            return status
+        stored = self._get_stored_status(self.local_dir)
+        if status is None:
+            return stored
+        return replace(stored, state=status.state, message=status.message, nodes=status.nodes)
+
+    def get_view(self, refresh: bool = False) -> CommittedView:
+        if self._view is None or refresh:
+            self._view = (
+                self._read_local_view(self.local_dir) if self.local_dir else self._fetch_view()
+            )
+        return self._view
+
+    def read(self, read_view: Callable[[CommittedView], ResultT]) -> ResultT:
+        """Call read_view, again with a newer record if the job has meanwhile retired an object."""
+        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        while True:
+            view = self.get_view()
+            try:
+                return read_view(view)
+            except (CorruptionError, TransferError) as error:
+                if self.get_view(refresh=True).record.version != view.record.version:
+                    continue
+                if isinstance(error, CorruptionError):
+                    raise
+                if time.monotonic() > deadline:
+                    raise StepmarkError(str(error)) from error
+                time.sleep(0.5)
+
+    def iterate_output(self, rank: int, size: int) -> Iterator[memoryview]:
+        """Yield the first size bytes of rank's output, which later commits never change."""
+        offset = 0
+        while offset < size:
+            data = self.read(partial(CommittedView.read_output, rank=rank, offset=offset))
+            data = data[: size - offset]
+            offset += len(data)
+            yield data
+
+    def _read_local_view(self, run_dir: Path) -> CommittedView:
+        record = find_committed_record(run_dir)
+        if record is None:
+            if (run_dir / CREATED_NAME).exists():
+                raise CorruptionError(f"no storage node in {run_dir} holds the job any more")
+            record = Record(job_id=0, version=NO_VERSION, world_size=0, voters=())
+        return CommittedView(record, DiskFragmentSource(run_dir, record))
+
+    def _fetch_view(self) -> CommittedView:
+        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        while not (replies := self._client.get_records()):
+            status = self.get_status()
+            if time.monotonic() > deadline:
+                raise StepmarkError(f"the job has no leader: {status.message}")
+            time.sleep(0.1)
+        decoded = [(decode_envelope(r.encoded_record, Record), r.holders) for r in replies]
+        record, holders = max(decoded, key=lambda pair: pair[0].version)
+        self._remote_source.job_id = record.job_id
+        self._remote_source.update_holders(holders)
+        return CommittedView(record, self._remote_source)
+
+    def _get_stored_status(self, run_dir: Path) -> JobStatus:
+        is_running = self.is_running()
+        record = self._read_local_view(run_dir).record
+        checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
+        state: JobState = outcome.state if outcome else "interrupted"
+        if is_running:
+            state = "recovering" if checkpoint else "starting"
+        elif record.finished:
+            state = "finished"
+        return JobStatus(
+            state=state,
+            message=outcome.message if outcome and state == outcome.state else "",
+            generation=record.version.generation,
+            step=checkpoint.step if checkpoint else 0,
+            committed_step=checkpoint.step if checkpoint else 0,
+            workers=record.world_size,
+            last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
+            record_sequence=record.version.sequence,
+        )
+
+    def _raise_unreachable(self) -> NoReturn:
+        if error := self._client.authentication_error:
+            raise UsageError(error)
+        addresses = join_names(f"{host}:{port}" for host, port in self._coordinators)
+        raise StepmarkError(
+            f"no coordinator answers at {addresses}; after a run, `stepmark node` without a "
+            "target serves the stored job"
+        )

@@ -1,0 +1,86 @@
+"""The files in a run directory, apart from those of its storage nodes."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+from stepmark.errors import UsageError
+from stepmark.protocol.text import get_natural_order
+from stepmark.storage.files import replace_file
+from stepmark.transport.handshake import Credentials, TlsFiles
+from stepmark.transport.sockets import Address
+
+TOKEN_NAME = "token"
+CREATED_NAME = "created"
+"""Exists once the job is created. From then on, empty storage is an error, not a new job."""
+LAUNCH_NAME = "launch.json"
+MINIMUM_TOKEN_CHARACTERS = 16
+
+
+class LaunchInfo(msgspec.Struct, frozen=True):
+    """How to reach the processes of the last launch."""
+
+    pid: int
+    start_ticks: str
+    coordinators: tuple[Address, ...]
+    is_local: bool
+    token_file: str
+    job_name: str
+    tls: TlsFiles | None
+
+    def is_running(self) -> bool:
+        return read_start_ticks(self.pid) == self.start_ticks
+
+    def load_credentials(self) -> Credentials:
+        return Credentials(read_token(Path(self.token_file)), self.job_name, self.tls)
+
+
+def read_start_ticks(pid: int) -> str | None:
+    """Return what tells a live process from a later one with the same pid."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return None if fields[0] == "Z" else fields[19]
+
+
+def write_launch_info(
+    run_dir: Path,
+    coordinators: tuple[Address, ...],
+    is_local: bool,
+    token_file: Path,
+    credentials: Credentials,
+) -> None:
+    pid = os.getpid()
+    info = LaunchInfo(
+        pid,
+        read_start_ticks(pid) or "",
+        coordinators,
+        is_local,
+        str(token_file.resolve()),
+        credentials.job_name,
+        credentials.tls,
+    )
+    replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
+
+
+def read_launch_info(run_dir: Path) -> LaunchInfo:
+    try:
+        return msgspec.json.decode((run_dir / LAUNCH_NAME).read_bytes(), type=LaunchInfo)
+    except (FileNotFoundError, NotADirectoryError):
+        raise UsageError(f"{run_dir} is not a run directory: it has no {LAUNCH_NAME}") from None
+
+
+def read_token(token_file: Path) -> str:
+    token = token_file.read_text(encoding="utf-8-sig").strip()
+    if len(token) < MINIMUM_TOKEN_CHARACTERS:
+        raise UsageError(
+            f"the token in {token_file} has {len(token)} characters; "
+            f"it needs at least {MINIMUM_TOKEN_CHARACTERS}"
+        )
+    return token
+
+
+def list_storage_directories(run_dir: Path) -> list[Path]:
+    return sorted(run_dir.glob("storage-*/"), key=lambda path: get_natural_order(path.name))

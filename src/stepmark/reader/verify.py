@@ -1,0 +1,68 @@
+"""Reads every retained byte, and counts the intact fragments of each object."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+
+from stepmark.parts.blocks import BlockView, combine_digests
+from stepmark.parts.coding import Code
+from stepmark.parts.download import allocate_buffer, describe_object, read_fragment
+from stepmark.parts.upload import Transfer
+from stepmark.quorum.record import StoredObject
+from stepmark.reader.job import CommittedView, Job
+
+PARALLEL_OBJECTS = 4
+
+
+@dataclass(frozen=True)
+class ObjectHealth:
+    stored: StoredObject
+    redundancy: int
+    """How many more fragments may be lost. It is negative if the object cannot be read."""
+    problems: list[str]
+
+
+def verify_job(job: Job) -> Iterator[ObjectHealth]:
+    """Objects that a running job retires during the check are left out."""
+    view = job.get_view()
+    objects = {stored.key: stored for stored in view.record.iterate_objects()}
+    with ThreadPoolExecutor(PARALLEL_OBJECTS) as executor:
+        for health in executor.map(partial(_verify_object, view), objects.values()):
+            if not health.problems or any(
+                stored.key == health.stored.key
+                for stored in job.get_view(refresh=True).record.iterate_objects()
+            ):
+                yield health
+
+
+def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
+    if not stored.holders:
+        return ObjectHealth(stored, -1, [f"{describe_object(stored)} is not yet imported"])
+    blocks = BlockView(allocate_buffer(stored.size))
+    code = Code(blocks, stored.data_count, len(stored.holders) - stored.data_count)
+    intact: dict[int, list[memoryview]] = {}
+    problems = []
+    for number, node_id in enumerate(stored.holders):
+        ranges = code.list_data_ranges(number, 0, code.share_size)
+        if code.is_parity(number) or (stored.data_count == 1 and intact):
+            ranges = [allocate_buffer(code.share_size)]
+        try:
+            read_fragment(view.source, stored, number, ranges, Transfer(view.record.job_id))
+        except OSError as error:
+            problems.append(
+                f"{describe_object(stored)} on {view.source.get_name(node_id)}: {error}"
+            )
+        else:
+            intact[number] = ranges
+    redundancy = len(intact) - stored.data_count
+    if redundancy < 0:
+        return ObjectHealth(stored, redundancy, problems)
+    missing = [number for number in range(stored.data_count) if number not in intact]
+    if missing and stored.data_count > 1:
+        parity = [(n, ranges[0]) for n, ranges in intact.items() if code.is_parity(n)]
+        code.reconstruct(missing, dict(parity[: len(missing)]))
+    if combine_digests(blocks.compute_block_digests()) != stored.digest:
+        problem = f"{describe_object(stored)} does not match the manifest's digest"
+        return ObjectHealth(stored, -1, [*problems, problem])
+    return ObjectHealth(stored, redundancy, problems)

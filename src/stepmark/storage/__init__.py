@@ -1,0 +1,1 @@
+"""The storage node: holds verified fragments and votes on the control record."""

@@ -1,0 +1,52 @@
+"""The files that hold a storage node's vote and the last record it knows to be committed."""
+
+import logging
+import secrets
+from pathlib import Path
+
+from stepmark.errors import CorruptionError
+from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.record import Record
+from stepmark.storage.files import replace_file, sync_directory
+
+STATE_FILE = "control"
+COMMITTED_FILE = "committed"
+logger = logging.getLogger(__name__)
+
+
+def read_state(data_dir: Path) -> AcceptorState | None:
+    """Return None if the file is missing or corrupt."""
+    try:
+        return decode_envelope((data_dir / STATE_FILE).read_bytes(), AcceptorState)
+    except FileNotFoundError:
+        return None
+    except CorruptionError as error:
+        logger.warning("ignoring %s: %s", data_dir / STATE_FILE, error)
+        return None
+
+
+def load_or_create_state(data_dir: Path) -> AcceptorState:
+    """A node that has lost its vote gets a new identity, which is no member until admitted."""
+    state = read_state(data_dir)
+    if state is None:
+        state = AcceptorState(node_id=1 + secrets.randbits(62))
+        write_state(data_dir, state)
+    sync_directory(data_dir)  # The previous process may have died just after a rename.
+    return state
+
+
+def write_state(data_dir: Path, state: AcceptorState) -> None:
+    replace_file(data_dir / STATE_FILE, encode_envelope(state))
+
+
+def write_committed_record(data_dir: Path, encoded_record: bytes) -> None:
+    """Not synced: the file only lets offline readers see a commit sooner."""
+    replace_file(data_dir / COMMITTED_FILE, encoded_record, sync=False)
+
+
+def read_committed_record(data_dir: Path) -> Record | None:
+    try:
+        return decode_envelope((data_dir / COMMITTED_FILE).read_bytes(), Record)
+    except (FileNotFoundError, CorruptionError):
+        return None

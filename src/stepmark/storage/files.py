@@ -1,0 +1,48 @@
+"""Durable file operations."""
+
+import fcntl
+import os
+from pathlib import Path
+
+from stepmark.errors import UsageError
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create directory and its parents, private to this user, so that they survive power loss."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def replace_file(path: Path, content: bytes, sync: bool = True) -> None:
+    """Replace path atomically. Each call writes a new file, so a failed fsync may be retried."""
+    temporary_path = path.with_name(path.name + ".new")
+    temporary_path.unlink(missing_ok=True)
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(content)
+        file.flush()
+        if sync:
+            os.fsync(file.fileno())
+    temporary_path.replace(path)
+    if sync:
+        sync_directory(path.parent)
+
+
+def lock_directory(directory: Path, wait: bool = False) -> int:
+    """Lock directory until the returned descriptor is closed or the process ends."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+    except BlockingIOError:
+        os.close(descriptor)
+        raise UsageError(f"directory {directory} is in use by another stepmark process") from None
+    return descriptor

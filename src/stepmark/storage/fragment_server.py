@@ -1,0 +1,166 @@
+"""Serves fragment reads and writes, with one thread for each connection."""
+
+import logging
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from stepmark.errors import CorruptionError
+from stepmark.parts.messages import (
+    Accepted,
+    CheckFragment,
+    FragmentEnd,
+    FragmentRequest,
+    ReadFragment,
+    Refusal,
+    WriteFragment,
+)
+from stepmark.parts.priority import lower_thread_priority
+from stepmark.protocol.config import NodeConfig
+from stepmark.quorum.messages import WriteRecord
+from stepmark.quorum.record import FragmentId
+from stepmark.storage.fragment_store import FragmentStore, get_fragment_path, open_fragment
+from stepmark.storage.machine import StorageMachine
+from stepmark.transport.sockets import (
+    authenticate_client,
+    receive_into,
+    receive_message,
+    send_message,
+)
+
+TRANSFER_TIMEOUT_SECONDS = 300.0
+_REQUEST_DECODER: msgspec.msgpack.Decoder[FragmentRequest | WriteRecord] = msgspec.msgpack.Decoder(
+    FragmentRequest | WriteRecord
+)
+_END_DECODER = msgspec.msgpack.Decoder(FragmentEnd)
+logger = logging.getLogger(__name__)
+
+
+class FragmentServer:
+    def __init__(
+        self,
+        config: NodeConfig,
+        store: FragmentStore,
+        machine: StorageMachine,
+        machine_lock: threading.Lock,
+        handle_relayed_write: Callable[[WriteRecord], object],
+    ) -> None:
+        self._config = config
+        self._store = store
+        self._machine = machine
+        self._lock = machine_lock
+        self._handle_relayed_write = handle_relayed_write
+
+    def start(self, listener: socket.socket) -> None:
+        threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
+        threading.Thread(target=self._scrub_periodically, daemon=True).start()
+
+    def discard_if_absent(self, fragments: tuple[FragmentId, ...]) -> None:
+        for fragment in fragments:
+            if not get_fragment_path(self._store.data_dir, fragment).exists():
+                self._discard(fragment)
+
+    def _accept_connections(self, listener: socket.socket) -> None:
+        listener.setblocking(True)
+        while True:
+            try:
+                connection, _ = listener.accept()
+                threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
+            except (OSError, RuntimeError) as error:  # Out of descriptors or threads.
+                logger.warning("cannot accept a connection: %s", error)
+                time.sleep(0.1)
+
+    def _serve(self, accepted: socket.socket) -> None:
+        with (
+            suppress(OSError),
+            authenticate_client(accepted, self._config.credentials) as connection,
+        ):
+            while True:
+                connection.settimeout(None)
+                request = receive_message(connection, _REQUEST_DECODER)
+                connection.settimeout(TRANSFER_TIMEOUT_SECONDS)
+                match request:
+                    case WriteRecord():
+                        self._handle_relayed_write(request)
+                    case CheckFragment():
+                        self._scrub(request.fragment)
+                    case _ if refusal := self._handle_transfer(connection, request):
+                        send_message(connection, refusal)
+                        return
+
+    def _handle_transfer(
+        self, connection: socket.socket, request: ReadFragment | WriteFragment
+    ) -> Refusal | None:
+        with self._lock:
+            refusal = self._machine.check_access(request.job_id, request.generation)
+        if refusal:
+            return refusal
+        if isinstance(request, ReadFragment):
+            return self._read(connection, request.fragment)
+        return self._write(connection, request)
+
+    def _read(self, connection: socket.socket, fragment: FragmentId) -> Refusal | None:
+        try:
+            with open_fragment(self._store.data_dir, fragment) as (file, header):
+                send_message(connection, header)
+                if header.size and connection.sendfile(file, 0, header.size) != header.size:
+                    raise ConnectionAbortedError(f"{fragment} was truncated during the read")
+        except (FileNotFoundError, CorruptionError) as error:
+            self._discard(fragment)
+            return Refusal("lost", str(error))
+        return None
+
+    def _write(self, connection: socket.socket, request: WriteFragment) -> Refusal | None:
+        # Writers keep their own connections, so restores are still served at normal priority.
+        lower_thread_priority(self._config.job.background_niceness)
+        try:
+            self._store.write(
+                request.fragment,
+                request.size,
+                begin=partial(send_message, connection, Accepted()),
+                receive_into=partial(receive_into, connection),
+                receive_digest=lambda: receive_message(connection, _END_DECODER).digest,
+            )
+        except (ConnectionError, TimeoutError):
+            raise
+        except (OSError, CorruptionError) as error:
+            logger.warning("cannot store %s: %s", request.fragment, error)
+            return Refusal("write_failed", str(error))
+        with self._lock:
+            refusal = self._machine.add_fragment(request.fragment)
+        if refusal is None:
+            send_message(connection, Accepted())
+        return refusal
+
+    def _scrub_periodically(self) -> None:
+        """Check each fragment that has outlived one interval. Newer ones were just verified."""
+        lower_thread_priority(self._config.job.background_niceness)
+        previous: set[FragmentId] = set()
+        while True:
+            with self._lock:
+                current = set(self._machine.inventory)
+            for fragment in sorted(previous & current):
+                try:
+                    self._scrub(fragment)
+                except OSError as error:
+                    logger.warning("cannot scrub %s: %s", fragment, error)
+            previous = current
+            time.sleep(self._config.job.scrub_seconds)
+
+    def _scrub(self, fragment: FragmentId) -> None:
+        if not self._store.is_intact(fragment):
+            self._discard(fragment)
+
+    def _discard(self, fragment: FragmentId) -> None:
+        """Report the fragment as missing from now on, which starts its repair."""
+        with self._lock:
+            was_listed = fragment in self._machine.inventory
+            self._machine.discard_fragment(fragment)
+        if was_listed:
+            logger.warning("%s is corrupt or missing", fragment)
+            get_fragment_path(self._store.data_dir, fragment).unlink(missing_ok=True)

@@ -1,0 +1,194 @@
+"""Fragment files: the data, padded to whole blocks, then one block with a trailer.
+
+A fragment is written under incoming/, and renamed into fragments/ once it is verified and
+synced. Deleted files return to incoming/ for reuse, because overwriting allocated blocks with
+direct I/O costs a tenth of the CPU time of writing a new file through the page cache.
+"""
+
+import errno
+import fcntl
+import io
+import itertools
+import mmap
+import os
+import re
+import shutil
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from stepmark.errors import CorruptionError
+from stepmark.parts.messages import FragmentHeader
+from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.record import FragmentId
+from stepmark.storage.files import create_directory, sync_directory
+
+BLOCK_BYTES = 4096
+IO_BYTES = 1 << 20
+RESERVED_BYTES = 32 << 20
+"""Free space that fragments leave for the control record, without which nothing is deleted."""
+_NAME_PATTERN = re.compile(r"g(\d+)-a(\d+)-r(\d+)\.(part|output)\.k(\d+)-(\d+)")
+
+
+def get_fragment_path(data_dir: Path, fragment: FragmentId) -> Path:
+    (generation, attempt, rank, kind), data_count, number = fragment
+    return (
+        data_dir / "fragments" / f"g{generation}-a{attempt}-r{rank}.{kind}.k{data_count}-{number}"
+    )
+
+
+@contextmanager
+def open_fragment(
+    data_dir: Path, fragment: FragmentId
+) -> Iterator[tuple[io.FileIO, FragmentHeader]]:
+    """Raises FileNotFoundError, or CorruptionError if the trailer is wrong."""
+    with get_fragment_path(data_dir, fragment).open("rb", buffering=0) as file:
+        data_size = max(0, os.fstat(file.fileno()).st_size - BLOCK_BYTES)
+        header = decode_envelope(os.pread(file.fileno(), BLOCK_BYTES, data_size), FragmentHeader)
+        if header.fragment != fragment or _round_up(header.size) != data_size:
+            raise CorruptionError(f"{file.name} holds {header} in {data_size} bytes")
+        yield file, header
+
+
+class FragmentStore:
+    """Thread-safe."""
+
+    def __init__(self, data_dir: Path) -> None:
+        self.data_dir = data_dir
+        self._incoming_dir = data_dir / "incoming"
+        self._fragments_dir = data_dir / "fragments"
+        shutil.rmtree(self._incoming_dir, ignore_errors=True)
+        create_directory(self._incoming_dir)
+        create_directory(self._fragments_dir)
+        self._file_numbers = itertools.count()
+        self._lock = threading.Lock()
+        self._free_files: list[tuple[int, Path]] = []
+        self._largest_deletion_count = 0
+
+    def list_fragments(self) -> list[FragmentId]:
+        matches = (_NAME_PATTERN.fullmatch(name) for name in os.listdir(self._fragments_dir))
+        return [
+            msgspec.convert((match.groups()[:4], *match.groups()[4:]), FragmentId, strict=False)
+            for match in matches
+            if match
+        ]
+
+    def write(
+        self,
+        fragment: FragmentId,
+        size: int,
+        begin: Callable[[], None],
+        receive_into: Callable[[memoryview], None],
+        receive_digest: Callable[[], int],
+    ) -> None:
+        """Store a fragment durably, or raise. begin() is called once there is room for it."""
+        path = self._take_file(size)
+        try:
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                begin()
+                digest = _copy_to_file(descriptor, fragment, size, receive_into)
+                if digest != receive_digest():
+                    raise CorruptionError(f"{fragment} does not match the sender's digest")
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+            path.replace(get_fragment_path(self.data_dir, fragment))
+        finally:
+            path.unlink(missing_ok=True)
+        sync_directory(self._fragments_dir)
+
+    def is_intact(self, fragment: FragmentId) -> bool:
+        """Read the whole fragment from the disk, not from the page cache, and check it."""
+        try:
+            with open_fragment(self.data_dir, fragment) as (file, header):
+                _enable_direct_io(file.fileno())
+                buffer, hasher = memoryview(mmap.mmap(-1, IO_BYTES)), xxhash.xxh3_64()
+                for offset in range(0, header.size, IO_BYTES):
+                    count = os.preadv(file.fileno(), [buffer], offset)
+                    hasher.update(buffer[: min(count, header.size - offset)])
+                return hasher.intdigest() == header.digest
+        except (CorruptionError, FileNotFoundError):
+            return False
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return False
+
+    def delete(self, fragments: Iterable[FragmentId]) -> None:
+        freed = []
+        for fragment in fragments:
+            path = get_fragment_path(self.data_dir, fragment)
+            with suppress(FileNotFoundError):
+                size = path.stat().st_size
+                if size < IO_BYTES:
+                    path.unlink()
+                else:
+                    freed.append((size, path.rename(self._create_incoming_path())))
+        if freed:
+            sync_directory(self._fragments_dir)
+        with self._lock:
+            self._free_files += freed
+            self._largest_deletion_count = max(self._largest_deletion_count, len(freed))
+        self.release_free_files(keep_count=self._largest_deletion_count)
+
+    def release_free_files(self, keep_count: int = 0) -> None:
+        with self._lock:
+            excess = self._free_files[: max(0, len(self._free_files) - keep_count)]
+            del self._free_files[: len(excess)]
+        for _, path in excess:
+            path.unlink(missing_ok=True)
+
+    def _create_incoming_path(self) -> Path:
+        return self._incoming_dir / str(next(self._file_numbers))
+
+    def _take_file(self, size: int) -> Path:
+        """Return a path that only the caller uses."""
+        allocated, path = 0, self._create_incoming_path()
+        with self._lock:
+            if self._free_files and size >= IO_BYTES:
+                allocated, path = min(self._free_files, key=lambda file: abs(file[0] - size))
+                self._free_files.remove((allocated, path))
+        if size > allocated and shutil.disk_usage(self.data_dir).free < size + RESERVED_BYTES:
+            path.unlink(missing_ok=True)
+            self.release_free_files()
+            if (free := shutil.disk_usage(self.data_dir).free) < size + RESERVED_BYTES:
+                raise OSError(errno.ENOSPC, f"{free} bytes are free, the fragment has {size}")
+        return path
+
+
+def _copy_to_file(
+    descriptor: int, fragment: FragmentId, size: int, receive_into: Callable[[memoryview], None]
+) -> int:
+    """Write size received bytes and the trailer. Return the digest of those bytes."""
+    _enable_direct_io(descriptor)
+    buffer = memoryview(mmap.mmap(-1, min(IO_BYTES, _round_up(size) + BLOCK_BYTES)))
+    hasher = xxhash.xxh3_64()
+    for offset in range(0, size, IO_BYTES):
+        data = buffer[: min(IO_BYTES, size - offset)]
+        receive_into(data)
+        hasher.update(data)
+        _write_fully(descriptor, buffer[: _round_up(len(data))], offset)
+    trailer = encode_envelope(FragmentHeader(fragment, size, hasher.intdigest()))
+    buffer[:BLOCK_BYTES] = trailer.ljust(BLOCK_BYTES, b"\0")
+    _write_fully(descriptor, buffer[:BLOCK_BYTES], _round_up(size))
+    os.ftruncate(descriptor, _round_up(size) + BLOCK_BYTES)
+    return hasher.intdigest()
+
+
+def _enable_direct_io(descriptor: int) -> None:
+    with suppress(OSError):  # Some file systems lack O_DIRECT. Durability comes from fsync.
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+
+def _write_fully(descriptor: int, data: memoryview, offset: int) -> None:
+    if os.pwrite(descriptor, data, offset) != len(data):
+        raise OSError(errno.ENOSPC, f"short write of {len(data)} bytes at offset {offset}")
+
+
+def _round_up(size: int) -> int:
+    return -(-size // BLOCK_BYTES) * BLOCK_BYTES

@@ -1,0 +1,203 @@
+"""Decisions of a storage node: voting, fencing and garbage collection. No I/O happens here."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from stepmark.parts.messages import Refusal
+from stepmark.protocol.actions import Publish, Reply
+from stepmark.quorum.acceptor import Acceptor, AcceptorState
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.messages import (
+    ConfirmFragments,
+    FragmentsConfirmed,
+    MessageToStorage,
+    NodeInfo,
+    ReadRecord,
+    RecordContent,
+    StorageDirective,
+    StorageReport,
+    WriteRecord,
+    split_relay_targets,
+)
+from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, Record, Version
+from stepmark.transport.sockets import Address
+
+
+@dataclass(frozen=True)
+class PersistState:
+    """Sync state to disk, then call handle_persisted. Nothing is acknowledged before that."""
+
+    state: AcceptorState
+
+
+@dataclass(frozen=True)
+class ApplyCommit:
+    """Note encoded_record as committed, for offline readers, and delete what it has retired."""
+
+    encoded_record: bytes
+    retired: tuple[FragmentId, ...]
+    job_has_ended: bool
+
+
+@dataclass(frozen=True)
+class Relay:
+    address: Address
+    message: WriteRecord
+
+
+StorageAction = Publish | Reply | PersistState | ApplyCommit | Relay
+
+
+class StorageMachine:
+    def __init__(
+        self,
+        info: NodeInfo,
+        state: AcceptorState,
+        fragments: Iterable[FragmentId],
+        failure_timeout: float,
+    ) -> None:
+        self.acceptor = Acceptor(state, info.process_id)
+        self.inventory = set(fragments)
+        self._info = info
+        self._failure_timeout = failure_timeout
+        self._verified: set[FragmentId] = set()
+        self._expected: set[FragmentId] = set()
+        self._fence = 0
+        self._commit_notice = self._applied = NO_VERSION
+        self._leader_time = float("-inf")
+        self._persisting = False
+        self._disk_is_healthy = True
+        self._report_count = 0
+
+    def handle_message(self, now: float, message: MessageToStorage) -> list[StorageAction]:
+        acceptor = self.acceptor
+        match message:
+            case ReadRecord() if acceptor.durable.encoded_record:
+                return [Reply(RecordContent(acceptor.durable.encoded_record))]
+            case StorageDirective() if acceptor.admits(message.job_id, message.generation):
+                return self._handle_directive(now, message)
+            case WriteRecord() if acceptor.admits(message.job_id, message.version.generation):
+                return self._handle_write(message)
+            case ConfirmFragments() if not self._check_generation(message.generation):
+                present = self._verified.issuperset(message.fragments)
+                node_id, process_id = acceptor.state.node_id, self._info.process_id
+                generation, attempt = message.generation, message.attempt
+                return [
+                    Reply(FragmentsConfirmed(generation, attempt, node_id, process_id, present))
+                ]
+        return []
+
+    def handle_persisted(self, now: float, state: AcceptorState | None) -> list[StorageAction]:
+        """Finish a PersistState action. state is None if it failed; the next tick retries."""
+        self._persisting = False
+        self._disk_is_healthy = state is not None
+        if state is None:
+            return []
+        self.acceptor.durable = state
+        return [self._publish_report(now), *self._apply_commit(NO_VERSION), *self._persist()]
+
+    def handle_leader_disconnected(self, now: float) -> list[StorageAction]:
+        self._leader_time = float("-inf")
+        return [self._publish_report(now)]
+
+    def tick(self, now: float) -> list[StorageAction]:
+        return [self._publish_report(now), *self._persist()]
+
+    def check_access(self, job_id: int, generation: int | None) -> Refusal | None:
+        """Admit a fragment read or write. generation is None for a reader of committed data."""
+        if self.acceptor.state.job_id not in (0, job_id):
+            return Refusal("other_job", f"node holds job {self.acceptor.state.job_id:x}")
+        return None if generation is None else self._check_generation(generation)
+
+    def add_fragment(self, fragment: FragmentId) -> Refusal | None:
+        """Register a verified and synced fragment. It may be acknowledged if this returns None."""
+        self.inventory.add(fragment)
+        refusal = self._check_generation(fragment.key.generation)
+        if refusal is None:
+            self._verified.add(fragment)
+        return refusal
+
+    def discard_fragment(self, fragment: FragmentId) -> None:
+        self.inventory.discard(fragment)
+        self._verified.discard(fragment)
+
+    def _check_generation(self, generation: int) -> Refusal | None:
+        self._fence = max(self._fence, generation)
+        current = max(self._fence, self.acceptor.state.promised_generation)
+        if generation < current:
+            return Refusal("fenced", f"generation={generation} is older than {current}")
+        if not self.acceptor.confirmed:
+            return Refusal("catching_up", "node has started and is catching up")
+        return None
+
+    def _handle_directive(self, now: float, directive: StorageDirective) -> list[StorageAction]:
+        acceptor = self.acceptor
+        before = (acceptor.confirmed, acceptor.probe)
+        if not acceptor.handle_directive(directive):
+            return []
+        self._leader_time = now if directive.active else float("-inf")
+        actions = [*self._apply_commit(directive.committed), *self._persist()]
+        if before != (acceptor.confirmed, acceptor.probe):
+            actions.append(self._publish_report(now))
+        return actions
+
+    def _handle_write(self, write: WriteRecord) -> list[StorageAction]:
+        targets = write.relay_targets
+        relays = [
+            Relay(targets[group][0], replace(write, relay_targets=targets[group][1:]))
+            for group in split_relay_targets(targets)
+        ]
+        self.acceptor.handle_write(write)
+        return [*relays, *self._persist(), *self._apply_commit(write.committed)]
+
+    def _persist(self) -> list[StorageAction]:
+        if self._persisting or self.acceptor.state == self.acceptor.durable:
+            return []
+        self._persisting = True
+        return [PersistState(self.acceptor.state)]
+
+    def _apply_commit(self, committed: Version) -> list[StorageAction]:
+        """Collect garbage once the record on disk is known to be committed, and only then."""
+        self._commit_notice = max(self._commit_notice, committed)
+        durable = self.acceptor.durable
+        if not self._applied < durable.accepted == self._commit_notice:
+            return []
+        self._applied = durable.accepted
+        record = decode_envelope(durable.encoded_record, Record)
+        live_keys: set[ObjectKey] = set()
+        self._expected = set()
+        for stored in record.iterate_objects():
+            live_keys.add(stored.key)
+            if durable.node_id in stored.holders:
+                number = stored.holders.index(durable.node_id)
+                self._expected.add(FragmentId(stored.key, stored.data_count, number))
+        retired = sorted(
+            fragment
+            for fragment in self.inventory
+            if fragment.key not in live_keys and record.is_attempt_resolved(fragment.key)
+        )
+        for fragment in retired:
+            self.discard_fragment(fragment)
+        return [ApplyCommit(durable.encoded_record, tuple(retired), record.outcome is not None)]
+
+    def _publish_report(self, now: float) -> Publish:
+        acceptor, durable = self.acceptor, self.acceptor.durable
+        self._report_count += 1
+        return Publish(
+            StorageReport(
+                self._info,
+                self._report_count,
+                durable.node_id,
+                durable.job_id,
+                acceptor.confirmed,
+                durable.promised_generation,
+                durable.promised_to,
+                durable.accepted,
+                probe=acceptor.probe if acceptor.state.promised_to == durable.promised_to else 0,
+                leader_is_silent=now - self._leader_time > self._failure_timeout,
+                disk_is_healthy=self._disk_is_healthy,
+                missing_keys=tuple(sorted(f.key for f in self._expected - self.inventory)),
+            )
+        )

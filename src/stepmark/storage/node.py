@@ -1,0 +1,156 @@
+"""The I/O layer of a storage node."""
+
+import asyncio
+import logging
+import socket
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from stepmark.protocol.actions import Publish, Reply
+from stepmark.protocol.config import NodeConfig
+from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.messages import (
+    RELAY_FAN_OUT,
+    ConfirmFragments,
+    MessageToStorage,
+    NodeInfo,
+    StorageDirective,
+)
+from stepmark.storage import control_files
+from stepmark.storage.files import create_directory, lock_directory
+from stepmark.storage.fragment_server import FragmentServer
+from stepmark.storage.fragment_store import FragmentStore
+from stepmark.storage.machine import (
+    ApplyCommit,
+    PersistState,
+    Relay,
+    StorageAction,
+    StorageMachine,
+)
+from stepmark.transport.pool import ConnectionPool
+from stepmark.transport.sockets import send_message
+from stepmark.transport.streams import Channel, CoordinatorLinks
+
+logger = logging.getLogger(__name__)
+
+
+class StorageNode:
+    def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
+        self._config = config
+        self._tasks = tasks
+        self._data_dir = Path(config.data_dir)
+        create_directory(self._data_dir)
+        lock_directory(self._data_dir, wait=True)
+        self._store = FragmentStore(self._data_dir)
+        state = control_files.load_or_create_state(self._data_dir)
+        timeout = config.job.failure_timeout
+        self._machine = StorageMachine(info, state, self._store.list_fragments(), timeout)
+        self._lock = threading.Lock()
+        self._leader_channel: Channel | None = None
+        self._state_writer = ThreadPoolExecutor(1)
+        self._collector = ThreadPoolExecutor(1)
+        self._relay_senders = ThreadPoolExecutor(RELAY_FAN_OUT)
+        self._relay_pool = ConnectionPool(config.credentials)
+        loop = asyncio.get_running_loop()
+        self._server = FragmentServer(
+            config,
+            self._store,
+            self._machine,
+            self._lock,
+            lambda write: loop.call_soon_threadsafe(self._handle_message, write, None),
+        )
+        self._links: CoordinatorLinks[MessageToStorage] = CoordinatorLinks(
+            tasks,
+            config.coordinators,
+            config.credentials,
+            timeout,
+            msgspec.msgpack.Decoder(MessageToStorage),
+            self._handle_message,
+            self._handle_link_change,
+        )
+
+    async def run(self, listener: socket.socket) -> None:
+        self._server.start(listener)
+        while True:
+            self._dispatch(self._machine.tick)
+            await asyncio.sleep(self._config.job.retry_seconds)
+
+    def close(self) -> None:
+        self._collector.shutdown()
+
+    def _handle_message(self, message: MessageToStorage, channel: Channel | None) -> None:
+        if isinstance(message, ConfirmFragments):
+            self._server.discard_if_absent(message.fragments)
+        self._dispatch(partial(self._machine.handle_message, message=message), channel)
+        if isinstance(message, StorageDirective):
+            state = self._machine.acceptor.state
+            if message.coordinator_id == state.promised_to:
+                self._leader_channel = channel
+                self._links.update_addresses(message.coordinators)
+
+    def _handle_link_change(self, channel: Channel, connected: bool) -> None:
+        if connected:
+            self._dispatch(self._machine.tick)
+        elif channel is self._leader_channel:
+            self._dispatch(self._machine.handle_leader_disconnected)
+
+    def _dispatch(
+        self, handle: Callable[[float], list[StorageAction]], sender: Channel | None = None
+    ) -> None:
+        with self._lock:
+            actions = handle(time.monotonic())
+        for action in actions:
+            match action:
+                case Publish():
+                    self._links.publish(action.message)
+                case Reply() if sender:
+                    sender.send(action.message)
+                case PersistState():
+                    self._tasks.create_task(self._persist(action.state))
+                case ApplyCommit():
+                    self._collector.submit(self._apply_commit, action)
+                case Relay():
+                    self._relay_senders.submit(self._relay, action, time.monotonic())
+
+    async def _persist(self, state: AcceptorState) -> None:
+        persisted = await asyncio.wrap_future(self._state_writer.submit(self._write_state, state))
+        self._dispatch(partial(self._machine.handle_persisted, state=persisted))
+
+    def _write_state(self, state: AcceptorState) -> AcceptorState | None:
+        try:
+            control_files.write_state(self._data_dir, state)
+        except FileNotFoundError:
+            raise  # The directory was removed. The restarted process gets a new identity.
+        except OSError as error:
+            logger.warning("cannot write the control record: %s", error)
+            self._store.release_free_files()
+            return None
+        return state
+
+    def _apply_commit(self, action: ApplyCommit) -> None:
+        try:
+            try:
+                control_files.write_committed_record(self._data_dir, action.encoded_record)
+            finally:
+                self._store.delete(action.retired)
+            if action.job_has_ended:
+                self._store.release_free_files()
+        except OSError as error:
+            logger.warning("cannot apply a commit: %s", error)
+
+    def _relay(self, action: Relay, queued_time: float) -> None:
+        """Best effort: after retry_seconds the coordinator sends the record itself."""
+        job = self._config.job
+        if time.monotonic() - queued_time < job.retry_seconds:
+            with (
+                suppress(OSError),
+                self._relay_pool.borrow(action.address, job.failure_timeout) as connection,
+            ):
+                send_message(connection, action.message)

@@ -1,0 +1,60 @@
+"""Reuse of authenticated blocking sockets."""
+
+import select
+import socket
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.sockets import Address, connect
+
+MAX_IDLE_CONNECTIONS = 64
+
+
+class ConnectionPool:
+    """Thread-safe."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._idle: list[tuple[Address, socket.socket]] = []
+        self._lock = threading.Lock()
+
+    def take(self, address: Address, timeout_seconds: float) -> socket.socket:
+        """Return a connection, which the caller must release or close. Raises OSError."""
+        while connection := self._pop_idle(address):
+            poller = select.poll()
+            poller.register(connection, select.POLLIN)
+            if not poller.poll(0):  # An idle connection is readable only if the peer closed it.
+                connection.settimeout(timeout_seconds)
+                return connection
+            connection.close()
+        return connect(address, self._credentials, timeout_seconds)
+
+    def release(self, address: Address, connection: socket.socket) -> None:
+        with self._lock:
+            self._idle.append((address, connection))
+            if len(self._idle) > MAX_IDLE_CONNECTIONS:
+                self._idle.pop(0)[1].close()
+
+    @contextmanager
+    def borrow(self, address: Address, timeout_seconds: float) -> Iterator[socket.socket]:
+        connection = self.take(address, timeout_seconds)
+        try:
+            yield connection
+        except BaseException:
+            connection.close()
+            raise
+        self.release(address, connection)
+
+    def close(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.pop()[1].close()
+
+    def _pop_idle(self, address: Address) -> socket.socket | None:
+        with self._lock:
+            for index, (idle_address, _) in enumerate(self._idle):
+                if idle_address == address:
+                    return self._idle.pop(index)[1]
+        return None

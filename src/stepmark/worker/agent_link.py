@@ -1,0 +1,48 @@
+"""The worker's connection to its agent."""
+
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from stepmark.protocol.worker import WorkerDirective, WorkerMessage
+from stepmark.transport.sockets import receive_message, send_message
+
+CLOSED = WorkerDirective(generation=2**62)
+"""Takes the place of a directive once the agent has closed the connection. It fences everything."""
+
+
+class AgentLink:
+    def __init__(self, connection: socket.socket) -> None:
+        self.directive = WorkerDirective()
+        self._connection = connection
+        self._changed = threading.Condition()
+        self._send_lock = threading.Lock()
+
+    def start(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
+        """handle_directive is called in a background thread."""
+        threading.Thread(target=self._receive, args=(handle_directive,), daemon=True).start()
+
+    def send(self, message: WorkerMessage) -> None:
+        with self._send_lock, suppress(ConnectionError):  # The receiving thread sees it too.
+            send_message(self._connection, message)
+
+    def wait_until(self, condition: Callable[[WorkerDirective], object]) -> WorkerDirective:
+        """Return the first directive that meets condition, or CLOSED."""
+        with self._changed:
+            self._changed.wait_for(lambda: self.directive is CLOSED or condition(self.directive))
+            return self.directive
+
+    def _receive(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
+        decoder = msgspec.msgpack.Decoder(WorkerDirective)
+        while self.directive is not CLOSED:
+            try:
+                directive = receive_message(self._connection, decoder)
+            except OSError:
+                directive = CLOSED
+            with self._changed:
+                self.directive = directive
+                self._changed.notify_all()
+            handle_directive(directive)

@@ -1,0 +1,39 @@
+"""Estimates C, the whole delay that a checkpoint causes, from the durations of steps."""
+
+import statistics
+from collections import deque
+
+SAMPLE_COUNT = 15
+MINIMUM_SAMPLE_COUNT = 5
+
+
+class CostEstimator:
+    def __init__(self) -> None:
+        self._quiet_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._pauses: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._busy_seconds = 0.0
+        self._busy_step_count = 0
+
+    def add_pause(self, seconds: float) -> None:
+        self._pauses.append(seconds)
+
+    def add_step(self, seconds: float, overlaps_checkpoint: bool) -> None:
+        if overlaps_checkpoint:
+            self._busy_seconds += seconds
+            self._busy_step_count += 1
+            return
+        self._quiet_durations.append(seconds)
+        if self._busy_step_count:
+            quiet_seconds = self._busy_step_count * statistics.median(self._quiet_durations)
+            self._delays.append(self._busy_seconds - quiet_seconds)
+            self._busy_seconds, self._busy_step_count = 0.0, 0
+
+    def estimate_seconds(self) -> float:
+        """Medians keep one straggler or a cold buffer from stretching the interval."""
+        if len(self._pauses) < 2:
+            return 0.0  # The first pause may have included page faults.
+        pause = statistics.median_low(self._pauses)
+        if len(self._delays) < MINIMUM_SAMPLE_COUNT:
+            return pause
+        return max(pause, statistics.median(self._delays))

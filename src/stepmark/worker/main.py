@@ -1,0 +1,124 @@
+"""Entry point of the worker process. Its only argument is the descriptor of the agent's socket."""
+
+import gc
+import os
+import socket
+import sys
+import traceback
+from collections.abc import Callable
+
+import msgspec
+
+from stepmark.errors import Rollback, StepmarkError
+from stepmark.exchange.listener import ExchangeListener
+from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
+from stepmark.protocol.agent import NOT_WAITING, Failure
+from stepmark.protocol.process import bind_to_parent
+from stepmark.protocol.progress_page import ProgressPage
+from stepmark.protocol.worker import (
+    GenerationEntered,
+    Notice,
+    WorkerDirective,
+    WorkerLoaded,
+    WorkerSetup,
+)
+from stepmark.transport.sockets import receive_message
+from stepmark.worker.agent_link import CLOSED, AgentLink
+from stepmark.worker.replay import StepReplayError
+from stepmark.worker.session import ProcessResources, Session
+from stepmark.worker.user_code import describe_environment, load_function
+from stepmark.worker.worker import Worker, run_function
+
+MAX_ERROR_CHARACTERS = 8000
+
+
+def main() -> None:
+    bind_to_parent()
+    resources = _create_resources(socket.socket(fileno=int(sys.argv[1])))
+    job, link = resources.config.job, resources.link
+    assert job.target
+    try:
+        function, entry_file = load_function(job.target, job.args)
+    except (Exception, SystemExit) as error:
+        link.send(WorkerLoaded({}, _describe_error(error)))
+        link.wait_until(lambda _: False)
+        return
+    link.send(WorkerLoaded(describe_environment(job.target, job.args, entry_file)))
+    gc.freeze()  # The collection after each rollback need not visit imported modules.
+    while (directive := link.wait_until(lambda d: d.generation)) is not CLOSED:
+        resources.page.set_activity(directive.generation, "idle")
+        link.send(GenerationEntered(directive.generation))
+        _run_generation(function, resources, directive.generation)
+        gc.collect()  # Frees the unwound state before the function allocates it again.
+
+
+def _create_resources(connection: socket.socket) -> ProcessResources:
+    setup = receive_message(connection, msgspec.msgpack.Decoder(WorkerSetup))
+    config = setup.config
+    inherited = (connection.fileno(), config.listener_descriptor, setup.progress_descriptor)
+    for descriptor in (*inherited, *setup.buffer_descriptors):
+        os.set_inheritable(descriptor, False)
+    resources = ProcessResources(
+        config,
+        AgentLink(connection),
+        ExchangeListener(socket.socket(fileno=config.listener_descriptor), config.credentials),
+        [SharedBuffer(descriptor) for descriptor in setup.buffer_descriptors],
+        ProgressPage(setup.progress_descriptor),
+    )
+
+    def handle_directive(directive: WorkerDirective) -> None:
+        resources.listener.fence(directive.generation)
+        resources.interrupter.interrupt_if_fenced()
+        if directive.spare_buffer_size:
+            prefault_in_background(resources.buffers, directive.spare_buffer_size)
+
+    resources.link.start(handle_directive)
+    return resources
+
+
+def _run_generation(
+    function: Callable[[Worker], object], resources: ProcessResources, generation: int
+) -> None:
+    """Return once generation has ended."""
+    link = resources.link
+    directive = link.wait_until(lambda d: d.generation > generation or d.assignment)
+    if directive.generation > generation or directive.assignment is None:
+        return
+    session = Session(resources, generation, directive.assignment)
+    try:
+        run_function(function, session)
+    except Rollback:
+        pass
+    except BaseException as error:
+        if isinstance(error, StepReplayError) or not session.is_fenced():
+            link.send(_create_failure(session, error))
+    else:
+        session.set_activity("returned")
+        link.send(Notice())
+    # The exchange stays open until the coordinator has acted, or peers would report first.
+    link.wait_until(lambda d: d.generation > generation)
+    session.close()
+
+
+def _create_failure(session: Session, error: BaseException) -> Failure:
+    generation, step, message = session.generation, session.step, _describe_error(error)
+    if isinstance(error, StepReplayError):
+        origin = session.assignment.rank if error.is_origin else NOT_WAITING
+        return Failure(generation, "replay", step, str(error), origin)
+    if isinstance(error, StepmarkError):
+        return Failure(generation, "fatal", step, message)
+    print(message, file=sys.stderr)
+    return Failure(generation, "exception", step, message)
+
+
+def _describe_error(error: BaseException) -> str:
+    """Return the error with a traceback of the user's frames."""
+    report = traceback.TracebackException.from_exception(error)
+    own_files = (os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen importlib")
+    report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(own_files)]
+    text = "".join(report.format()).rstrip()[-MAX_ERROR_CHARACTERS:]
+    return text.encode(errors="backslashreplace").decode()
+
+
+if __name__ == "__main__":
+    main()

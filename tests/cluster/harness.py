@@ -1,0 +1,118 @@
+"""Runs the real `stepmark` command in a subprocess, and injects faults into its nodes."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+from stepmark.reader.job import Job
+from stepmark.reader.run_directory import LAUNCH_NAME
+
+COMMAND = [sys.executable, "-m", "stepmark"]
+TIMEOUT_SECONDS = 90
+
+
+def run_command(*arguments, check=True, **options):
+    result = subprocess.run(
+        [*COMMAND, *map(str, arguments)], capture_output=True, timeout=TIMEOUT_SECONDS, **options
+    )
+    assert not check or result.returncode == 0, result.stderr.decode()
+    return result
+
+
+def wait_until(condition, describe=str, timeout=TIMEOUT_SECONDS):
+    """Return the first true value of condition()."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"condition not met in {timeout} s\n{describe()}"
+        time.sleep(0.02)
+    return value
+
+
+def signal_node(node, number):
+    """Signal a node's process group, which includes an agent's worker."""
+    with suppress(ProcessLookupError):
+        os.killpg(node.pid, number)
+
+
+class Cluster:
+    """One run directory. Options are keyword arguments: checkpoint_steps=5, some_flag=True."""
+
+    def __init__(self, run_dir):
+        self.run_dir = Path(run_dir)
+        self.log_path = self.run_dir.with_suffix(".log")
+        self.process = None
+
+    def start(self, target, *args, environment=None, **options):
+        command = [*COMMAND, "run", str(target), "--dir", str(self.run_dir)]
+        for name, value in options.items():
+            command.append("--" + name.replace("_", "-"))
+            command += [] if value is True else [str(value)]
+        with self.log_path.open("wb") as log:
+            self.process = subprocess.Popen(
+                [*command, "--", *map(str, args)],
+                stdout=log,
+                stderr=log,
+                env=os.environ | (environment or {}),
+            )
+        return self
+
+    def run(self, target, *args, exit_code=0, **options):
+        return self.start(target, *args, **options).wait(exit_code)
+
+    def wait(self, exit_code=0):
+        wait_until(lambda: self.process.poll() is not None, self.read_log)
+        assert self.process.returncode == exit_code, self.read_log()
+        return self
+
+    def kill(self):
+        """SIGKILL the launcher, with which the kernel kills every node and worker."""
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    def read_log(self):
+        return self.log_path.read_text(errors="replace")
+
+    def get_status(self):
+        """Return None before the first launch has written its files."""
+        if not (self.run_dir / LAUNCH_NAME).exists():
+            return None
+        with closing(Job.open_directory(self.run_dir)) as job:
+            return job.get_status()
+
+    def wait_for_status(self, condition):
+        def check():
+            has_exited = self.process.poll() is not None
+            status = self.get_status()
+            if status and condition(status):
+                return status
+            assert not has_exited, f"the run ended with {status}\n{self.read_log()}"
+
+        return wait_until(check, lambda: f"{self.get_status()}\n{self.read_log()}")
+
+    def find_node(self, **fields):
+        """Wait for a live node with these NodeStatus fields, such as rank=1 or leader=True."""
+
+        def select(status):
+            return [n for n in status.nodes if all(getattr(n, k) == v for k, v in fields.items())]
+
+        return select(self.wait_for_status(select))[0]
+
+    def kill_node(self, **fields):
+        node = self.find_node(**fields)
+        signal_node(node, signal.SIGKILL)
+        return node
+
+    def read_output(self, rank=None):
+        selection = [] if rank is None else ["--rank", rank]
+        return run_command("output", "--dir", self.run_dir, *selection).stdout
+
+    def read_events(self, name=None):
+        path = self.run_dir / "events.jsonl"
+        lines = path.read_text().split("\n")[:-1] if path.exists() else []
+        return [event for event in map(json.loads, lines) if name in (None, event["event"])]
