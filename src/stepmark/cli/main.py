@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from stepmark.cli import inspect, operate, run
+from stepmark.cli import benchmark, inspect, operate, run
 from stepmark.cli.display import escape_controls
 from stepmark.errors import StepmarkError, UsageError
 
@@ -26,6 +26,7 @@ COMMANDS = {
     "drain": operate.drain_machine,
     "pin": operate.pin_checkpoint,
     "rollback": operate.roll_back,
+    **benchmark.COMMANDS,
 }
 for name, command in COMMANDS.items():
     app.command(name)(command)
