@@ -1,0 +1,1 @@
+"""The synthetic job, fault injection and measurements."""

@@ -1,0 +1,72 @@
+"""The bulk of a rank's state."""
+
+import statistics
+import time
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stepmark.bench.spec import JobSpec
+from stepmark.bench.workload import count_state_words
+
+ARRAY_WORDS = 2_000_000
+CHUNK_WORDS = 8192
+COPY_REPEAT_COUNT = 5
+WordArray = NDArray[np.uint64]
+
+
+def _allocate_arrays(word_count: int) -> list[WordArray]:
+    bounds = [*range(0, word_count, ARRAY_WORDS), word_count]
+    return [np.empty(end - start, np.uint64) for start, end in pairwise(bounds)]
+
+
+class StateArrays:
+    """Uninitialised until fill_arrays or a restore, so that a part that is not restored shows."""
+
+    def __init__(self, spec: JobSpec, rank: int, world_size: int) -> None:
+        word_count = count_state_words(spec, rank, world_size)
+        frozen_count = round(word_count * spec.frozen_fraction)
+        self.frozen = _allocate_arrays(frozen_count)
+        self.dense = _allocate_arrays(word_count - frozen_count)
+        self._seed = [spec.seed, rank]
+
+    def fill_arrays(self) -> None:
+        for chunk, initial, _ in self._iterate_chunks():
+            chunk[:] = initial
+
+    def apply_key(self, key: int) -> None:
+        for array in self.dense:
+            array ^= np.uint64(key)
+
+    def compare_words(self, total_key: int) -> tuple[int, int]:
+        """Return how many words equal the closed form, and how many differ."""
+        word_count = wrong_count = 0
+        for chunk, expected, is_dense in self._iterate_chunks():
+            expected ^= np.uint64(total_key * is_dense)
+            word_count += len(chunk)
+            wrong_count += int(np.count_nonzero(chunk != expected))
+        return word_count - wrong_count, wrong_count
+
+    def measure_copy_seconds(self, run_barrier: Callable[[], object]) -> float:
+        """Time one np.copyto of this many bytes into touched memory, on all ranks at once."""
+        source = np.concatenate(self.frozen + self.dense)
+        self.frozen.clear()
+        self.dense.clear()
+        destination, durations = source.copy(), []
+        for _ in range(COPY_REPEAT_COUNT):
+            run_barrier()
+            start_time = time.perf_counter()
+            np.copyto(destination, source)
+            durations.append(time.perf_counter() - start_time)
+        return statistics.median(durations)
+
+    def _iterate_chunks(self) -> Iterator[tuple[WordArray, WordArray, bool]]:
+        """Yield each chunk, its initial value, and whether steps change it."""
+        generator = np.random.PCG64(self._seed)
+        for arrays in (self.frozen, self.dense):
+            for array in arrays:
+                for start in range(0, len(array), CHUNK_WORDS):
+                    chunk = array[start : start + CHUNK_WORDS]
+                    yield chunk, generator.random_raw(len(chunk)), arrays is self.dense

@@ -1,0 +1,108 @@
+"""The synthetic job: `stepmark run stepmark.bench.job:train ... -- FLAGS`."""
+
+import os
+import socket
+import time
+from pathlib import Path
+from typing import Any
+
+from stepmark import Loader, Worker
+from stepmark.bench import timing, workload
+from stepmark.bench.arrays import StateArrays
+from stepmark.bench.spec import JobSpec, parse_spec
+from stepmark.data.layout import divide_up
+
+
+def train(worker: Worker) -> None:
+    call_time = time.time()
+    spec, rank, generation = parse_spec(worker.args), worker.rank, worker.generation
+    directory = timing.get_timing_directory()
+    directory.mkdir(parents=True, exist_ok=True)
+    pattern = workload.create_exchange_pattern(spec)
+    arrays = StateArrays(spec, rank, worker.world_size)
+    state: dict[str, Any] = {
+        "frozen": arrays.frozen,
+        "dense": arrays.dense,
+        "chain": None,
+        "total_key": 0,
+    }
+    batches = worker.steps(state, create_loader(spec, worker.world_size))
+    arrays.frozen, arrays.dense = state["frozen"], state["dense"]
+    if state["chain"] is None:  # No checkpoint was restored.
+        state["chain"] = workload.create_chain(rank)
+        arrays.fill_arrays()
+
+    end_time = None
+    for batch in batches:
+        begin_time, begin_cpu_seconds = time.time(), time.thread_time()
+        if end_time is None:
+            end_time = begin_time
+            host, cores = socket.gethostname(), sorted(os.sched_getaffinity(0))
+            fields = (begin_time, call_time, worker.world_size, host, cores, spec)
+            timing.append_entry(directory, timing.Start(rank, generation, batch.step, *fields))
+        between_seconds = begin_time - end_time
+
+        work_digest = workload.run_hash_rounds(spec.hash_rounds)
+        if spec.control_plane_sleep_seconds:
+            time.sleep(spec.control_plane_sleep_seconds)
+        work_seconds = time.time() - begin_time
+        work_cpu_seconds = time.thread_time() - begin_cpu_seconds
+        _hang_if_triggered(directory, rank, call_time)
+
+        chain = workload.absorb_batch(state["chain"], batch.records, work_digest)
+        vector = workload.create_exchange_vector(pattern, *workload.derive_coefficients(chain))
+        exchange_begin_time = time.time()
+        total = worker.all_reduce(vector)
+        exchange_end_time = time.time()
+
+        chain = workload.absorb_exchange(chain, workload.compute_vector_digest(total))
+        key = workload.derive_key(chain)
+        arrays.apply_key(key)
+        state["chain"] = chain
+        state["total_key"] ^= key
+        worker.emit(workload.format_step_line(spec, rank, batch.step, batch.ids, chain))
+
+        end_time = time.time()
+        agent_peak_bytes, agent_shared_bytes = timing.read_memory_bytes(os.getppid())
+        entry = timing.Step(
+            rank,
+            generation,
+            batch.step,
+            begin_time,
+            exchange_end_time,
+            end_time,
+            work_seconds,
+            work_cpu_seconds,
+            exchange_end_time - exchange_begin_time,
+            between_seconds,
+            timing.read_memory_bytes(os.getpid())[0],
+            agent_peak_bytes - agent_shared_bytes,
+        )
+        timing.append_entry(directory, entry)
+        if batch.step == spec.steps - 1:
+            counts = arrays.compare_words(state["total_key"])
+            worker.emit(workload.format_state_line(rank, state["total_key"], *counts))
+
+    copy_seconds = arrays.measure_copy_seconds(lambda: worker.all_reduce(0))
+    timing.append_entry(directory, timing.Copy(rank, copy_seconds))
+
+
+def create_loader(spec: JobSpec, world_size: int) -> Loader:
+    skip_steps = workload.count_skipped_steps(spec, world_size)
+    return Loader(
+        workload.create_dataset(spec),
+        spec.batch_size,
+        spec.seed,
+        epochs=divide_up(skip_steps + spec.steps, workload.count_epoch_steps(spec, world_size)),
+        skip_steps=skip_steps,
+        max_steps=spec.steps,
+    )
+
+
+def _hang_if_triggered(directory: Path, rank: int, call_time: float) -> None:
+    """A trigger from before call_time is ignored, so that a replacement does not hang too."""
+    trigger = timing.get_hang_trigger(directory, rank)
+    if trigger.exists() and trigger.stat().st_mtime > call_time and (text := trigger.read_text()):
+        trigger.unlink()
+        timing.append_entry(directory, timing.Fault("hang", time.time(), rank))
+        time.sleep(float(text))

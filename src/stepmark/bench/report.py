@@ -1,0 +1,198 @@
+"""Turns the log and the output of a run into the benchmark's JSON object."""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from stepmark.bench.cost import Cycle, estimate_mean, find_cycles, select_measured_commits
+from stepmark.bench.model import compute_expected_output, describe_difference
+from stepmark.bench.recovery import describe_fault, group_starts
+from stepmark.bench.run_log import Period, RunLog
+from stepmark.bench.timing import Start
+
+Report = dict[str, Any]
+WARM_UP_STEPS = 3
+
+
+def create_report(
+    log: RunLog, output: bytes, seconds_between_failures: float, start_time: float | None
+) -> Report:
+    """start_time is when the processes were started. A figure without data is None."""
+    spec, world_size = log.starts[0].spec, log.starts[0].world_size
+    difference = describe_difference(output, compute_expected_output(spec, world_size))
+    generations, periods = group_starts(log), log.compute_periods()
+    cycles = find_cycles(log, periods)
+    is_control_plane = spec.control_plane_sleep_seconds > 0 or _is_oversubscribed(generations[0])
+    report: Report = {
+        "label": "control-plane" if is_control_plane else "measured",
+        "correct": difference is None,
+        "difference": difference,
+        "workers": world_size,
+        "ranks_observed": len({step.rank for step in log.steps}),
+        "job": msgspec.to_builtins(spec),
+        "generations": len(generations),
+        "commits": len(log.select_events("commit")),
+        "aborts": len(log.select_events("abort")),
+        "failures": [event["message"] for event in log.select_events("failure")],
+        "cold_start_seconds": start_time and max(s.time for s in generations[0]) - start_time,
+        "step": _summarize_steps(log, periods, cycles),
+        **_summarize_checkpoints(log),
+        "checkpoint_cost": _summarize_cost(cycles),
+        "faults": [describe_fault(log, periods, fault) for fault in log.faults],
+        "peak_slot_memory_bytes": max(
+            (step.peak_rss_bytes + step.agent_peak_bytes for step in log.steps), default=None
+        ),
+        "coordinator_cpu_cores": None,
+        "projected_lost_time": None,
+        "observed_lost_time": None,
+    }
+    if cycles and not is_control_plane:
+        report["projected_lost_time"] = _project_lost_time(report, seconds_between_failures)
+        report["observed_lost_time"] = _observe_lost_time(report, periods, cycles)
+    return report
+
+
+def round_figures(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: round_figures(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [round_figures(item) for item in value]
+    return round(value, 6) if isinstance(value, float) else value
+
+
+def _compute_median(values: Iterable[float]) -> float | None:
+    values = list(values)
+    return statistics.median(values) if values else None
+
+
+def _is_oversubscribed(starts: list[Start]) -> bool:
+    hosts: dict[str, list[list[int]]] = defaultdict(list)
+    for start in starts:
+        hosts[start.host].append(start.cores)
+    return any(len(ranks) > len(set().union(*ranks)) for ranks in hosts.values())
+
+
+def _summarize_steps(log: RunLog, periods: list[Period], cycles: list[Cycle]) -> Report:
+    """Describe the quiet steps, or all steps after the warm-up if there are no cycles."""
+    quiet = [period for cycle in cycles for period in cycle.quiet]
+    selected = quiet or [period for period in periods if period.step >= WARM_UP_STEPS]
+    # The last rank to arrive waits for no other, so its time is the exchange itself.
+    exchanges = [min(step.exchange_seconds for step in period.ranks) for period in selected]
+    steps = [step for period in selected for step in period.ranks]
+    library_seconds = sum(exchanges) + sum(
+        statistics.fmean(step.between_seconds for step in period.ranks) for period in selected
+    )
+    total_seconds = sum(period.seconds for period in selected)
+    has_checkpoints = any(not commit["held"] for commit in log.select_events("commit"))
+    is_quiet = bool(quiet) or (bool(selected) and not has_checkpoints)
+    return {
+        "samples": len(selected),
+        "without_checkpoints": is_quiet,
+        "seconds": _compute_median(period.seconds for period in selected),
+        "work_seconds": _compute_median(step.work_seconds for step in steps),
+        "slowest_work_cpu_seconds": _compute_median(p.work_cpu_seconds for p in selected),
+        "update_seconds": _compute_median(s.end_time - s.exchange_end_time for s in steps),
+        "exchange_seconds": _compute_median(exchanges),
+        "exchange_with_wait_seconds": _compute_median(step.exchange_seconds for step in steps),
+        "between_seconds": _compute_median(step.between_seconds for step in steps),
+        "library_fraction": library_seconds / total_seconds if is_quiet else None,
+    }
+
+
+def _summarize_checkpoints(log: RunLog) -> Report:
+    all_commits, commits = log.select_events("commit"), select_measured_commits(log)
+
+    def compute_median(name: str) -> float | None:
+        return _compute_median(commit[name] for commit in commits)
+
+    pause, copy = compute_median("pause_seconds"), _compute_median(c.seconds for c in log.copies)
+    part_bytes, sent_bytes = compute_median("part_bytes"), compute_median("sent_bytes")
+    latencies = [commit["commit_latency_seconds"] for commit in commits]
+    return {
+        "pause": {
+            "median_seconds": pause,
+            "slowest_rank_seconds": compute_median("max_pause_seconds"),
+            "max_seconds": max((commit["max_pause_seconds"] for commit in commits), default=None),
+            "plain_copy_seconds": copy,
+            "ratio_to_plain_copy": pause and copy and pause / copy,
+        },
+        "commit_latency": {
+            "samples": len(latencies),
+            "median_seconds": _compute_median(latencies),
+            "max_seconds": max(latencies, default=None),
+        },
+        "bytes": {
+            "state_per_checkpoint": part_bytes,
+            "wire_per_checkpoint": sent_bytes,
+            "disk_per_checkpoint": compute_median("stored_bytes"),
+            "wire_ratio_to_state": sent_bytes and part_bytes and sent_bytes / part_bytes,
+            "wire_per_run": sum(commit["sent_bytes"] for commit in all_commits),
+            "disk_per_run": sum(commit["stored_bytes"] for commit in all_commits),
+        },
+    }
+
+
+def _summarize_cost(cycles: list[Cycle]) -> Report | None:
+    if not cycles:
+        return None
+    summary: Report = {"samples": len(cycles)}
+    for name, correct_drift in (("raw", False), ("drift_corrected", True)):
+        delays = [cycle.compute_delay(correct_drift) for cycle in cycles]
+        mean, interval = estimate_mean(delays)
+        summary[name] = {"seconds": mean, "interval_95": interval, "delays": delays}
+    return summary
+
+
+def _list_recovery_seconds(report: Report) -> list[float]:
+    return [fault["recovery_seconds"] for fault in report["faults"] if fault["recovery_seconds"]]
+
+
+def _project_lost_time(report: Report, seconds_between_failures: float) -> Report:
+    """sqrt(2C/M) + (L+R)/M. Noise may put C below the pause, which is its lower bound."""
+    recoveries = _list_recovery_seconds(report)
+    recovery = statistics.fmean(recoveries) if recoveries else None
+    latency, pause = report["commit_latency"]["median_seconds"], report["pause"]["median_seconds"]
+
+    def compute_fraction(cost: float) -> float:
+        failure_fraction = float(latency + (recovery or 0)) / seconds_between_failures
+        return math.sqrt(2 * max(cost, pause) / seconds_between_failures) + failure_fraction
+
+    projection: Report = {
+        "seconds_between_failures": seconds_between_failures,
+        "recovery_seconds": recovery,
+        "includes_recovery": recovery is not None,
+    }
+    for name in ("raw", "drift_corrected"):
+        cost = report["checkpoint_cost"][name]
+        projection[name] = {
+            "fraction": compute_fraction(cost["seconds"]),
+            "interval_95": cost["interval_95"] and list(map(compute_fraction, cost["interval_95"])),
+            "checkpoint_seconds": math.sqrt(
+                2 * max(cost["seconds"], pause) * seconds_between_failures
+            ),
+        }
+    return projection
+
+
+def _observe_lost_time(report: Report, periods: list[Period], cycles: list[Cycle]) -> Report:
+    """Compare this run's lost time with C/T + (T/2 + L + R)/M for its own T and M."""
+    first = next(period for period in periods if period.step >= WARM_UP_STEPS - 1)
+    wall_seconds = periods[-1].end_time - first.end_time
+    step_seconds = statistics.fmean(period.seconds for cycle in cycles for period in cycle.quiet)
+    interval = statistics.fmean(sum(p.seconds for p in c.busy + c.quiet) for c in cycles)
+    recoveries = _list_recovery_seconds(report)
+    rollback_seconds = interval / 2 + report["commit_latency"]["median_seconds"]
+    failure_fraction = (len(recoveries) * rollback_seconds + sum(recoveries)) / wall_seconds
+    checkpoint_fraction = report["checkpoint_cost"]["raw"]["seconds"] / interval
+    return {
+        "wall_seconds": wall_seconds,
+        "recoveries": len(recoveries),
+        "checkpoint_seconds": interval,
+        "measured_fraction": 1 - (periods[-1].step - first.step) * step_seconds / wall_seconds,
+        # Only the time that failures do not take pays for checkpoints that count.
+        "predicted_fraction": failure_fraction + (1 - failure_fraction) * checkpoint_fraction,
+    }
