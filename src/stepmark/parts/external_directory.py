@@ -1,0 +1,149 @@
+"""A directory outside the cluster: on a local file system, or under an fsspec URL."""
+
+import os
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+from stepmark.errors import UsageError
+from stepmark.retries import call_with_retries, is_permanent
+from stepmark.storage.files import sync_directory
+
+PARTIAL_SUFFIX = ".partial"
+_REMOTE_READ_BYTES = 32 << 20
+Chunk = bytes | memoryview
+ResultT = TypeVar("ResultT")
+
+
+class ExternalDirectory(Protocol):
+    """Thread-safe. Its methods raise OSError. Names are relative to `url`."""
+
+    url: str
+
+    def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
+        """Return the size of each entry by its base name; none if the directory is missing."""
+
+    def read_into(self, name: str, buffer: memoryview) -> int:
+        """Read the start of a file, and return the byte count."""
+
+    def write(self, name: str, data: Chunk) -> None:
+        """Replace a file atomically and durably."""
+
+    def write_chunks(self, name: str, iterate_chunks: Callable[[], Iterable[Chunk]]) -> None:
+        """Write a file of any size. A failure may leave a prefix of it."""
+
+    def delete(self, name: str) -> None: ...
+
+
+def open_external_directory(url: str) -> ExternalDirectory:
+    if not url:
+        raise UsageError("the directory or URL is empty")
+    if "://" in url and not url.startswith("file://"):
+        return _RemoteDirectory(url)
+    return _LocalDirectory(url)
+
+
+class _LocalDirectory:
+    def __init__(self, url: str) -> None:
+        self.url = url
+        self._root = Path(url.removeprefix("file://")).expanduser()
+
+    def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
+        try:
+            entries = list(os.scandir(self._root / subdirectory))
+        except FileNotFoundError:
+            return {}
+        except NotADirectoryError:
+            raise UsageError(f"{self._root / subdirectory} is not a directory") from None
+        return {entry.name: entry.stat().st_size for entry in entries}
+
+    def read_into(self, name: str, buffer: memoryview) -> int:
+        with (self._root / name).open("rb") as file:
+            return file.readinto(buffer)
+
+    def write(self, name: str, data: Chunk) -> None:
+        self.write_chunks(name, lambda: [data])
+
+    def write_chunks(self, name: str, iterate_chunks: Callable[[], Iterable[Chunk]]) -> None:
+        path, partial_path = self._root / name, self._root / (name + PARTIAL_SUFFIX)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            with partial_path.open("wb") as file:
+                file.writelines(iterate_chunks())
+                file.flush()
+                os.fsync(file.fileno())
+            partial_path.replace(path)
+        finally:
+            partial_path.unlink(missing_ok=True)
+        sync_directory(path.parent)
+
+    def delete(self, name: str) -> None:
+        (self._root / name).unlink(missing_ok=True)
+
+
+class _RemoteDirectory:
+    def __init__(self, url: str) -> None:
+        import fsspec  # Imported here because it doubles the start-up time of a node.
+
+        self.url = url.rstrip("/")
+        try:
+            self._filesystem, root = fsspec.url_to_fs(url, use_listings_cache=False)
+        except (ImportError, ValueError) as error:
+            raise UsageError(f"cannot open {url!r}: {error}") from error
+        self._root = root.rstrip("/")
+
+    def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
+        """`ls` is the only listing call of fsspec that reports every error."""
+        prefix = f"{self._root}/{subdirectory}".rstrip("/") + "/"
+        try:
+            listing = self._call("list", subdirectory, lambda: self._filesystem.ls(prefix, True))
+        except FileNotFoundError:
+            return {}
+        sizes = {e["name"].removeprefix(prefix).rstrip("/"): e["size"] for e in listing}
+        sizes.pop("", None)  # The placeholder object of the directory itself.
+        return sizes
+
+    def read_into(self, name: str, buffer: memoryview) -> int:
+        def read_next_range() -> bytes:
+            end = min(len(buffer), offset + _REMOTE_READ_BYTES)
+            return bytes(self._filesystem.cat_file(f"{self._root}/{name}", start=offset, end=end))
+
+        offset = 0
+        while offset < len(buffer) and (data := self._call("read", name, read_next_range)):
+            buffer[offset : offset + len(data)] = data
+            offset += len(data)
+        return offset
+
+    def write(self, name: str, data: Chunk) -> None:
+        self._call(
+            "write", name, lambda: self._filesystem.pipe_file(self._prepare_path(name), bytes(data))
+        )
+
+    def write_chunks(self, name: str, iterate_chunks: Callable[[], Iterable[Chunk]]) -> None:
+        def write_file() -> None:
+            with self._filesystem.open(self._prepare_path(name), "wb") as file:
+                for chunk in iterate_chunks():
+                    file.write(chunk)
+
+        self._call("write", name, write_file)
+
+    def delete(self, name: str) -> None:
+        with suppress(FileNotFoundError):
+            self._call("delete", name, lambda: self._filesystem.rm_file(f"{self._root}/{name}"))
+
+    def _prepare_path(self, name: str) -> str:
+        """The asynchronous backends are object stores, whose makedirs would create a bucket."""
+        path = f"{self._root}/{name}"
+        if not self._filesystem.async_impl:
+            self._filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
+        return path
+
+    def _call(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
+        description = f"cannot {verb} {self.url}/{name}"
+        try:
+            return call_with_retries(function, description)
+        except OSError as error:
+            if is_permanent(error):
+                raise type(error)(f"{description}: {error}") from error
+            raise
