@@ -71,9 +71,14 @@ class CheckpointAttempt:
         added = Checkpoint(snapshot.step, self._generation, self.number, unix_time, tuple(parts))
         checkpoints = (*record.checkpoints, added)
         first_kept = len(checkpoints) - self._context.config.keep_checkpoints
+        kept = (
+            checkpoint
+            for index, checkpoint in enumerate(checkpoints)
+            if index >= first_kept or checkpoint.pinned or checkpoint.step in self._context.leases
+        )
         return replace(
             record,
-            checkpoints=tuple(c for i, c in enumerate(checkpoints) if i >= first_kept or c.pinned),
+            checkpoints=tuple(kept),
             outputs=outputs,
             finished=False,
             input_fingerprint=snapshot.input_fingerprint,

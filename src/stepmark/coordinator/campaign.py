@@ -11,6 +11,10 @@ from stepmark.protocol.text import join_names
 from stepmark.quorum.proposer import LiveNodes, Phase, Proposer
 from stepmark.quorum.record import NO_VERSION, Record, has_quorum
 
+BARE_MAJORITY_ADVICE = (
+    "if no disk was restored from an older copy, rerun with --accept-bare-majority"
+)
+
 
 class Campaign:
     def __init__(
@@ -72,7 +76,10 @@ class Campaign:
         names = join_names(record.node_names[voter] for voter in voters - nodes.keys())
         if is_behind:
             return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"
-        return f"waiting for a quorum of storage nodes; missing: {names}"
+        message = f"waiting for a quorum of storage nodes; missing: {names}"
+        if has_quorum(record, dict.fromkeys(nodes, True)) and record.version != NO_VERSION:
+            return f"{message}; if they are gone for good, and {BARE_MAJORITY_ADVICE}"
+        return message
 
     def _stand_if_needed(self, now: float, nodes: LiveNodes) -> str | None:
         """Return a problem that waiting cannot solve, if there is one."""
@@ -152,6 +159,7 @@ class Campaign:
             environment=archived.environment,
             input_fingerprint=archived.input_fingerprint,
             archive_url=self._config.archive_url,
+            outcome=archived.outcome,
         )
 
     def _find_lost_quorum(self, record: Record, nodes: LiveNodes) -> str | None:
@@ -170,8 +178,7 @@ class Campaign:
             return None
         return (
             f"storage nodes {join_names(lost.values())} lost their data, and too few remain to "
-            "rule out an old disk image; if no disk was restored from an older copy, "
-            "rerun with --accept-bare-majority"
+            f"rule out an old disk image; {BARE_MAJORITY_ADVICE}"
         )
 
     def _check_competitors(self, now: float, nodes: LiveNodes) -> None:

@@ -32,6 +32,8 @@ class Context:
     actions: list[CoordinatorAction] = field(default_factory=list)
     event_counts: Counter[str] = field(default_factory=Counter)
     gauges: dict[str, float] = field(default_factory=dict)
+    leases: dict[int, float] = field(default_factory=dict)
+    """Until when a reader retains the checkpoint of each step."""
 
     def send(self, process_id: int, message: object) -> None:
         self.actions.append(Send(process_id, message))

@@ -118,6 +118,13 @@ class Group:
             self._observe_progress(now)
         return self.detector.check(now, self.reports, now - self.checkpoints.boundary_time)
 
+    def get_detection_seconds(self, ranks: Collection[int]) -> float:
+        """Return for how long these ranks have been silent or without progress."""
+        agents, timed_out = self._context.registry.agents, self._context.registry.timed_out
+        keys = [key for key, assignment in self.assignments.items() if assignment.rank in ranks]
+        delays = (agents[k].stalled_seconds if k in agents else timed_out.get(k, 0.0) for k in keys)
+        return max(delays, default=0.0)
+
     def get_seconds_left(self, now: float) -> float | None:
         if self.step_count is None or self.step <= self._start_step:
             return None

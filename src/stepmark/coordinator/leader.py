@@ -127,7 +127,10 @@ class Leader:
             is_leaving = context.info.process_id in self.draining
             return Decision.HAND_OVER if is_leaving else Decision.CONTINUE
         if verdict := group.observe(now):
-            context.log_event("failure", step=group.step, **vars(verdict))
+            seconds = group.get_detection_seconds(verdict.ranks)
+            context.log_event(
+                "failure", step=group.step, detection_seconds=seconds, **vars(verdict)
+            )
             if not verdict.stops_job:
                 return Decision.START_GENERATION
             self._end_job("failed", verdict.message, blocking=verdict.cause == "replay")

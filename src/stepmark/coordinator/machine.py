@@ -30,6 +30,7 @@ from stepmark.quorum.proposer import Phase, Proposer
 from stepmark.quorum.record import Record
 
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
+LEASE_SECONDS = 15.0
 
 
 class CoordinatorMachine:
@@ -55,6 +56,7 @@ class CoordinatorMachine:
         self._membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
+        self._start_time = 0.0
         self._report_count = 0
         self._outnumbered_time: float | None = None
 
@@ -67,6 +69,9 @@ class CoordinatorMachine:
             case FragmentsConfirmed():
                 if self.leader:
                     self.leader.handle_confirmation(message)
+            case Command(action="lease"):
+                self.context.leases[message.step] = now + LEASE_SECONDS
+                return False
             case Command():
                 self._operations.handle_command(message, self.leader is not None)
             case CoordinatorReport() if message.info.process_id == self.context.info.process_id:
@@ -83,6 +88,7 @@ class CoordinatorMachine:
         self._observe_clock(now)
         context, proposer, registry = self.context, self.proposer, self.registry
         registry.remove_silent_processes(now)
+        context.leases = {step: end for step, end in context.leases.items() if end > now}
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
         draining = {info.process_id for info in self._operations.list_draining_processes()}
@@ -140,7 +146,9 @@ class CoordinatorMachine:
 
     def _observe_clock(self, now: float) -> None:
         tolerance = 2 * self.context.config.heartbeat_seconds
-        if self._clock is not None and now - self._clock > tolerance:
+        if self._clock is None:
+            self._start_time = now
+        elif now - self._clock > tolerance:
             self.registry.extend_deadlines(now - self._clock)
         self._clock = now
 
@@ -160,7 +168,12 @@ class CoordinatorMachine:
             )
             self.registry.job_id = self.leader.record.job_id
             context.generation = proposer.generation
-            context.log_event("generation", leader=context.info.name)
+            context.log_event(
+                "generation",
+                leader=context.info.name,
+                launch_id=context.info.launch_id,
+                uptime_seconds=now - self._start_time,
+            )
         decision = self.leader.advance(now)
         if decision is Decision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)

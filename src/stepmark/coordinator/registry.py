@@ -18,6 +18,8 @@ class Registry:
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
         self.job_id = 0
+        self.timed_out: dict[int, float] = {}
+        """Seconds of silence of the processes that the last check removed."""
         self._failure_timeout = failure_timeout
         self._reports: dict[int, Report] = {}
         self._report_times: dict[int, float] = {}
@@ -49,7 +51,8 @@ class Registry:
 
     def remove_silent_processes(self, now: float) -> None:
         deadline = now - self._failure_timeout
-        for process_id in [key for key, time in self._report_times.items() if time < deadline]:
+        self.timed_out = {key: now - t for key, t in self._report_times.items() if t < deadline}
+        for process_id in self.timed_out:
             self.remove_process(process_id)
 
     def extend_deadlines(self, seconds: float) -> None:

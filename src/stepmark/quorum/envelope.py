@@ -35,4 +35,7 @@ def decode_envelope(data: bytes, value_type: type[ValueT]) -> ValueT:
             f"{value_type.__name__} has format version {version}; "
             f"this release reads version {FORMAT_VERSION}"
         )
-    return msgspec.msgpack.decode(data[_PREFIX.size : end], type=value_type)
+    try:
+        return msgspec.msgpack.decode(data[_PREFIX.size : end], type=value_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise CorruptionError(f"{value_type.__name__} is malformed: {error}") from error

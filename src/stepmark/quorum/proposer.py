@@ -7,9 +7,11 @@ promise with an old disk image while the election is still collecting the others
 
 import enum
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 
 from msgspec.structs import replace
 
+from stepmark.errors import CorruptionError
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.messages import (
     ReadRecord,
@@ -65,9 +67,9 @@ class Proposer:
         self._directives_sent: dict[int, tuple[float, StorageDirective]] = {}
 
     def handle_content(self, content: RecordContent) -> None:
-        record = decode_envelope(content.encoded_record, Record)
         if self.phase in (Phase.STANDBY, Phase.ELECTING):
-            self.known = record
+            with suppress(CorruptionError):  # The next request goes to another holder.
+                self.known = decode_envelope(content.encoded_record, Record)
 
     def fetch_highest_record(self, now: float, nodes: LiveNodes) -> Record | None:
         """Return the highest record that nodes hold, or request it and return None."""

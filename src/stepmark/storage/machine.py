@@ -64,7 +64,6 @@ class StorageMachine:
         self._failure_timeout = failure_timeout
         self._verified: set[FragmentId] = set()
         self._expected: set[FragmentId] = set()
-        self._fence = 0
         self._commit_notice = self._applied = NO_VERSION
         self._leader_time = float("-inf")
         self._persisting = False
@@ -124,8 +123,7 @@ class StorageMachine:
         self._verified.discard(fragment)
 
     def _check_generation(self, generation: int) -> Refusal | None:
-        self._fence = max(self._fence, generation)
-        current = max(self._fence, self.acceptor.state.promised_generation)
+        current = self.acceptor.state.promised_generation
         if generation < current:
             return Refusal("fenced", f"generation={generation} is older than {current}")
         if not self.acceptor.confirmed:

@@ -1,0 +1,97 @@
+"""The simulated counterpart of stepmark.agent.node."""
+
+import signal
+from collections.abc import Callable, Iterator
+
+from stepmark.agent.machine import (
+    AgentMachine,
+    Cancel,
+    KillWorker,
+    StartRestore,
+    StartRewrite,
+    StartUpload,
+)
+from stepmark.protocol.actions import Publish
+from stepmark.protocol.worker import Notice, WorkerDirective
+from tests.simulation.network import Node
+from tests.simulation.transfer_model import Transfers
+from tests.simulation.worker_model import WorkerProcess
+
+
+class AgentNode(Node):
+    def __init__(self, cluster, host) -> None:
+        super().__init__(cluster, host, "agent")
+        self.machine = AgentMachine(self.info, cluster.config.failure_timeout)
+        self.buffers = [(b"", b""), (b"", b"")]
+        """Each holds a part and the output that is sealed with it."""
+        self.transfers = Transfers(self)
+        self.worker = WorkerProcess(self)
+        # A constant delay keeps the order of the socket pair.
+        self._pipe_seconds = cluster.rng.choice((0.0001, 0.002, 0.05))
+        self.call_periodically(cluster.config.heartbeat_seconds, self._tick)
+
+    def receive(self, source, directive) -> None:
+        actions = self.machine.handle_directive(self.read_clock(), directive)
+        if self.machine.directive is directive:
+            for task in (directive.restore, directive.rewrite):
+                self.transfers.update_holders(task.holders if task else ())
+            self._execute(actions)
+            self.update_addresses(directive.coordinators)
+
+    def send_from_worker(self, message) -> None:
+        self.call_later(self._pipe_seconds, self._handle_worker_message, message)
+
+    def kill_worker(self) -> None:
+        if self.worker.is_alive:
+            self.worker.kill()
+            self.call_later(self._pipe_seconds + 0.001, self._handle_exit)
+
+    def kill(self) -> None:
+        super().kill()
+        self.worker.kill()
+
+    def _tick(self) -> None:
+        self._execute(self.machine.tick(self.read_clock(), self.worker.read_progress()))
+        if self.worker.waiting_for >= 0:  # A partition may have ended, or a peer died.
+            self.worker.call_later(0.0, self.worker.wake)
+
+    def _handle_worker_message(self, message) -> None:
+        self._execute(self.machine.handle_worker_message(self.read_clock(), message))
+        if isinstance(message, Notice):
+            self._tick()
+
+    def _handle_exit(self) -> None:
+        self._tick()
+        self._execute(self.machine.handle_worker_exit(self.read_clock(), -signal.SIGKILL))
+        self.worker = WorkerProcess(self)
+
+    def _execute(self, actions) -> None:
+        machine, transfers = self.machine, self.transfers
+        for action in actions:
+            match action:
+                case Publish():
+                    self.publish(action.message)
+                case WorkerDirective():
+                    self.worker.call_later(self._pipe_seconds, self.worker.receive, action)
+                case KillWorker():
+                    self.kill_worker()
+                case Cancel():
+                    transfers.cancelled.add(action.task)
+                case StartUpload():
+                    self._start("upload", transfers.upload(action), machine.handle_upload_done)
+                case StartRewrite():
+                    self._start("rewrite", transfers.rewrite(action), machine.handle_rewrite_done)
+                case StartRestore():
+                    self._start(
+                        "restore",
+                        transfers.restore(action),
+                        lambda now, result: machine.handle_restore_done(now, *result),
+                    )
+
+    def _start(self, task: str, work: Iterator[float], finish: Callable[..., list]) -> None:
+        def run() -> Iterator[float]:
+            result = yield from work
+            self._execute(finish(self.read_clock(), result))
+
+        self.transfers.cancelled.discard(task)
+        self.call_later(0.0, self.run_task, run())

@@ -1,0 +1,237 @@
+"""Checks the promises from what reaches disks and workers, and from what is reported as saved.
+
+It shares the record's data types with the production code, and none of its decisions.
+"""
+
+from collections import defaultdict
+
+import msgspec
+from msgspec.structs import replace
+
+from stepmark.protocol.worker import WorkerDirective
+from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.record import (
+    NO_VERSION,
+    Checkpoint,
+    FragmentId,
+    ObjectKey,
+    Record,
+    StoredObject,
+    Version,
+)
+from tests.simulation import job
+from tests.simulation.event_loop import Disk, EventLoop
+
+MAX_SEGMENTS_PER_RANK = 40
+
+
+class Violation(AssertionError):
+    def __init__(self, check: str, message: str) -> None:
+        super().__init__(f"{check}: {message}")
+        self.check = check
+
+
+def require(condition: object, check: str, message: str) -> None:
+    if not condition:
+        raise Violation(check, message)
+
+
+def get_step(record: Record | None) -> int:
+    return record.checkpoints[-1].step if record and record.checkpoints else 0
+
+
+def _encode_content(record: Record) -> bytes:
+    """Equal for a record and its write-backs."""
+    version = Version(0, record.version.sequence)
+    return msgspec.msgpack.encode(
+        replace(record, version=version, next_attempt=0, open_attempts=())
+    )
+
+
+class Checker:
+    def __init__(self, loop: EventLoop, world_size: int, step_count: int, keep_count: int) -> None:
+        self.newest: Record | None = None
+        """The highest version that a coordinator has reported as committed."""
+        self.synced: dict[Version, Record] = {}
+        self.stored: dict[ObjectKey, StoredObject] = {}
+        """Every object that an agent has finished uploading."""
+        self.live_objects: dict[ObjectKey, StoredObject] = {}
+        self.write_times: dict[tuple[int, FragmentId], float] = {}
+        self.max_record_bytes = 0
+        self.start_steps: dict[int, int] = {}
+        """By generation."""
+        self._loop = loop
+        self._world_size, self._step_count, self._keep_count = world_size, step_count, keep_count
+        self._reference = job.compute_reference_run(world_size, step_count)
+        self._encoded: dict[Version, tuple[bytes, bytes]] = {}
+        self._sync_nodes: dict[bytes, set[int]] = defaultdict(set)
+        self._committed_contents: dict[int, bytes] = {}
+        self._first_commits: dict[int, Record] = {}
+        self._last_commits: dict[int, Record] = {}
+        self._contents: dict[ObjectKey, bytes] = {}
+        self._prepare_times: dict[tuple[int, int], float] = {}
+        self._loss_times: dict[tuple[int, FragmentId], float] = {}
+        self._collected_keys: set[ObjectKey] = set()
+        self._checked_keys: set[ObjectKey] = set()
+        self._sessions: set[tuple[int, int]] = set()
+        self._returned_ranks: set[int] = set()
+
+    def observe_sync(self, before: AcceptorState, after: AcceptorState) -> None:
+        require(
+            after.promised_generation >= before.promised_generation
+            and after.accepted >= before.accepted
+            and (
+                after.accepted == before.accepted
+                or after.accepted.generation >= before.promised_generation
+            ),
+            "fencing",
+            f"a node that promised {before.promised_generation} accepted {after.accepted}",
+        )
+        if (version := after.accepted) == NO_VERSION:
+            return
+        if version not in self.synced:
+            self.synced[version] = record = decode_envelope(after.encoded_record, Record)
+            self._encoded[version] = (after.encoded_record, _encode_content(record))
+        encoded, content = self._encoded[version]
+        require(encoded == after.encoded_record, "newest", f"{version} has two contents")
+        self._sync_nodes[content].add(after.node_id)
+
+    def observe_access(self, disk: Disk, generation: int) -> None:
+        promised = disk.state.promised_generation
+        if generation < promised:
+            raise Violation("fencing", f"generation {generation} was served after {promised}")
+
+    def observe_worker_directive(self, before: WorkerDirective, after: WorkerDirective) -> None:
+        require(after.generation >= before.generation, "fencing", "a worker's generation fell")
+
+    def observe_fragment(self, disk: Disk, fragment: FragmentId, content: bytes) -> None:
+        self.write_times[disk.state.node_id, fragment] = self._loop.now
+        if self._contents.setdefault(fragment.key, content) != content:
+            raise Violation("durable", f"{fragment.key} was written with two contents")
+
+    def observe_stored(self, stored: StoredObject) -> None:
+        self.stored[stored.key] = stored
+        self._prepare_times[stored.key[:2]] = self._loop.now
+
+    def observe_upload_end(self, at_start: object, at_end: object) -> None:
+        require(at_start is at_end, "buffer", "a buffer was overwritten during its upload")
+
+    def observe_loss(self, disk: Disk, fragment: FragmentId) -> None:
+        self._loss_times[disk.state.node_id, fragment] = self._loop.now
+
+    def observe_deletion(self, disk: Disk, fragment: FragmentId) -> None:
+        self._collected_keys.add(fragment.key)
+        if fragment.key in self.live_objects:
+            raise Violation("collection", f"node {disk.state.node_id} deleted live {fragment}")
+
+    def observe_session(self, generation: int, rank: int) -> None:
+        is_first = (generation, rank) not in self._sessions
+        require(is_first, "fencing", f"rank {rank} ran twice in generation {generation}")
+        self._sessions.add((generation, rank))
+
+    def observe_start(self, generation: int, rank: int, step: int, state: int) -> None:
+        self.start_steps[generation] = step
+        earlier = [get_step(r) for g, r in self._last_commits.items() if g < generation]
+        expected = get_step(self._first_commits.get(generation))
+        require(
+            step == expected >= max(earlier, default=0),
+            "newest",
+            f"generation {generation} starts at step {step}, after commits of {earlier}",
+        )
+        is_equal = state == self._reference.states[step][rank]
+        require(is_equal, "exactly_once", f"rank {rank} restored a wrong state at step {step}")
+
+    def observe_return(self, rank: int, state: int) -> None:
+        is_equal = state == self._reference.states[-1][rank]
+        require(is_equal, "exactly_once", f"rank {rank} returned with a wrong state")
+        self._returned_ranks.add(rank)
+
+    def observe_commit_event(self, generation: int, step: int) -> None:
+        is_committed = get_step(self._last_commits.get(generation)) == step
+        require(is_committed, "durable", f"step {step} was logged as saved without a commit")
+
+    def observe_commit(self, record: Record) -> None:
+        content = _encode_content(record)
+        for voters in filter(None, (record.voters, record.next_voters)):
+            count = len(self._sync_nodes[content].intersection(voters))
+            message = f"{record.version} is committed, but synced on {count} of {len(voters)}"
+            require(2 * count > len(voters), "durable", message)
+        self._check_history(record, content)
+        objects = {stored.key: stored for stored in record.iterate_objects()}
+        for key in sorted(objects.keys() - self._checked_keys):
+            self._check_new_object(objects[key])
+        self._checked_keys.update(objects)
+        if self.newest is None or record.version > self.newest.version:
+            self.newest, self.live_objects = record, objects
+            is_intact = self._collected_keys.isdisjoint(objects)
+            require(is_intact, "collection", f"{record.version} names a collected object")
+        for checkpoint in record.checkpoints:
+            self._check_checkpoint(checkpoint)
+        self._check_output(record)
+        self._check_bounds(record, len(content))
+        if record.finished:
+            is_done = len(self._returned_ranks) == self._world_size
+            require(is_done, "complete", f"finished with {self._returned_ranks} returned")
+            require(get_step(record) == self._step_count, "complete", "finished before the end")
+
+    def _check_history(self, record: Record, content: bytes) -> None:
+        generation, sequence = record.version
+        is_same = self._committed_contents.setdefault(sequence, content) == content
+        require(is_same, "newest", f"sequence {sequence} was committed with two contents")
+        self._first_commits.setdefault(generation, record)
+        self._last_commits[generation] = record
+        pairs = [(r, record) for g, r in self._last_commits.items() if g < generation]
+        pairs += [(record, r) for g, r in self._first_commits.items() if g > generation]
+        for earlier, later in pairs:
+            if earlier.version.sequence > later.version.sequence:
+                raise Violation("newest", f"{later.version} lost the commit of {earlier.version}")
+        if self.newest and record.version > self.newest.version:
+            require(get_step(record) >= get_step(self.newest), "newest", "the saved step fell")
+
+    def _check_new_object(self, stored: StoredObject) -> None:
+        """A holder may fail while the commit is in flight, but not before every part is stored."""
+        distinct_count = len(set(stored.holders))
+        require(distinct_count > stored.data_count, "durable", f"{stored} has no redundancy")
+        for fragment, node_id in stored.list_fragments():
+            prepare_time = self._prepare_times[stored.key[:2]]
+            if (node_id, fragment) not in self.write_times:
+                raise Violation("durable", f"{fragment} was never synced on its holder")
+            if self._loss_times.get((node_id, fragment), prepare_time) < prepare_time:
+                raise Violation("durable", f"{fragment} was lost before its attempt was prepared")
+        is_equal = job.compute_digest(self._contents[stored.key]) == stored.digest
+        require(is_equal, "durable", f"{stored.key} does not match its digest")
+
+    def _check_checkpoint(self, checkpoint: Checkpoint) -> None:
+        step, part_count = checkpoint.step, len(checkpoint.parts)
+        require(part_count == self._world_size, "complete", f"step {step} has {part_count} parts")
+        for rank, part in enumerate(checkpoint.parts):
+            data = self._contents[part.base.key]
+            if part.delta:
+                data = data[: job.SLOW_BLOCK_BYTES] + self._contents[part.delta.key]
+            content = job.decode_part(data)
+            if job.compute_digest(data) != part.digest or content[:2] != (rank, step):
+                raise Violation("complete", f"step {step} lacks the part of rank {rank}")
+            if (content.state, content.cursor) != (self._reference.states[step][rank], step):
+                raise Violation("exactly_once", f"step {step} was saved as {content}")
+
+    def _check_output(self, record: Record) -> None:
+        for rank, size in enumerate(self._reference.output_sizes[get_step(record)]):
+            segments = record.outputs.get(rank, ())
+            output = b"".join(self._contents[s.stored.key][: s.size] for s in segments)
+            if output != self._reference.outputs[rank][:size]:
+                raise Violation("output", f"rank {rank} in {record.version} is no prefix")
+
+    def _check_bounds(self, record: Record, size: int) -> None:
+        self.max_record_bytes = max(self.max_record_bytes, size)
+        segment_count = max(map(len, record.outputs.values()), default=0)
+        node_ids = {*record.voters, *record.next_voters}
+        node_ids.update(node for stored in record.iterate_objects() for node in stored.holders)
+        require(
+            len(record.checkpoints) <= self._keep_count
+            and segment_count <= MAX_SEGMENTS_PER_RANK
+            and record.node_names.keys() == node_ids,
+            "bounded",
+            f"{len(record.checkpoints)} checkpoints, {segment_count} segments of one rank "
+            f"and {len(record.node_names)} names for {len(node_ids)} nodes",
+        )

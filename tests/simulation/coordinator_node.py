@@ -1,0 +1,58 @@
+"""The simulated counterpart of stepmark.coordinator.node."""
+
+import random
+
+from stepmark.coordinator.context import LogEvent
+from stepmark.coordinator.machine import CoordinatorMachine
+from stepmark.protocol.control import CoordinatorList, CoordinatorReport, JobStatus
+from tests.simulation.network import Node
+
+
+class CoordinatorNode(Node):
+    def __init__(self, cluster, host) -> None:
+        super().__init__(cluster, host, "coordinator")
+        config = cluster.config
+        priority = host.seed_addresses.index(self.info.address)
+        rng = random.Random(self.info.process_id)
+        self.machine = CoordinatorMachine(self.info, config, priority, rng)
+        self._is_awake = False
+        self._committed = None
+        self.call_periodically(config.heartbeat_seconds, self._wake)
+        self.call_periodically(
+            config.retry_seconds, lambda: self.publish(self.machine.create_report())
+        )
+
+    def get_status(self) -> JobStatus:
+        return self.machine.get_status(self.read_clock(), include_nodes=False)
+
+    def receive(self, source, message) -> None:
+        if isinstance(message, CoordinatorList):
+            self.update_addresses(self.coordinator_addresses + message.coordinators)
+            return
+        if self.machine.handle_message(self.read_clock(), message):
+            self._wake()
+        if isinstance(message, CoordinatorReport) and source is not self:
+            self.update_addresses((*self.coordinator_addresses, message.info.address))
+            self.network.send(self, source, self.machine.get_coordinator_list())
+
+    def handle_disconnect(self, peer) -> None:
+        self.machine.handle_disconnect(peer.info.process_id)
+        self._wake()
+
+    def _wake(self) -> None:
+        if not self._is_awake:
+            self._is_awake = True
+            self.call_later(0.03 * self.cluster.rng.random(), self._advance)
+
+    def _advance(self) -> None:
+        self._is_awake = False
+        actions = self.machine.advance(self.read_clock())
+        if (committed := self.machine.proposer.committed) is not self._committed:
+            self._committed = committed
+            self.cluster.observe_commit(committed)
+        for action in actions:
+            if isinstance(action, LogEvent):
+                self.cluster.log_event(self.info.name, action.name, **action.fields)
+            elif self.is_alive:  # A message filter may kill the sender between two messages.
+                target = self.network.nodes_by_id.get(action.process_id)
+                self.network.send(self, target, action.message)

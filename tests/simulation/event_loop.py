@@ -1,0 +1,94 @@
+"""Virtual time, and the hosts and processes that run in it."""
+
+import heapq
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.record import FragmentId
+
+
+@dataclass(eq=False)
+class Disk:
+    """What survives a power loss. A fragment holds its whole object, in place of a share."""
+
+    state: AcceptorState
+    fragments: dict[FragmentId, bytes] = field(default_factory=dict)
+    is_failing: bool = False
+    sync_seconds: float = 0.01
+
+
+@dataclass(eq=False)
+class Host:
+    name: str
+    roles: tuple[str, ...]
+    seed_addresses: tuple[tuple[str, int], ...]
+    clock_offset: float
+    clock_rate: float
+    disk: Disk | None = None
+    processes: dict[str, Any] = field(default_factory=dict)
+
+
+class EventLoop:
+    def __init__(self) -> None:
+        self.now = 0.0
+        self._queue: list[tuple[float, int, Process | None, Callable[..., object], tuple]] = []
+        self._sequence = itertools.count()
+
+    def schedule(
+        self, delay: float, process: "Process | None", callback: Callable[..., object], *args
+    ) -> None:
+        """The callback is dropped if process has ended, and deferred while it is paused."""
+        event = (self.now + delay, next(self._sequence), process, callback, args)
+        heapq.heappush(self._queue, event)
+
+    def run_until(self, condition: Callable[[], object], timeout: float) -> bool:
+        """Return whether condition became true within timeout seconds."""
+        queue, deadline = self._queue, self.now + timeout
+        while not condition():
+            if not queue or queue[0][0] > deadline:
+                self.now = deadline
+                return False
+            self.now, _, process, callback, args = heapq.heappop(queue)
+            if process is None or process.is_running:
+                callback(*args)
+            elif process.is_alive:
+                process.deferred.append((callback, args))
+        return True
+
+
+class Process:
+    def __init__(self, loop: EventLoop, host: Host) -> None:
+        self.loop = loop
+        self.host = host
+        self.is_alive = self.is_running = True
+        self.deferred: list[tuple[Callable[..., object], tuple]] = []
+
+    def read_clock(self) -> float:
+        return self.host.clock_offset + self.host.clock_rate * self.loop.now
+
+    def call_later(self, delay: float, callback: Callable[..., object], *args) -> None:
+        self.loop.schedule(delay, self, callback, *args)
+
+    def call_periodically(self, interval: float, callback: Callable[[], object]) -> None:
+        callback()
+        self.loop.schedule(interval, self, self.call_periodically, interval, callback)
+
+    def run_task(self, task: Iterator[float]) -> None:
+        """Run a generator that yields the seconds to sleep."""
+        if (delay := next(task, None)) is not None:
+            self.loop.schedule(delay, self, self.run_task, task)
+
+    def pause(self) -> None:
+        self.is_running = False
+
+    def resume(self) -> None:
+        self.is_running = self.is_alive
+        deferred, self.deferred = self.deferred, []
+        for callback, args in deferred:
+            self.call_later(0.0, callback, *args)
+
+    def kill(self) -> None:
+        self.is_alive = self.is_running = False

@@ -1,0 +1,91 @@
+"""A network that loses, delays, duplicates and reorders messages, and the nodes on it."""
+
+import random
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from stepmark.quorum.messages import NodeInfo
+from tests.simulation.event_loop import EventLoop, Host, Process
+
+if TYPE_CHECKING:
+    from tests.simulation.cluster import Cluster
+
+PORTS = {"storage": 1, "coordinator": 2, "agent": 3}
+MessageFilter = Callable[["Node", "Node", object], object]
+"""Called with the source, the target and the message. A true result drops the message."""
+
+
+class Network:
+    def __init__(self, loop: EventLoop, rng: random.Random) -> None:
+        self.nodes_by_address: dict[tuple[str, int], Node] = {}
+        self.nodes_by_id: dict[int, Node] = {}
+        self.partitions: list[set[tuple[Host, Host]]] = []
+        """Each holds the (source, target) pairs that it blocks."""
+        self.filters: list[MessageFilter] = []
+        self.loss_probability = self.duplicate_probability = self.delay_probability = 0.0
+        self.max_delay_seconds = 4.0
+        self._loop = loop
+        self._random = rng.random
+
+    def is_blocked(self, source: Host, target: Host) -> bool:
+        return any((source, target) in partition for partition in self.partitions)
+
+    def can_connect(self, first: Host, second: Host) -> bool:
+        return not (self.is_blocked(first, second) or self.is_blocked(second, first))
+
+    def send(self, source: "Node", target: "Node | None", message: object) -> None:
+        if target is None or (self.partitions and self.is_blocked(source.host, target.host)):
+            return
+        if self.filters and any(drop(source, target, message) for drop in tuple(self.filters)):
+            return
+        draw = self._random()
+        if draw >= self.loss_probability:
+            self.deliver(source, target, message)
+        if 1 - draw < self.duplicate_probability:
+            self.deliver(source, target, message)
+
+    def deliver(self, source: "Node", target: "Node", message: object) -> None:
+        is_delayed = self.delay_probability and self._random() < self.delay_probability
+        delay = self._random() * (self.max_delay_seconds if is_delayed else 0.005)
+        self._loop.schedule(delay, target, target.receive, source, message)
+
+
+class Node(Process):
+    """A process that drives one production state machine, as its I/O layer does."""
+
+    def __init__(self, cluster: "Cluster", host: Host, role: str) -> None:
+        super().__init__(cluster.loop, host)
+        self.cluster = cluster
+        self.network = cluster.network
+        self.role = role
+        self.info = NodeInfo(
+            process_id=1 + cluster.rng.getrandbits(62),
+            launch_id=cluster.launch_id,
+            name=f"{host.name}-{role}",
+            machine=host.name,
+            failure_domain=host.name,
+            address=(host.name, PORTS[role]),
+        )
+        self.coordinator_addresses = host.seed_addresses
+        self.network.nodes_by_address[self.info.address] = self
+        self.network.nodes_by_id[self.info.process_id] = self
+
+    def receive(self, source: "Node", message: object) -> None:
+        raise NotImplementedError
+
+    def handle_disconnect(self, peer: "Node") -> None:
+        """An agent takes no action when a connection ends."""
+
+    def update_addresses(self, addresses: tuple[tuple[str, int], ...]) -> None:
+        self.coordinator_addresses = tuple(dict.fromkeys(self.host.seed_addresses + addresses))
+
+    def publish(self, message: object) -> None:
+        network = self.network
+        for address in self.coordinator_addresses:
+            network.send(self, network.nodes_by_address.get(address), message)
+
+    def kill(self) -> None:
+        super().kill()
+        del self.network.nodes_by_address[self.info.address]
+        del self.network.nodes_by_id[self.info.process_id]
+        del self.host.processes[self.role]

@@ -1,0 +1,286 @@
+"""Draws a cluster and a fault schedule from a seed, and runs the job through it."""
+
+import random
+from collections.abc import Callable
+from dataclasses import replace
+
+from stepmark.protocol.agent import AgentDirective
+from stepmark.protocol.control import Command
+from stepmark.quorum.messages import ConfirmFragments, RecordContent, WriteRecord
+from tests.simulation.checker import require
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
+from tests.simulation.event_loop import Disk, Host
+from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
+
+FAULT_SECONDS = 10.0
+TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
+"""A fault starts at once, or just after the next message of one of these types."""
+
+
+def draw_settings(rng: random.Random) -> Settings:
+    return Settings(
+        workers=rng.randint(1, 4),
+        spares=rng.randint(0, 1),
+        storage_nodes=rng.choice((3, 3, 4, 5, 5, 6, 7)),
+        coordinators=rng.randint(1, 3),
+        colocated=rng.random() < 0.5,
+        step_count=rng.randint(8, 24),
+        step_seconds=rng.choice((0.2, 0.4)),
+        upload_seconds=rng.choice((0.005, 0.05, 0.2)),
+        segment_bytes=rng.choice((1, 1, 16, 1000)),
+        options={
+            "checkpoint_steps": rng.choice((1, 1, 2, 5, None)),
+            "keep_checkpoints": rng.choice((2, 2, 3)),
+            "data_fragments": rng.choice((1, 2, 8)),
+            "delta_uploads": rng.random() < 0.7,
+            "preload_spares": rng.random() < 0.8,
+            "relay_record": rng.random() < 0.7,
+        },
+    )
+
+
+def create_faulty_cluster(seed: int) -> Cluster:
+    rng = random.Random(seed)
+    cluster = Cluster(draw_settings(rng), seed)
+    RandomFaults(cluster, rng)
+    return cluster
+
+
+class RandomFaults:
+    """Every fault ends by itself. Each run enables a random subset of the kinds."""
+
+    def __init__(self, cluster: Cluster, rng: random.Random) -> None:
+        self._cluster = cluster
+        self._rng = rng
+        self._images: dict[int, Disk] = {}
+        self._rolled_back: Host | None = None
+        self._command: Command | None = None
+        kinds = [getattr(self, name) for name in FAULT_KINDS]
+        kinds = rng.sample(kinds, rng.randint(2, len(kinds)))
+        for _ in range(rng.randint(4, 20)):
+            self._call_later(rng.uniform(0, FAULT_SECONDS), self._arm, rng.choice(kinds))
+        self._operate()
+
+    def crash_process(self) -> None:
+        if nodes := list(self._cluster.network.nodes_by_id.values()):
+            node = self._rng.choice(nodes)
+            self._cluster.crash(node)
+            self._undo_later(self._cluster.start, node.host)
+
+    def crash_leader(self) -> None:
+        if node := self._cluster.find_leader():
+            self._cluster.crash(node)
+            self._undo_later(self._cluster.start, node.host)
+
+    def cut_power(self) -> None:
+        hosts = self._cluster.hosts
+        for host in list(hosts) if self._rng.random() < 0.3 else self._draw_hosts():
+            self._cluster.cut_power(host)
+            self._undo_later(self._cluster.start, host)
+
+    def pause_host(self) -> None:
+        for node in self._draw_hosts()[0].processes.values():
+            for process in (node, node.worker) if node.role == "agent" else (node,):
+                process.pause()
+                self._undo_later(process.resume)
+
+    def fail_worker(self) -> None:
+        """A worker that hangs never returns."""
+        if agents := self._cluster.list_nodes("agent"):
+            agent, draw = self._rng.choice(agents), self._rng.random()
+            if draw < 0.6:
+                agent.kill_worker()
+            elif draw < 0.9:
+                agent.worker.pause()
+                self._undo_later(agent.worker.resume)
+            else:
+                agent.worker.hangs_in_next_step = True
+
+    def partition(self) -> None:
+        hosts, draw = self._draw_hosts(), self._rng.random()
+        if draw < 0.25:
+            hosts = [host for host in self._cluster.hosts if host not in hosts]
+        pairs = self._cluster.partition(hosts, one_way=draw < 0.5)
+        self._undo_later(self._cluster.network.partitions.remove, pairs)
+
+    def reset_connection(self) -> None:
+        nodes = list(self._cluster.network.nodes_by_id.values())
+        if nodes and (leader := self._cluster.find_leader()):
+            node = self._rng.choice(nodes)
+            leader.call_later(0.0, leader.handle_disconnect, node)
+            node.call_later(0.0, node.handle_disconnect, leader)
+
+    def degrade_network(self) -> None:
+        network = self._cluster.network
+        for name in ("loss_probability", "duplicate_probability", "delay_probability"):
+            setattr(network, name, self._rng.choice((0.0, 0.1, 0.4)))
+            self._call_later(self._rng.uniform(1, 6), setattr, network, name, 0.0)
+
+    def degrade_disk(self) -> None:
+        disk = self._draw_storage_host().disk
+        name, value = self._rng.choice((("is_failing", True), ("sync_seconds", 1.0)))
+        setattr(disk, name, value)
+        self._undo_later(setattr, disk, name, getattr(Disk, name))
+
+    def corrupt_fragment(self) -> None:
+        """The node notices at the next read or scrub."""
+        cluster, host = self._cluster, self._draw_storage_host()
+        fragments = self._rng.sample(list(host.disk.fragments), min(3, len(host.disk.fragments)))
+        if can_lose_fragments(cluster, host.disk, fragments):
+            cluster.delete_fragments(host.disk, fragments)
+            if node := host.processes.get("storage"):
+                node.call_later(self._draw_duration(), node.discard_if_absent, fragments)
+
+    def wipe_disk(self) -> None:
+        host = self._draw_storage_host()
+        if self._can_lose(host):
+            self._cluster.replace_disk(host)
+            self._cluster.log_event("faults", "disk_wiped", host=host.name)
+            self._undo_later(self._cluster.start, host)
+
+    def roll_back_disk(self) -> None:
+        cluster, host = self._cluster, self._draw_storage_host()
+        disk, image = host.disk, self._images.get(host.disk.state.node_id)
+        if image is None or cluster.config.accept_bare_majority or self._has_old_image():
+            return
+        lost = [fragment for fragment in disk.fragments if fragment not in image.fragments]
+        if keeps_quorum(cluster, None, True) and can_lose_fragments(cluster, disk, lost):
+            cluster.replace_disk(host, replace(image, fragments=dict(image.fragments)))
+            cluster.log_event("faults", "disk_rolled_back", host=host.name)
+            self._rolled_back = host
+            self._undo_later(cluster.start, host)
+
+    def replace_host(self) -> None:
+        host = self._rng.choice(self._cluster.hosts)
+        if self._can_destroy(host):
+            self._cluster.destroy(host)
+            self._cluster.log_event("faults", "host_destroyed", host=host.name)
+            self._cluster.add_hosts([host.roles])
+
+    def stop_job(self) -> None:
+        self._command = self._command or Command("stop")
+
+    def drain_host(self) -> None:
+        host = self._rng.choice(self._cluster.hosts)
+        self._command = self._command or Command("drain", machine=host.name)
+
+    def _call_later(self, delay: float, callback: Callable[..., object], *args: object) -> None:
+        self._cluster.loop.schedule(delay, None, callback, *args)
+
+    def _undo_later(self, callback: Callable[..., object], *args: object) -> None:
+        self._call_later(self._draw_duration(), callback, *args)
+
+    def _draw_duration(self) -> float:
+        return self._rng.random() * self._rng.choice((0.2, 2, 5)) * FAILURE_TIMEOUT
+
+    def _draw_hosts(self) -> list[Host]:
+        hosts, leader = self._cluster.hosts, self._cluster.find_leader()
+        drawn = self._rng.sample(hosts, self._rng.randint(1, len(hosts) // 2 + 1))
+        if leader and leader.host not in drawn and self._rng.random() < 0.4:
+            drawn[0] = leader.host
+        return drawn
+
+    def _draw_storage_host(self) -> Host:
+        return self._rng.choice(self._cluster.list_hosts("storage"))
+
+    def _arm(self, fault: Callable[[], None]) -> None:
+        cluster, trigger = self._cluster, self._rng.choice(TRIGGERS)
+
+        def inject() -> None:
+            cluster.log_event("faults", fault.__name__)
+            fault()
+
+        def observe(_source, _target, message) -> None:
+            is_late = cluster.loop.now > FAULT_SECONDS
+            if is_late or isinstance(message, trigger):
+                cluster.network.filters.remove(observe)
+                self._call_later(0.02 * self._rng.random() ** 2, inject)
+
+        if trigger:
+            cluster.network.filters.append(observe)
+        else:
+            inject()
+
+    def _has_old_image(self) -> bool:
+        if self._rolled_back is None:
+            return False
+        node = self._rolled_back.processes.get("storage")
+        if node and node.machine.acceptor.confirmed:
+            self._rolled_back = None
+        return self._rolled_back is not None
+
+    def _can_lose(self, host: Host) -> bool:
+        return (
+            host is not self._rolled_back
+            and keeps_quorum(self._cluster, host.disk, self._has_old_image())
+            and can_lose_fragments(self._cluster, host.disk, host.disk.fragments)
+        )
+
+    def _can_destroy(self, host: Host) -> bool:
+        """Every host must still be able to reach a coordinator through its seed addresses."""
+        cluster = self._cluster
+        remaining = {other.name for other in cluster.hosts if other is not host}
+        return (
+            cluster.checker.newest is not None
+            and all(any(name in remaining for name, _ in h.seed_addresses) for h in cluster.hosts)
+            and (host.disk is None or self._can_lose(host))
+        )
+
+    def _operate(self) -> None:
+        """Take disk images, repeat the current command, and react to the job's final states."""
+        cluster = self._cluster
+        self._call_later(0.5, self._operate)
+        disk = self._draw_storage_host().disk
+        self._images[disk.state.node_id] = Disk(disk.state, dict(disk.fragments))
+        if self._command:
+            cluster.send_command(self._command)
+        for status in cluster.list_statuses():
+            if status.state == "stopped":
+                self._relaunch()
+            elif "--accept-bare-majority" in status.message and self._needs_bare_majority():
+                cluster.log_event("operator", "bare_majority")
+                self._relaunch(accept_bare_majority=True)
+            elif status.state == "failed":
+                require(False, "liveness", f"the job failed: {status.message}")
+            elif self._command and self._command.machine in status.drained:
+                self._replace_drained_host(self._command.machine)
+            else:
+                continue
+            return
+
+    def _needs_bare_majority(self) -> bool:
+        return not self._has_old_image() and not keeps_quorum(self._cluster, None, True)
+
+    def _relaunch(self, **options: object) -> None:
+        self._command = None
+        self._cluster.log_event("operator", "relaunch", **options)
+        self._cluster.relaunch(**options)
+
+    def _replace_drained_host(self, name: str) -> None:
+        self._command = None
+        for host in [host for host in self._cluster.hosts if host.name == name]:
+            self._cluster.log_event("operator", "drained", host=name)
+            if self._can_destroy(host):
+                self._cluster.destroy(host)
+                self._cluster.add_hosts([host.roles])
+            else:
+                self._relaunch()
+
+
+FAULT_KINDS = (
+    "crash_process",
+    "crash_leader",
+    "cut_power",
+    "pause_host",
+    "fail_worker",
+    "partition",
+    "reset_connection",
+    "degrade_network",
+    "degrade_disk",
+    "corrupt_fragment",
+    "wipe_disk",
+    "roll_back_disk",
+    "replace_host",
+    "stop_job",
+    "drain_host",
+)

@@ -1,0 +1,102 @@
+"""The simulated counterpart of stepmark.storage.node and its fragment server."""
+
+from stepmark.protocol.actions import Publish, Reply
+from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.messages import ConfirmFragments, StorageDirective
+from stepmark.quorum.record import FragmentId
+from stepmark.storage.machine import ApplyCommit, PersistState, Relay, StorageMachine
+from tests.simulation.network import Node
+
+
+class StorageNode(Node):
+    def __init__(self, cluster, host) -> None:
+        super().__init__(cluster, host, "storage")
+        self.disk = disk = host.disk
+        config = cluster.config
+        self.machine = StorageMachine(self.info, disk.state, disk.fragments, config.failure_timeout)
+        self._leader: Node | None = None
+        self._unsynced: AcceptorState | None = None
+        self.call_periodically(
+            config.retry_seconds, lambda: self._execute(self.machine.tick(self.read_clock()))
+        )
+
+    def receive(self, source, message) -> None:
+        if isinstance(message, ConfirmFragments):
+            self.discard_if_absent(message.fragments)
+        self._execute(self.machine.handle_message(self.read_clock(), message), source)
+        if (
+            isinstance(message, StorageDirective)
+            and message.coordinator_id == self.machine.acceptor.state.promised_to
+        ):
+            self._leader = source
+            self.update_addresses(message.coordinators)
+
+    def handle_disconnect(self, peer) -> None:
+        if peer is self._leader:
+            self._execute(self.machine.handle_leader_disconnected(self.read_clock()))
+
+    def kill(self) -> None:
+        """A write that was not synced may or may not have reached the disk."""
+        super().kill()
+        if self._unsynced and self.cluster.rng.random() < 0.3:
+            self._write_state(self._unsynced)
+
+    def discard_if_absent(self, fragments) -> None:
+        for fragment in fragments:
+            if fragment not in self.disk.fragments:
+                self.machine.discard_fragment(fragment)
+
+    def write_fragment(self, fragment: FragmentId, content: bytes) -> str | None:
+        """Sync an admitted fragment. Return the reason for a refusal, or None to acknowledge."""
+        if self.disk.is_failing:
+            return "write_failed"
+        self.disk.fragments[fragment] = content
+        self.cluster.checker.observe_fragment(self.disk, fragment, content)
+        if refusal := self.machine.add_fragment(fragment):
+            return refusal.reason
+        self.cluster.checker.observe_access(self.disk, fragment.key.generation)
+        return None
+
+    def read_fragment(self, job_id: int, generation: int, fragment: FragmentId) -> bytes | str:
+        """Return the content, or the reason for a refusal."""
+        if refusal := self.machine.check_access(job_id, generation):
+            return refusal.reason
+        self.cluster.checker.observe_access(self.disk, generation)
+        self.discard_if_absent([fragment])
+        return self.disk.fragments.get(fragment, "lost")
+
+    def _execute(self, actions, sender: Node | None = None) -> None:
+        network = self.network
+        for action in actions:
+            match action:
+                case Publish():
+                    self.publish(action.message)
+                case Reply():
+                    network.send(self, sender, action.message)
+                case PersistState():
+                    self._unsynced = action.state
+                    self.call_later(self._draw_sync_seconds(), self._finish_sync)
+                case ApplyCommit():
+                    self.call_later(self._draw_sync_seconds(), self._delete, action.retired)
+                case Relay():
+                    network.send(self, network.nodes_by_address.get(action.address), action.message)
+
+    def _draw_sync_seconds(self) -> float:
+        return 2 * self.disk.sync_seconds * self.cluster.rng.random()
+
+    def _finish_sync(self) -> None:
+        state, self._unsynced = self._unsynced, None
+        has_failed = self.disk.is_failing
+        if not has_failed or self.cluster.rng.random() < 0.3:
+            self._write_state(state)
+        result = None if has_failed else state
+        self._execute(self.machine.handle_persisted(self.read_clock(), result))
+
+    def _write_state(self, state: AcceptorState) -> None:
+        self.cluster.checker.observe_sync(self.disk.state, state)
+        self.disk.state = state
+
+    def _delete(self, fragments) -> None:
+        for fragment in fragments:
+            self.cluster.checker.observe_deletion(self.disk, fragment)
+            self.disk.fragments.pop(fragment, None)

@@ -1,0 +1,51 @@
+"""Which permanent losses the system promises to survive.
+
+- Every uploaded object that no commit has retired keeps data_count fragments.
+- Each voter set that is in force, or is being written, keeps a majority of its disks.
+- At most one disk is an old image that no leader has confirmed yet, and meanwhile the voter sets
+  keep the larger quorum of unconfirmed nodes.
+"""
+
+from collections.abc import Collection
+
+from stepmark.quorum.record import FragmentId
+from tests.simulation.cluster import Cluster
+from tests.simulation.event_loop import Disk
+
+
+def _index_disks(cluster: Cluster) -> dict[int, Disk]:
+    return {host.disk.state.node_id: host.disk for host in cluster.list_hosts("storage")}
+
+
+def can_lose_fragments(cluster: Cluster, disk: Disk, fragments: Collection[FragmentId]) -> bool:
+    checker, disks = cluster.checker, _index_disks(cluster)
+    if checker.newest is None:
+        return False
+    for key in {fragment.key for fragment in fragments} & checker.stored.keys():
+        if key not in checker.live_objects and checker.newest.is_attempt_resolved(key):
+            continue
+        stored = checker.stored[key]
+        remaining_count = sum(
+            node_id in disks
+            and fragment in disks[node_id].fragments
+            and not (disks[node_id] is disk and fragment in fragments)
+            for fragment, node_id in stored.list_fragments()
+        )
+        if remaining_count < stored.data_count:
+            return False
+    return True
+
+
+def keeps_quorum(cluster: Cluster, lost: Disk | None, has_old_image: bool) -> bool:
+    checker = cluster.checker
+    if checker.newest is None:
+        return False
+    remaining = {node_id for node_id, disk in _index_disks(cluster).items() if disk is not lost}
+    records = [r for version, r in checker.synced.items() if version >= checker.newest.version]
+    records += filter(None, (n.machine.proposer.pending for n in cluster.list_nodes("coordinator")))
+    for voters in (voters for record in records for voters in record.get_voter_sets()):
+        majority = len(voters) // 2 + 1
+        required = len(voters) - majority + 2 if has_old_image else majority
+        if len(remaining.intersection(voters)) < required:
+            return False
+    return True

@@ -1,0 +1,164 @@
+"""A model of stepmark.agent.transfers. Each generator yields the seconds that its I/O takes."""
+
+from collections.abc import Iterable, Iterator
+
+from stepmark.agent.machine import StartRestore, StartRewrite, StartUpload
+from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResult, Upload
+from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, StoredObject
+from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest
+
+
+class TransferFailed(Exception):
+    pass
+
+
+class ObjectLost(TransferFailed):
+    pass
+
+
+class Transfers:
+    def __init__(self, agent) -> None:
+        self.cancelled: set[str] = set()
+        self.upload_seconds = agent.cluster.settings.upload_seconds
+        self._agent = agent
+        self._cluster = agent.cluster
+        self._holders: dict[int, Holder] = {}
+        self._slow_blocks: dict[bytes, bytes | None] = {}
+        """The first block of each base that a delta may refer to, by the base's digest."""
+
+    def update_holders(self, holders: Iterable[Holder]) -> None:
+        self._holders.update((holder.node_id, holder) for holder in holders)
+
+    def upload(self, action: StartUpload) -> Iterator[float]:
+        buffers = self._agent.buffers
+        content = buffers[action.buffer_index]
+        try:
+            upload = Upload(action.snapshot, (yield from self._prepare_part(action, *content)))
+        except TransferFailed as error:
+            upload = Upload(action.snapshot, error=str(error))
+        self._cluster.checker.observe_upload_end(content, buffers[action.buffer_index])
+        return upload
+
+    def restore(self, action: StartRestore) -> Iterator[float]:
+        part, buffers = action.restore.part, self._agent.buffers
+        if not action.download:
+            yield self._draw_seconds(0.02)
+            return compute_digest(buffers[action.buffer_index][0]) == part.digest, None
+        while "restore" not in self.cancelled:
+            buffers[action.buffer_index] = (b"partly downloaded", b"")
+            try:
+                data = base = yield from self._download(part.base)
+                if part.delta:
+                    data = base[:SLOW_BLOCK_BYTES] + (yield from self._download(part.delta))
+            except ObjectLost as error:
+                return False, str(error)
+            except TransferFailed:
+                yield 0.2
+            else:
+                buffers[action.buffer_index] = (data, b"")
+                self._slow_blocks = {part.base.digest: base[:SLOW_BLOCK_BYTES]}
+                return True, None
+        return False, None
+
+    def rewrite(self, action: StartRewrite) -> Iterator[float]:
+        rewrite, data = action.rewrite, b""
+        try:
+            for source, size in zip(rewrite.sources, rewrite.sizes, strict=True):
+                data += (yield from self._download(source))[:size]
+            stored = yield from self._store("rewrite", data, rewrite.key, action.placement)
+        except TransferFailed as error:
+            return RewriteResult(rewrite.key, None, str(error))
+        return RewriteResult(rewrite.key, stored)
+
+    def _draw_seconds(self, mean: float) -> float:
+        return 2 * mean * self._cluster.rng.random()
+
+    def _connect(self, holder: Holder):
+        network = self._cluster.network
+        node = network.nodes_by_address.get(holder.address)
+        is_up = node and node.is_running and network.can_connect(self._agent.host, node.host)
+        return (
+            node if is_up and self._cluster.rng.random() >= network.loss_probability / 8 else None
+        )
+
+    def _prepare_part(self, action: StartUpload, part: bytes, output: bytes) -> Iterator[float]:
+        snapshot, placement = action.snapshot, action.placement
+        key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
+        digest, delta_base = compute_digest(part), action.delta_base or b""
+        base_block = self._slow_blocks.get(delta_base)
+        base = delta = segment = None
+        if self._cluster.config.delta_uploads and base_block == part[:SLOW_BLOCK_BYTES]:
+            delta = yield from self._store("upload", part[SLOW_BLOCK_BYTES:], key, placement)
+        else:
+            base = yield from self._store("upload", part, key, placement)
+            self._slow_blocks = {delta_base: base_block, digest: part[:SLOW_BLOCK_BYTES]}
+        if snapshot.has_new_output:
+            stored = yield from self._store(
+                "upload", output, key._replace(kind="output"), placement
+            )
+            segment = OutputSegment(snapshot.output_offset, len(output), stored)
+        return PreparedPart(digest, base, delta, delta_base if delta else b"", output=segment)
+
+    def _store(
+        self, task: str, data: bytes, key: ObjectKey, placement: Placement
+    ) -> Iterator[float]:
+        """Redirect the fragments of failed nodes, and narrow the code when no node is spare."""
+        nodes, parity_count = list(placement.candidates), placement.parity_count
+        maximum = self._cluster.config.data_fragments
+        while (data_count := min(len(nodes) - parity_count, maximum)) >= 1:
+            chosen = nodes[: data_count + parity_count]
+            unsent = list(range(len(chosen)))
+            while unsent:
+                streams = [(FragmentId(key, data_count, n), chosen[n]) for n in unsent]
+                unsent = yield from self._send_fragments(task, data, streams)
+                for number in unsent:
+                    nodes.remove(chosen[number])
+                spares = [node for node in nodes if node not in chosen]
+                if len(spares) < len(unsent):
+                    break
+                for number, spare in zip(unsent, spares, strict=False):
+                    chosen[number] = spare
+            if not unsent:
+                holders = tuple(holder.node_id for holder in chosen)
+                stored = StoredObject(key, len(data), compute_digest(data), data_count, holders)
+                self._cluster.checker.observe_stored(stored)
+                return stored
+        raise TransferFailed(f"fewer than {parity_count + 1} storage nodes accept fragments")
+
+    def _send_fragments(
+        self, task: str, data: bytes, streams: list[tuple[FragmentId, Holder]]
+    ) -> Iterator[float]:
+        """Return the numbers of the fragments that were not acknowledged."""
+        if task in self.cancelled:
+            raise TransferFailed("cancelled")
+        job_id, errors, admitted = self._agent.machine.directive.job_id, {}, []
+        for fragment, holder in streams:
+            if (node := self._connect(holder)) is None:
+                errors[fragment.number] = "timeout"
+            elif refusal := node.machine.check_access(job_id, fragment.key.generation):
+                errors[fragment.number] = refusal.reason
+            else:
+                admitted.append((fragment, holder, node))
+        yield self.upload_seconds * (0.5 + self._cluster.rng.random())
+        for fragment, holder, node in admitted:
+            is_connected = self._connect(holder) is node
+            if error := node.write_fragment(fragment, data) if is_connected else "timeout":
+                errors[fragment.number] = error
+        if "fenced" in errors.values():
+            raise TransferFailed("fenced")
+        if "timeout" in errors.values():
+            yield self._cluster.config.failure_timeout * self._cluster.rng.random()
+        return list(errors)
+
+    def _download(self, stored: StoredObject) -> Iterator[float]:
+        yield self._draw_seconds(0.02)
+        directive, replies = self._agent.machine.directive, []
+        for fragment, node_id in stored.list_fragments():
+            if node := self._connect(self._holders[node_id]):
+                replies.append(node.read_fragment(directive.job_id, directive.generation, fragment))
+        contents = [reply for reply in replies if isinstance(reply, bytes)]
+        if len(contents) >= stored.data_count:
+            return contents[0]
+        if len(stored.holders) - replies.count("lost") < stored.data_count:
+            raise ObjectLost(f"{stored.key} is damaged beyond repair")
+        raise TransferFailed(f"{stored.key} is on unavailable storage nodes")
