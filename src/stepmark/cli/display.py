@@ -1,10 +1,12 @@
 """Shows a job's progress: live on a terminal, as plain lines otherwise."""
 
 import datetime
+import os
 import re
 import sys
 import time
 from contextlib import suppress
+from typing import TextIO
 
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
@@ -25,7 +27,18 @@ def format_duration(seconds: float) -> str:
     return str(datetime.timedelta(seconds=round(max(0.0, seconds))))
 
 
+def write_line(stream: TextIO, text: str) -> None:
+    """Bypass the stream's buffer, so that a closed reader changes neither job nor exit code."""
+    data = f"{text}\n".encode(stream.encoding, errors="backslashreplace")
+    with suppress(OSError):
+        while data:
+            data = data[os.write(stream.fileno(), data) :]
+
+
 def format_status_line(status: JobStatus) -> str:
+    message = escape_controls(status.message)
+    if not status.generation:  # The progress is unknown until a leader is elected.
+        return f"{status.state}: {message}" if message else status.state
     total = "" if status.step_count is None else f"/{status.step_count}"
     fields = [
         f"{status.state}: step {status.step}{total}",
@@ -34,7 +47,7 @@ def format_status_line(status: JobStatus) -> str:
     ]
     if status.seconds_left is not None and status.state == "running":
         fields.append(f"{format_duration(status.seconds_left)} left")
-    return ", ".join(fields) + (f"; {escape_controls(status.message)}" if status.message else "")
+    return ", ".join(fields) + (f"; {message}" if message else "")
 
 
 class ProgressDisplay:
@@ -49,7 +62,7 @@ class ProgressDisplay:
             transient=True,
             redirect_stdout=False,
             refresh_per_second=4,
-            disable=not console.is_terminal,
+            disable=not (console.is_interactive and sys.stderr.isatty()),
         )
         self._task = self._progress.add_task("starting", total=None)
         self._shown: JobStatus | None = None
@@ -81,13 +94,14 @@ class ProgressDisplay:
             self._progress.update(self._task, description=line, completed=done, total=total)
         if is_new:
             self._shown, self._line_time = status, time.monotonic()
-            with suppress(BrokenPipeError):
-                self._progress.console.print(line, soft_wrap=True)
+            self._print_line(sys.stderr, line)
 
     def show_log_line(self, line: bytes) -> None:
         text = escape_controls(line.decode(errors="replace").rstrip("\r\n").rpartition("\r")[2])
-        if sys.stdout.isatty() and not self._progress.disable:
+        self._print_line(sys.stdout, text)
+
+    def _print_line(self, stream: TextIO, text: str) -> None:
+        if stream.isatty() and not self._progress.disable:
             self._progress.console.print(text, soft_wrap=True)
         else:
-            with suppress(OSError):  # A closed reader must not block or end the job.
-                print(text, flush=True)
+            write_line(stream, text)

@@ -25,7 +25,7 @@ def print_json(value: object) -> None:
 @use_options(job=open_job)
 def show_status(job: Job, as_json: JsonFlag = False) -> None:
     """Show the state, the progress and the nodes of a job."""
-    status = job.get_status()
+    status = job.get_leader_status()
     if as_json:
         print_json(status)
         return

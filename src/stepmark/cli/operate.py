@@ -35,7 +35,7 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
 @use_options(job=open_job)
 def save_checkpoint(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint now, and wait for it."""
-    status = job.get_status()
+    status = job.get_leader_status()
     if _has_ended(status):
         raise UsageError(f"the job is not running: {format_status_line(status)}")
     step = status.step + 1
@@ -57,7 +57,7 @@ def drain_machine(
     timeout: Timeout = 600.0,
 ) -> None:
     """Move a machine's ranks and data elsewhere without repeating a step."""
-    status = job.get_status()
+    status = job.get_leader_status()
     machines = {node.machine for node in status.nodes}
     matches = [name for name in machines if machine in (name, name.partition(":")[0])]
     if len(matches) != 1:
@@ -109,7 +109,7 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     """Go back to an older checkpoint. Newer checkpoints and their output are deleted."""
     view = job.get_view()
     view.find_checkpoint(step)
-    if not _has_ended(job.get_status()):
+    if not _has_ended(job.get_leader_status()):
         raise UsageError("the job is running; end it with `stepmark stop` first")
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
     _edit_record(job, command, timeout, lambda record: record.checkpoints[-1].step == step)

@@ -1,6 +1,7 @@
 """The commands that start a job."""
 
 import os
+import signal
 import socket
 import sys
 from contextlib import ExitStack
@@ -11,7 +12,7 @@ import typer
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from stepmark.cli.display import ProgressDisplay, format_status_line
+from stepmark.cli.display import ProgressDisplay, format_status_line, write_line
 from stepmark.cli.options import (
     DEFAULT_PORT,
     MAX_WORKERS,
@@ -108,11 +109,13 @@ def run_machine(
         storage_nodes=storage_nodes or max(MINIMUM_VOTERS, workers // max(1, agents)),
         create=create or job.archive_url is not None,
     )
+    host = host or socket.gethostname()
+    run_dir = Path(str(run_dir).replace("{host}", host))
     options = MachineOptions(
         parse_hosts(join, port)[:coordinators],
         token_file,
         credentials,
-        host or socket.gethostname(),
+        host,
         port,
         agents,
         storage,
@@ -124,7 +127,11 @@ def run_machine(
 
 
 def _launch(plan: LaunchPlan, keep_serving: bool = False) -> None:
-    with ProgressDisplay() as display:
-        status = run_launch(plan, display, keep_serving)
-    print(format_status_line(status), file=sys.stderr)
+    try:
+        with ProgressDisplay() as display:
+            status = run_launch(plan, display, keep_serving)
+    except KeyboardInterrupt:
+        write_line(sys.stderr, "interrupted: the same command resumes from the last checkpoint")
+        raise typer.Exit(128 + signal.SIGINT) from None
+    write_line(sys.stderr, format_status_line(status))
     raise typer.Exit(EXIT_CODES[status.state])

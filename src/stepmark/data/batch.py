@@ -9,7 +9,7 @@ from stepmark.errors import UsageError
 class Batch:
     """The records of one step. It is valid until the next batch is requested."""
 
-    __slots__ = ("_epoch", "_ids", "_records", "_step", "_valid")
+    __slots__ = ("__weakref__", "_epoch", "_ids", "_records", "_step", "_valid", "was_read")
 
     def __init__(self, step: int, epoch: int, ids: IntArray, records: Any) -> None:
         self._step = step
@@ -17,6 +17,7 @@ class Batch:
         self._ids = ids
         self._records = records
         self._valid = True
+        self.was_read = False
 
     @property
     def step(self) -> int:
@@ -51,6 +52,7 @@ class Batch:
         return f"Batch(step={self._step}, epoch={self._epoch}, record_count={len(self._ids)})"
 
     def _check_valid(self, attribute: str) -> None:
+        self.was_read = True
         if not self._valid:
             raise UsageError(
                 f"batch.{attribute} of step {self._step} was read after the next batch was "

@@ -20,6 +20,7 @@ BLOCK_DTYPE = np.dtype(
 Block = tuple[int, int, int, int]
 
 _CACHE_HEADER = b"stepmark shard index 1\n"
+_CHANGES_NAME = "shard-changes.txt"
 _CHECKSUM_SIZE = 16
 
 logger = logging.getLogger(__name__)
@@ -107,12 +108,28 @@ def load_index(path: Path) -> ShardIndex | None:
 
 
 def save_index(path: Path, index: ShardIndex) -> None:
-    """Replace the cached index atomically. The cache is disposable, so a failure is only logged."""
+    _replace_cache_file(path, [_CACHE_HEADER, index.checksum, index.encode()])
+
+
+def save_changes(cache_directory: Path, changes: str) -> None:
+    """Keep the description of the files that differed from the index that is being replaced."""
+    _replace_cache_file(cache_directory / _CHANGES_NAME, [changes.encode()])
+
+
+def load_changes(cache_directory: Path) -> str:
+    try:
+        return (cache_directory / _CHANGES_NAME).read_bytes().decode(errors="replace")
+    except OSError:
+        return ""
+
+
+def _replace_cache_file(path: Path, chunks: list[bytes | memoryview]) -> None:
+    """Replace path atomically. The cache is disposable, so a failure is only logged."""
     temporary_path = path.with_suffix(f".{uuid.uuid4().hex}.tmp")
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
         with temporary_path.open("wb") as stream:
-            stream.writelines([_CACHE_HEADER, index.checksum, index.encode()])
+            stream.writelines(chunks)
         temporary_path.replace(path)
     except OSError as error:
         logger.warning("cannot cache the shard index in %r: %s", str(path), error)

@@ -4,7 +4,6 @@ Each branch that contains an all_gather depends only on gathered values, so all 
 """
 
 import heapq
-import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,7 +14,7 @@ from typing import TypeVar
 import msgspec
 import xxhash
 
-from stepmark.data.index import IndexData, Shard, ShardIndex, load_index, save_index
+from stepmark.data.index import IndexData, Shard, ShardIndex, load_index, save_changes, save_index
 from stepmark.data.layout import MAX_BLOCK_COUNT, divide_up
 from stepmark.data.shard_files import ShardFile, ShardFiles
 from stepmark.data.source import InputContext
@@ -26,13 +25,11 @@ ValueT = TypeVar("ValueT")
 MIN_BLOCK_BYTES = 256 * 1024
 _FILE_COST_BYTES = 64 * 1024  # Opening a file costs about as much as reading this many bytes.
 _PROGRESS_INTERVAL_SECONDS = 0.1
-_MAX_LOGGED_CHANGES = 10
+_MAX_LISTED_CHANGES = 10
 
 # The indexes in use by this process, by cache path. Later generations keep the file list that the
 # job started with and do not list again; block digests detect changes from then on.
 active_indexes: dict[Path, ShardIndex] = {}
-
-logger = logging.getLogger(__name__)
 
 
 class _Status(msgspec.Struct, array_like=True):
@@ -90,8 +87,13 @@ class Indexer:
             )
             if (plan := plans[source_rank][0]) is not None:
                 index = self._execute_plan(plan)
-                if known is not None and is_source:
-                    self._log_changes(known, index)
+                if source.checksum is not None:
+                    changes = self._gather_results(
+                        lambda: self._describe_changes(known, index) if known and is_source else "",
+                        str,
+                    )[source_rank]
+                    if changes:
+                        save_changes(self.context.cache_directory, changes)
                 return index
         encoded = b""
         if any(status.checksum != source.checksum for status in statuses):
@@ -140,7 +142,10 @@ class Indexer:
         ):
             shards.append(shard)
             if len(shards) == len(share) or time.monotonic() >= next_report_time:
-                self.context.report_progress("Indexing shards", len(shards), len(share))
+                # The shares have equal costs, so this rank's fraction stands for all ranks.
+                total = len(plan.pending)
+                done = total * len(shards) // len(share)
+                self.context.report_progress("Indexing shards", done, total)
                 next_report_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
         return shards
 
@@ -159,7 +164,7 @@ class Indexer:
         decoder = msgspec.msgpack.Decoder(value_type)
         return [decoder.decode(memoryview(message)[1:]) for message in messages]
 
-    def _log_changes(self, old: ShardIndex, new: ShardIndex) -> None:
+    def _describe_changes(self, old: ShardIndex, new: ShardIndex) -> str:
         """Name the files behind a changed fingerprint, which is too small to name them itself."""
         old_shards = {shard.file.name: shard for shard in old.data.shards}
         changes = []
@@ -174,8 +179,10 @@ class Indexer:
                 )
                 changes.append((shard.file.name, f"changed in bytes {offset} to {offset + length}"))
         changes += [(name, "was removed") for name in old_shards]
-        for name, change in changes[:_MAX_LOGGED_CHANGES]:
-            logger.warning("%r %s since the dataset was indexed", self.files.get_path(name), change)
+        return ", ".join(
+            f"{self.files.get_path(name)!r} {change}"
+            for name, change in changes[:_MAX_LISTED_CHANGES]
+        )
 
 
 def _assign_files(files: list[ShardFile], world_size: int) -> list[list[ShardFile]]:

@@ -15,7 +15,7 @@ class InputContext:
     Attributes:
         cache_directory: Machine-local, survives restarts, and may be shared by several ranks.
         all_gather: A collective: every rank must call it the same number of times.
-        report_progress: Takes (label, done, total), which count this rank's share of the work.
+        report_progress: Takes (label, done, total), which estimate the work of all ranks.
     """
 
     rank: int

@@ -59,6 +59,19 @@ class _StatusPoller:
         self.client.close()
 
 
+def keep_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
+    """During a failover the answer comes from a coordinator that does not know the progress."""
+    if previous is None or status.generation >= previous.generation:
+        return status
+    is_informative = status.state in ("waiting", "failed")
+    return replace(
+        previous,
+        state=status.state if is_informative else "recovering",
+        message=status.message if is_informative else "electing a leader",
+        is_leader=False,
+    )
+
+
 def run_launch(
     plan: LaunchPlan,
     observer: Observer,
@@ -105,10 +118,12 @@ def _wait_for_end(
     is_terminating: threading.Event,
 ) -> JobStatus:
     is_created = False
-    start_time = progress_time = time.monotonic()
+    shown: JobStatus | None = None
+    answer_time = progress_time = time.monotonic()
     while True:
-        supervisor.poll(POLL_SECONDS)
-        status = poller.status
+        supervisor.poll(POLL_SECONDS, is_terminating.is_set())
+        status = poller.status and keep_progress(shown, poller.status)
+        shown = status or shown
         if is_terminating.is_set():
             poller.commands = [
                 Command("drain", machine=plan.machine) if plan.machine else Command("stop")
@@ -119,13 +134,15 @@ def _wait_for_end(
             progress_time = time.monotonic()
         elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
             message = "no checkpoint could be committed after SIGTERM"
-            return replace(status or JobStatus(state="stopped"), state="stopped", message=message)
+            return replace(shown or JobStatus(state="stopped"), state="stopped", message=message)
         if status is None:
             if (error := poller.client.authentication_error) and not is_created:
                 raise UsageError(error)
-            if not is_created and time.monotonic() - start_time > plan.job.failure_timeout:
-                observer.show_status(JobStatus(state="waiting", message="no coordinator answers"))
+            if time.monotonic() - answer_time > plan.job.failure_timeout:
+                silent = JobStatus(state="waiting", message="no coordinator answers")
+                observer.show_status(keep_progress(shown, silent))
             continue
+        answer_time = time.monotonic()
         if status.generation and not is_created:
             replace_file(plan.run_dir / CREATED_NAME, b"")
             supervisor.forbid_creation()
@@ -144,7 +161,7 @@ def _linger(plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller) -> 
     while any(node.role == "coordinator" for node in plan.nodes) and time.monotonic() < deadline:
         if poller.status and {node.role for node in poller.status.nodes} == {"coordinator"}:
             return
-        supervisor.poll(POLL_SECONDS)
+        supervisor.poll(POLL_SECONDS, is_terminating=True)
 
 
 @contextmanager

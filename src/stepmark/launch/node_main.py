@@ -1,15 +1,18 @@
 """Entry point of a storage node, coordinator or agent.
 
 Standard input delivers the NodeConfig, which holds the token. Its end tells the node to exit.
+A byte in the other direction tells the launcher that the node got SIGTERM.
 """
 
 import asyncio
 import logging
 import os
 import secrets
+import signal
 import socket
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Protocol
 
 import msgspec
@@ -80,6 +83,12 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
 def main() -> None:
     bind_to_parent()
     launcher = socket.socket(fileno=sys.stdin.fileno())
+
+    def report_sigterm(*_: object) -> None:
+        with suppress(OSError):
+            launcher.send(b"T", socket.MSG_DONTWAIT)
+
+    signal.signal(signal.SIGTERM, report_sigterm)
     config = receive_message(launcher, msgspec.msgpack.Decoder(NodeConfig))
     logging.basicConfig(format=f"[{config.name.replace('%', '%%')}] %(message)s")
     asyncio.run(_run_node(config, launcher))

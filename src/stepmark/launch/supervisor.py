@@ -20,6 +20,8 @@ from stepmark.protocol.process import is_suspended
 from stepmark.transport.sockets import send_message
 
 EXIT_TIMEOUT_SECONDS = 6.0
+SIGTERM_GRACE_SECONDS = 1.0
+"""A node that got SIGTERM is restarted, unless the launcher gets SIGTERM within this time too."""
 SUSPENSION_LIMIT_SECONDS = 120.0
 """A process that stays stopped this long is killed and restarted, so that its slot is not lost."""
 
@@ -34,6 +36,7 @@ class _Slot:
     restart_delay: float = 0.0
     running_time: float = 0.0
     """When the process was last seen not to be suspended."""
+    sigterm_time: float | None = None
 
 
 class Supervisor:
@@ -45,12 +48,14 @@ class Supervisor:
         self._selector = selectors.DefaultSelector()
         self._suspension_check_time = 0.0
 
-    def poll(self, timeout_seconds: float) -> None:
+    def poll(self, timeout_seconds: float, is_terminating: bool = False) -> None:
         """Start the nodes that are due, and wait for one to exit."""
         now = time.monotonic()
         for slot in self._slots:
             if slot.process is None and now >= slot.start_time:
                 self._start(slot)
+            elif not is_terminating:
+                self._kill_if_signalled(slot, now)
         if now >= self._suspension_check_time:
             self._suspension_check_time = now + SUSPENSION_LIMIT_SECONDS / 20
             self._kill_suspended(now)
@@ -109,8 +114,17 @@ class Supervisor:
         self._selector.unregister(slot.exit_descriptor)
         os.close(slot.exit_descriptor)
         slot.connection.close()
-        slot.process = slot.connection = None
+        slot.process = slot.connection = slot.sigterm_time = None
         return exit_code
+
+    def _kill_if_signalled(self, slot: _Slot, now: float) -> None:
+        if slot.process is None or slot.connection is None:
+            return
+        with suppress(BlockingIOError, ConnectionError):
+            if slot.connection.recv(1, socket.MSG_DONTWAIT):
+                slot.sigterm_time = slot.sigterm_time or now
+        if slot.sigterm_time and now - slot.sigterm_time > SIGTERM_GRACE_SECONDS:
+            os.killpg(slot.process.pid, signal.SIGKILL)
 
     def _kill_suspended(self, now: float) -> None:
         for slot in self._slots:

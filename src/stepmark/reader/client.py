@@ -21,6 +21,8 @@ from stepmark.transport.sockets import Address, receive_message, send_message
 
 GRACE_SECONDS = 0.05
 """After a leader has answered, the wait for a newer leader's answer."""
+LEADER_WAIT_SECONDS = 1.0
+"""After a standby has answered, the wait for the leader's answer."""
 
 
 class ControlClient:
@@ -91,6 +93,6 @@ class ControlClient:
                 break
             if reply is not None:
                 replies.append(reply)
-                if is_from_leader(reply):
-                    deadline = min(deadline, time.monotonic() + GRACE_SECONDS)
+                wait = GRACE_SECONDS if is_from_leader(reply) else LEADER_WAIT_SECONDS
+                deadline = min(deadline, time.monotonic() + wait)
         return replies

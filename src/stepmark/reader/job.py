@@ -25,6 +25,8 @@ from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
 READ_TIMEOUT_SECONDS = 10.0
+LAUNCH_TIMEOUT_SECONDS = 2.0
+"""The wait for the files of a run command that was started just before this process."""
 ResultT = TypeVar("ResultT")
 
 
@@ -70,6 +72,21 @@ class CommittedView:
         raise StepmarkError(f"the output of rank {rank} was rolled back below offset {offset}")
 
 
+def merge_status(live: JobStatus | None, stored: JobStatus) -> JobStatus:
+    """The files may prove a commit that the answering coordinator has not yet learned of."""
+    if live is None:
+        return stored
+    if not live.is_leader or live.generation < stored.generation:
+        if live.is_leader or live.state not in ("waiting", "failed"):
+            live = replace(live, state=stored.state)
+        nodes = tuple(replace(node, leader=False) for node in live.nodes)
+        return replace(stored, state=live.state, message=live.message, nodes=nodes)
+    if (live.generation, live.record_sequence) >= (stored.generation, stored.record_sequence):
+        return live
+    step = stored.committed_step
+    return replace(live, committed_step=step, step=max(live.step, step))
+
+
 class Job:
     def __init__(
         self, coordinators: Sequence[Address], credentials: Credentials, local_dir: Path | None
@@ -83,7 +100,7 @@ class Job:
 
     @classmethod
     def open_directory(cls, run_dir: Path) -> "Job":
-        info = read_launch_info(run_dir)
+        info = read_launch_info(run_dir, LAUNCH_TIMEOUT_SECONDS)
         if info.is_local and not info.is_running():
             return cls((), Credentials(""), run_dir)
         return cls(info.coordinators, info.load_credentials(), run_dir if info.is_local else None)
@@ -99,12 +116,14 @@ class Job:
         status = self._client.get_status(commands=commands)
         if self.local_dir is None:
             return status or self._raise_unreachable()
-        if status and status.is_leader:
-            return status
-        stored = self._get_stored_status(self.local_dir)
-        if status is None:
-            return stored
-        return replace(stored, state=status.state, message=status.message, nodes=status.nodes)
+        return merge_status(status, self._get_stored_status(self.local_dir))
+
+    def get_leader_status(self) -> JobStatus:
+        """Like get_status, but never a status whose progress is unknown."""
+        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        while not ((status := self.get_status()).is_leader or self.local_dir):
+            self._wait_for_leader(status, deadline)
+        return status
 
     def get_view(self, refresh: bool = False) -> CommittedView:
         if self._view is None or refresh:
@@ -149,15 +168,17 @@ class Job:
     def _fetch_view(self) -> CommittedView:
         deadline = time.monotonic() + READ_TIMEOUT_SECONDS
         while not (replies := self._client.get_records()):
-            status = self.get_status()
-            if time.monotonic() > deadline:
-                raise StepmarkError(f"the job has no leader: {status.message}")
-            time.sleep(0.1)
+            self._wait_for_leader(self.get_status(), deadline)
         decoded = [(decode_envelope(r.encoded_record, Record), r.holders) for r in replies]
         record, holders = max(decoded, key=lambda pair: pair[0].version)
         self._remote_source.job_id = record.job_id
         self._remote_source.update_holders(holders)
         return CommittedView(record, self._remote_source)
+
+    def _wait_for_leader(self, status: JobStatus, deadline: float) -> None:
+        if time.monotonic() > deadline:
+            raise StepmarkError(f"the job has no leader: {status.message}")
+        time.sleep(0.1)
 
     def _get_stored_status(self, run_dir: Path) -> JobStatus:
         is_running = self.is_running()

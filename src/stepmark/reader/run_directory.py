@@ -1,6 +1,7 @@
 """The files in a run directory, apart from those of its storage nodes."""
 
 import os
+import time
 from pathlib import Path
 
 import msgspec
@@ -65,7 +66,10 @@ def write_launch_info(
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 
 
-def read_launch_info(run_dir: Path) -> LaunchInfo:
+def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
+    deadline = time.monotonic() + timeout_seconds
+    while not (run_dir / LAUNCH_NAME).exists() and time.monotonic() < deadline:
+        time.sleep(0.02)
     try:
         return msgspec.json.decode((run_dir / LAUNCH_NAME).read_bytes(), type=LaunchInfo)
     except (FileNotFoundError, NotADirectoryError):

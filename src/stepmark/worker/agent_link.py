@@ -29,10 +29,14 @@ class AgentLink:
         with self._send_lock, suppress(ConnectionError):  # The receiving thread sees it too.
             send_message(self._connection, message)
 
-    def wait_until(self, condition: Callable[[WorkerDirective], object]) -> WorkerDirective:
-        """Return the first directive that meets condition, or CLOSED."""
+    def wait_until(
+        self, condition: Callable[[WorkerDirective], object], timeout: float | None = None
+    ) -> WorkerDirective:
+        """Return the first directive that meets condition, CLOSED, or at timeout the newest."""
         with self._changed:
-            self._changed.wait_for(lambda: self.directive is CLOSED or condition(self.directive))
+            self._changed.wait_for(
+                lambda: self.directive is CLOSED or condition(self.directive), timeout
+            )
             return self.directive
 
     def _receive(self, handle_directive: Callable[[WorkerDirective], None]) -> None:

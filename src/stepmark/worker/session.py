@@ -1,7 +1,7 @@
 """One rank in one generation: fencing, collectives, and the resources of the process."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -47,6 +47,8 @@ class Session:
         self.step = assignment.start_step or 0
         self.step_count = 0
         self.schedule = CheckpointSchedule(resources.config.job.checkpoint_steps)
+        self.cleanup = ExitStack()
+        """What an integration releases, in the main thread, once the generation has ended."""
         self._group = ExchangeGroup(
             resources.listener,
             resources.config.credentials,
@@ -65,9 +67,12 @@ class Session:
             self.resources.interrupter.disarm()
             raise Rollback
 
-    def wait_until(self, condition: Callable[[WorkerDirective], object]) -> WorkerDirective:
-        link = self.resources.link
-        directive = link.wait_until(lambda d: d.generation != self.generation or condition(d))
+    def wait_until(
+        self, condition: Callable[[WorkerDirective], object], timeout: float | None = None
+    ) -> WorkerDirective:
+        directive = self.resources.link.wait_until(
+            lambda d: d.generation != self.generation or condition(d), timeout
+        )
         self.check_fence()
         return directive
 
@@ -119,4 +124,5 @@ class Session:
         return self.run_collective(lambda g, step, bits: g.all_gather(value, step, bits))[0]
 
     def close(self) -> None:
+        self.cleanup.close()
         self._group.close()

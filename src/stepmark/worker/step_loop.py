@@ -1,14 +1,17 @@
 """The loop behind Worker.steps: hands out batches, and takes snapshots between them."""
 
 import time
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
 
+from stepmark.data.batch import Batch
+from stepmark.data.index import load_changes
 from stepmark.data.source import BatchSource, InputContext
-from stepmark.errors import MismatchError
+from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import Notice
 from stepmark.state import compute_state_digests
@@ -18,6 +21,11 @@ from stepmark.worker.snapshots import Snapshots
 
 BatchT = TypeVar("BatchT")
 NOTICE_SECONDS = 0.2
+PERMIT_WAIT_SECONDS = 1.0
+"""A requested checkpoint waits for the previous one until that one's snapshot is this old.
+
+Short steps then miss no multiple of --checkpoint-steps, and slow storage does not stall the job.
+"""
 
 
 class StepLoop(Generic[BatchT]):
@@ -30,7 +38,8 @@ class StepLoop(Generic[BatchT]):
         self._resources = session.resources
         self._state = state
         self._source = source
-        self._notice_time = 0.0
+        self._notice_time = self._snapshot_time = 0.0
+        self._unread_batch: weakref.ref[Batch] | None = None
         self.snapshots = Snapshots(session, state, self._open_source())
 
     def start(self) -> None:
@@ -48,6 +57,7 @@ class StepLoop(Generic[BatchT]):
         session, interrupter = self._session, self._resources.interrupter
         interrupter.in_user_code = False
         start_time, overlaps_checkpoint = time.perf_counter(), False
+        self._snapshot_time = time.monotonic()
         while not self._is_at_end():
             batch = self._source.fetch_batch()
             session.check_fence()
@@ -62,10 +72,11 @@ class StepLoop(Generic[BatchT]):
                 raise
             finally:
                 self.in_step = False
+            self._check_not_collected(batch)
             self._end_step()
             end_time = time.perf_counter()
             self._resources.cost.add_step(end_time - start_time, overlaps_checkpoint)
-            if not self._is_at_end() and (decision := session.schedule.decide(session.step)):
+            if not self._is_at_end() and (decision := self._decide_checkpoint()):
                 self._take_snapshot(*decision)
             start_time, overlaps_checkpoint = end_time, self.snapshots.pending is not None
         if session.step != session.assignment.start_step:
@@ -80,12 +91,12 @@ class StepLoop(Generic[BatchT]):
 
     def _open_source(self) -> dict[str, str]:
         session, config = self._session, self._resources.config
-        assignment = session.assignment
+        assignment, cache_directory = session.assignment, Path(config.run_dir) / "cache"
         self._source.open(
             InputContext(
                 assignment.rank,
                 assignment.world_size,
-                Path(config.run_dir) / "cache",
+                cache_directory,
                 session.run_all_gather,
                 self._report_progress,
             )
@@ -97,6 +108,11 @@ class StepLoop(Generic[BatchT]):
                 assignment.input_fingerprint, fingerprint, config.job.allowed_changes
             )
         ):
+            is_same_dataset = assignment.input_fingerprint.get("dataset") == fingerprint.get(
+                "dataset"
+            )
+            if not is_same_dataset and (changes := load_changes(cache_directory)):
+                differences += f"; {changes}"
             raise MismatchError(f"the loader differs from the checkpoint's: {differences}")
         return fingerprint
 
@@ -109,6 +125,18 @@ class StepLoop(Generic[BatchT]):
 
     def _is_at_end(self) -> bool:
         return self.snapshots.finish_called or self._session.step >= self._session.step_count
+
+    def _check_not_collected(self, batch: BatchT) -> None:
+        """Refuse list(worker.steps(...)) before it has committed the job with no batch applied."""
+        previous, self._unread_batch = self._unread_batch, None
+        if not isinstance(batch, Batch) or batch.was_read:
+            return
+        if previous and previous():
+            raise UsageError(
+                "batches are being collected without being read, as by list(worker.steps(...)). "
+                "A batch counts as applied when the next batch is requested."
+            )
+        self._unread_batch = weakref.ref(batch)
 
     def _end_step(self) -> None:
         """Count the batch as applied."""
@@ -129,11 +157,23 @@ class StepLoop(Generic[BatchT]):
         session.step += 1
         session.set_activity("stepping")
 
+    def _decide_checkpoint(self) -> tuple[int, bool] | None:
+        session, schedule = self._session, self._session.schedule
+        if schedule.is_blocked(session.step):
+            limit = min(PERMIT_WAIT_SECONDS, self._resources.config.job.failure_timeout / 2)
+            timeout = max(0.0, self._snapshot_time + limit - time.monotonic())
+            session.set_activity("holding")
+            session.wait_until(lambda directive: schedule.is_unused(directive.permit), timeout)
+            session.set_activity("stepping")
+            session.run_barrier()
+        return schedule.decide(session.step)
+
     def _take_snapshot(self, attempt: int, hold: bool) -> None:
         if hold:
             self._hold_until_committed(final=False, attempt=attempt)
             self._session.wait_until(lambda _: False)  # The job stops, or a generation starts.
         self.snapshots.take(attempt, self._source.get_cursor(), held=False, final=False)
+        self._snapshot_time = time.monotonic()
 
     def _hold_until_committed(self, final: bool, attempt: int | None = None) -> None:
         """Snapshot this boundary, again after each abort, until it has committed."""

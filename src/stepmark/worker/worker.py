@@ -90,7 +90,7 @@ class Worker:
         """Make this step the last. Every rank must call it in the same step."""
         with self._session.enter_library():
             loop = self._get_loop_in_step("finish")
-            if self._session.run_barrier(FINISH) & NOT_FINISH:
+            if not loop.snapshots.finish_called and self._session.run_barrier(FINISH) & NOT_FINISH:
                 raise UsageError("worker.finish() must be called by every rank in the same step")
             loop.snapshots.finish_called = True
 

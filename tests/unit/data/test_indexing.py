@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from stepmark.data import JsonlDataset, Loader
+from stepmark.data.index import load_changes
 from stepmark.errors import DataError, MismatchError, UsageError
 from tests.unit.data.support import (
     ThreadGroup,
@@ -60,7 +61,7 @@ def test_each_shard_is_scanned_once_across_ranks_spares_and_restarts(
 ):
     first, second, third, fourth, fifth = (tmp_path / name for name in "abcde")
     group = open_ranks(pattern, [first, first, second])
-    assert sorted(group.progress.values()) == [(2, 2), (2, 2), (3, 3)]
+    assert sorted(group.progress.values()) == [(7, 7)] * 3
     assert open_ranks(pattern, [first, first, second]).gather_counts == [1, 1, 1]
     open_ranks(pattern, [third, first, second])
     simulate_process_restart()
@@ -105,9 +106,7 @@ def test_fingerprint_survives_copying_and_listing_the_files_explicitly(tmp_path,
     )
 
 
-def test_edit_with_equal_size_and_mtime_changes_the_fingerprint(
-    tmp_path, pattern, scanned_names, caplog
-):
+def test_edit_with_equal_size_and_mtime_changes_the_fingerprint(tmp_path, pattern, scanned_names):
     original = compute_fingerprint(pattern, tmp_path)
     path = pattern.parent / "003.jsonl"
     status = path.stat()
@@ -118,15 +117,15 @@ def test_edit_with_equal_size_and_mtime_changes_the_fingerprint(
     scanned_names.clear()
     assert compute_fingerprint(pattern, tmp_path)["dataset"] != original["dataset"]
     assert scanned_names == ["003.jsonl"]
-    assert "003.jsonl' changed in bytes 0 to 11" in caplog.text
+    assert "003.jsonl' changed in bytes 0 to 11" in load_changes(tmp_path)
 
 
-def test_renamed_shard_changes_the_fingerprint_with_the_order(tmp_path, pattern, caplog):
+def test_renamed_shard_changes_the_fingerprint_with_the_order(tmp_path, pattern):
     original = compute_fingerprint(pattern, tmp_path)
     (pattern.parent / "004.jsonl").rename(pattern.parent / "009.jsonl")
     assert compute_fingerprint(pattern, tmp_path)["dataset"] != original["dataset"]
-    assert "004.jsonl' was removed" in caplog.text
-    assert "009.jsonl' was added" in caplog.text
+    assert "004.jsonl' was removed" in load_changes(tmp_path)
+    assert "009.jsonl' was added" in load_changes(tmp_path)
 
 
 def test_running_job_keeps_its_file_list(tmp_path, pattern):
