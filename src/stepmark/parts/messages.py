@@ -40,7 +40,7 @@ class CheckFragment(Struct, frozen=True, tag=True):
 
 class FragmentHeader(Struct, frozen=True, tag=True):
     fragment: FragmentId
-    size: int
+    size: Annotated[int, Meta(ge=0)]
     digest: int
 
 

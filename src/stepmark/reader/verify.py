@@ -8,7 +8,7 @@ from functools import partial
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.coding import Code
 from stepmark.parts.download import allocate_buffer, describe_object, read_fragment
-from stepmark.parts.upload import Transfer
+from stepmark.parts.upload import ROUND_BYTES, Transfer
 from stepmark.quorum.record import StoredObject
 from stepmark.reader.job import CommittedView, Job
 
@@ -65,4 +65,23 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     if combine_digests(blocks.compute_block_digests()) != stored.digest:
         problem = f"{describe_object(stored)} does not match the manifest's digest"
         return ObjectHealth(stored, -1, [*problems, problem])
+    for number in _find_inconsistent_fragments(code, intact):
+        name = view.source.get_name(stored.holders[number])
+        problems.append(f"{describe_object(stored)} on {name}: fragment does not match the object")
+        redundancy -= 1
     return ObjectHealth(stored, redundancy, problems)
+
+
+def _find_inconsistent_fragments(code: Code, fragments: dict[int, list[memoryview]]) -> list[int]:
+    """A fragment's own digest shows that it is unchanged, not that it was encoded correctly."""
+    inconsistent = set()
+    for start in range(0, code.share_size, ROUND_BYTES):
+        end = start + ROUND_BYTES
+        if code.data_count == 1:
+            expected = dict.fromkeys(fragments, b"".join(code.list_data_ranges(0, start, end)))
+        else:
+            expected = dict(enumerate(code.encode_parity(start, end), code.data_count))
+        for number in expected.keys() & fragments.keys():
+            if bytes(fragments[number][0][start:end]) != expected[number]:
+                inconsistent.add(number)
+    return sorted(inconsistent)

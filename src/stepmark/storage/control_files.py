@@ -8,7 +8,7 @@ from stepmark.errors import CorruptionError
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import Record
-from stepmark.storage.files import replace_file, sync_directory
+from stepmark.storage.files import convert_media_errors, replace_file, sync_directory
 
 STATE_FILE = "control"
 COMMITTED_FILE = "committed"
@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 def read_state(data_dir: Path) -> AcceptorState | None:
     """Return None if the file is missing or corrupt."""
     try:
-        return decode_envelope((data_dir / STATE_FILE).read_bytes(), AcceptorState)
+        return decode_envelope(_read_file(data_dir / STATE_FILE), AcceptorState)
     except FileNotFoundError:
         return None
     except CorruptionError as error:
@@ -47,6 +47,11 @@ def write_committed_record(data_dir: Path, encoded_record: bytes) -> None:
 
 def read_committed_record(data_dir: Path) -> Record | None:
     try:
-        return decode_envelope((data_dir / COMMITTED_FILE).read_bytes(), Record)
+        return decode_envelope(_read_file(data_dir / COMMITTED_FILE), Record)
     except (FileNotFoundError, CorruptionError):
         return None
+
+
+def _read_file(path: Path) -> bytes:
+    with convert_media_errors(path):
+        return path.read_bytes()

@@ -26,6 +26,7 @@ from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.fragment_store import FragmentStore, get_fragment_path, open_fragment
 from stepmark.storage.machine import StorageMachine
+from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.sockets import (
     authenticate_client,
     receive_into,
@@ -52,6 +53,7 @@ class FragmentServer:
     ) -> None:
         self._config = config
         self._store = store
+        self._warnings = WarningLog(logger)
         self._machine = machine
         self._lock = machine_lock
         self._handle_relayed_write = handle_relayed_write
@@ -67,13 +69,14 @@ class FragmentServer:
 
     def _accept_connections(self, listener: socket.socket) -> None:
         listener.setblocking(True)
-        while True:
+        while listener.fileno() >= 0:
             try:
                 connection, _ = listener.accept()
                 threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
             except (OSError, RuntimeError) as error:  # Out of descriptors or threads.
-                logger.warning("cannot accept a connection: %s", error)
                 time.sleep(0.1)
+                if listener.fileno() >= 0:
+                    self._warnings.log("cannot accept a connection: %s", error)
 
     def _serve(self, accepted: socket.socket) -> None:
         with (
@@ -129,7 +132,7 @@ class FragmentServer:
         except (ConnectionError, TimeoutError):
             raise
         except (OSError, CorruptionError) as error:
-            logger.warning("cannot store %s: %s", request.fragment, error)
+            self._warnings.log("cannot store %s: %s", request.fragment, error)
             return Refusal("write_failed", str(error))
         with self._lock:
             refusal = self._machine.add_fragment(request.fragment)
@@ -148,7 +151,7 @@ class FragmentServer:
                 try:
                     self._scrub(fragment)
                 except OSError as error:
-                    logger.warning("cannot scrub %s: %s", fragment, error)
+                    self._warnings.log("cannot scrub %s: %s", fragment, error)
             previous = current
             time.sleep(self._config.job.scrub_seconds)
 

@@ -25,7 +25,7 @@ from stepmark.errors import CorruptionError
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import FragmentId
-from stepmark.storage.files import create_directory, sync_directory
+from stepmark.storage.files import convert_media_errors, create_directory, sync_directory
 
 BLOCK_BYTES = 4096
 IO_BYTES = 1 << 20
@@ -45,12 +45,14 @@ def get_fragment_path(data_dir: Path, fragment: FragmentId) -> Path:
 def open_fragment(
     data_dir: Path, fragment: FragmentId
 ) -> Iterator[tuple[io.FileIO, FragmentHeader]]:
-    """Raises FileNotFoundError, or CorruptionError if the trailer is wrong."""
-    with get_fragment_path(data_dir, fragment).open("rb", buffering=0) as file:
-        data_size = max(0, os.fstat(file.fileno()).st_size - BLOCK_BYTES)
-        header = decode_envelope(os.pread(file.fileno(), BLOCK_BYTES, data_size), FragmentHeader)
-        if header.fragment != fragment or _round_up(header.size) != data_size:
-            raise CorruptionError(f"{file.name} holds {header} in {data_size} bytes")
+    """Raises FileNotFoundError, or CorruptionError for a wrong trailer or a media error."""
+    path = get_fragment_path(data_dir, fragment)
+    with convert_media_errors(path), path.open("rb", buffering=0) as file:
+        file_size = os.fstat(file.fileno()).st_size
+        trailer = os.pread(file.fileno(), BLOCK_BYTES, max(0, file_size - BLOCK_BYTES))
+        header = decode_envelope(trailer, FragmentHeader)
+        if header.fragment != fragment or _round_up(header.size) + BLOCK_BYTES != file_size:
+            raise CorruptionError(f"{file.name} holds {header} in {file_size} bytes")
         yield file, header
 
 
@@ -69,6 +71,9 @@ class FragmentStore:
         self._free_files: list[tuple[int, Path]] = []
         self._largest_deletion_count = 0
 
+    def has_directories(self) -> bool:
+        return os.path.isdir(self._incoming_dir) and os.path.isdir(self._fragments_dir)
+
     def list_fragments(self) -> list[FragmentId]:
         matches = (_NAME_PATTERN.fullmatch(name) for name in os.listdir(self._fragments_dir))
         return [
@@ -86,6 +91,9 @@ class FragmentStore:
         receive_digest: Callable[[], int],
     ) -> None:
         """Store a fragment durably, or raise. begin() is called once there is room for it."""
+        final_path = get_fragment_path(self.data_dir, fragment)
+        if not _NAME_PATTERN.fullmatch(final_path.name):
+            raise OSError(errno.EINVAL, f"{fragment} has a negative number")
         path = self._take_file(size)
         try:
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
@@ -97,10 +105,11 @@ class FragmentStore:
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
-            path.replace(get_fragment_path(self.data_dir, fragment))
-        finally:
-            path.unlink(missing_ok=True)
-        sync_directory(self._fragments_dir)
+            path = path.replace(final_path)
+            sync_directory(self._fragments_dir)
+        except BaseException:
+            path.unlink(missing_ok=True)  # No inventory lists the file, so nothing would delete it.
+            raise
 
     def is_intact(self, fragment: FragmentId) -> bool:
         """Read the whole fragment from the disk, not from the page cache, and check it."""
@@ -114,10 +123,6 @@ class FragmentStore:
                 return hasher.intdigest() == header.digest
         except (CorruptionError, FileNotFoundError):
             return False
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            return False
 
     def delete(self, fragments: Iterable[FragmentId]) -> None:
         freed = []
@@ -130,7 +135,12 @@ class FragmentStore:
                 else:
                     freed.append((size, path.rename(self._create_incoming_path())))
         if freed:
-            sync_directory(self._fragments_dir)
+            try:
+                sync_directory(self._fragments_dir)
+            except OSError:  # After a crash, a reused file could appear under its old name.
+                for _, path in freed:
+                    path.unlink(missing_ok=True)
+                raise
         with self._lock:
             self._free_files += freed
             self._largest_deletion_count = max(self._largest_deletion_count, len(freed))

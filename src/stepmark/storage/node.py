@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import socket
 import threading
 import time
@@ -15,6 +16,7 @@ import msgspec
 
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.control import CoordinatorList
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import (
     RELAY_FAN_OUT,
@@ -22,6 +24,7 @@ from stepmark.quorum.messages import (
     MessageToStorage,
     NodeInfo,
     StorageDirective,
+    WriteRecord,
 )
 from stepmark.storage import control_files
 from stepmark.storage.files import create_directory, lock_directory
@@ -34,6 +37,8 @@ from stepmark.storage.machine import (
     StorageAction,
     StorageMachine,
 )
+from stepmark.storage.validation import find_write_problem
+from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import send_message
 from stepmark.transport.streams import Channel, CoordinatorLinks
@@ -45,6 +50,7 @@ class StorageNode:
     def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
         self._config = config
         self._tasks = tasks
+        self._warnings = WarningLog(logger)
         self._data_dir = Path(config.data_dir)
         create_directory(self._data_dir)
         lock_directory(self._data_dir, wait=True)
@@ -66,12 +72,12 @@ class StorageNode:
             self._lock,
             lambda write: loop.call_soon_threadsafe(self._handle_message, write, None),
         )
-        self._links: CoordinatorLinks[MessageToStorage] = CoordinatorLinks(
+        self._links: CoordinatorLinks[MessageToStorage | CoordinatorList] = CoordinatorLinks(
             tasks,
             config.coordinators,
             config.credentials,
             timeout,
-            msgspec.msgpack.Decoder(MessageToStorage),
+            msgspec.msgpack.Decoder(MessageToStorage | CoordinatorList),
             self._handle_message,
             self._handle_link_change,
         )
@@ -79,13 +85,28 @@ class StorageNode:
     async def run(self, listener: socket.socket) -> None:
         self._server.start(listener)
         while True:
+            self._exit_if_wiped()
             self._dispatch(self._machine.tick)
             await asyncio.sleep(self._config.job.retry_seconds)
 
     def close(self) -> None:
         self._collector.shutdown()
 
-    def _handle_message(self, message: MessageToStorage, channel: Channel | None) -> None:
+    def _exit_if_wiped(self) -> None:
+        """The next process reads what is left, and gets a new identity if the vote is gone."""
+        if not self._store.has_directories():
+            logger.error("restarting, because data directory %s was wiped", self._data_dir)
+            os._exit(1)
+
+    def _handle_message(
+        self, message: MessageToStorage | CoordinatorList, channel: Channel | None
+    ) -> None:
+        if isinstance(message, CoordinatorList):
+            self._links.add_addresses(message.coordinators)
+            return
+        if isinstance(message, WriteRecord) and (problem := find_write_problem(message)):
+            self._warnings.log("refused a record of %s: %s", message.version, problem)
+            return
         if isinstance(message, ConfirmFragments):
             self._server.discard_if_absent(message.fragments)
         self._dispatch(partial(self._machine.handle_message, message=message), channel)
@@ -126,10 +147,9 @@ class StorageNode:
     def _write_state(self, state: AcceptorState) -> AcceptorState | None:
         try:
             control_files.write_state(self._data_dir, state)
-        except FileNotFoundError:
-            raise  # The directory was removed. The restarted process gets a new identity.
         except OSError as error:
-            logger.warning("cannot write the control record: %s", error)
+            self._exit_if_wiped()
+            self._warnings.log("cannot write the control record: %s", error)
             self._store.release_free_files()
             return None
         return state
@@ -143,7 +163,7 @@ class StorageNode:
             if action.job_has_ended:
                 self._store.release_free_files()
         except OSError as error:
-            logger.warning("cannot apply a commit: %s", error)
+            self._warnings.log("cannot apply a commit: %s", error)
 
     def _relay(self, action: Relay, queued_time: float) -> None:
         """Best effort: after retry_seconds the coordinator sends the record itself."""

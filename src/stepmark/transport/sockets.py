@@ -1,6 +1,7 @@
 """Authenticated blocking sockets, for threads that move bulk data."""
 
 import socket
+from typing import Annotated
 
 import msgspec
 
@@ -8,7 +9,7 @@ from stepmark.transport import handshake
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import Credentials
 
-Address = tuple[str, int]
+Address = tuple[str, Annotated[int, msgspec.Meta(ge=0, le=65535)]]
 KEEPALIVE_SECONDS = 10
 
 
@@ -24,8 +25,18 @@ def configure_socket(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
 
 
+def check_host(host: str) -> None:
+    """The resolver raises ValueError for such a name, which no caller treats as unreachable."""
+    try:
+        if b"\0" in host.encode("idna"):
+            raise ValueError("it contains a null character")
+    except ValueError as error:
+        raise socket.gaierror(f"host {host!r} is not a valid name: {error}") from error
+
+
 def connect(address: Address, credentials: Credentials, timeout_seconds: float) -> socket.socket:
     """Return an authenticated socket whose timeout is timeout_seconds. Raises OSError."""
+    check_host(address[0])
     connection = socket.create_connection(address, timeout_seconds)
     try:
         configure_socket(connection)

@@ -11,7 +11,7 @@ import msgspec
 from stepmark.transport import handshake
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import Credentials, ProtocolError
-from stepmark.transport.sockets import Address, configure_socket
+from stepmark.transport.sockets import Address, check_host, configure_socket
 
 MAX_QUEUED_BYTES = 8 << 20
 CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
@@ -49,6 +49,7 @@ class Channel:
 
 async def open_channel(address: Address, credentials: Credentials, timeout: float) -> Channel:
     """Raises one of CONNECTION_ERRORS."""
+    check_host(address[0])
     async with asyncio.timeout(timeout):
         channel = Channel(*await asyncio.open_connection(*address, ssl=credentials.client_context))
         try:

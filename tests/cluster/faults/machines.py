@@ -1,0 +1,29 @@
+"""Starts `stepmark node` once for each simulated machine."""
+
+import json
+import subprocess
+from dataclasses import asdict
+
+from tests.cluster.faults.scenario import TARGET
+from tests.cluster.harness import COMMAND
+
+
+def start_machine(scenario, host, hosts, resources, *options, command_prefix=()):
+    """The first of hosts runs the coordinator in scenario.run_dir. resources kills the process."""
+    token_file = scenario.control_directory / "token"
+    if not token_file.exists():
+        token_file.write_text("a token of the fault tests")
+    directory = scenario.run_dir if host == hosts[0] else scenario.run_dir.with_name(host)
+    arguments = [
+        *("node", TARGET, "--dir", directory, "--token-file", token_file, "--create"),
+        *("--host", host, "--bind", host, "--join", hosts[0], "--storage-nodes", len(hosts)),
+        *(*options, "--", json.dumps(asdict(scenario.settings))),
+    ]
+    with scenario.log_path.open("ab") as log:
+        process = subprocess.Popen(
+            [*command_prefix, *COMMAND, *map(str, arguments)], stdout=log, stderr=log
+        )
+    resources.callback(process.wait)
+    resources.callback(process.kill)
+    scenario.process = process if host == hosts[0] else scenario.process
+    return process

@@ -1,0 +1,166 @@
+import itertools
+import random
+import socket
+from contextlib import closing
+
+import pytest
+import xxhash
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+
+from stepmark.errors import CorruptionError
+from stepmark.parts.blocks import BLOCK_BYTES, BlockView, encode_bitmap, find_changed_blocks
+from stepmark.parts.coding import CHUNK_BYTES
+from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
+from stepmark.parts.upload import Transfer, TransferError
+from stepmark.protocol.agent import Holder
+from stepmark.quorum.record import NO_VERSION, Checkpoint, Part, Record
+from stepmark.reader.job import CommittedView
+from stepmark.reader.verify import verify_job
+from stepmark.transport.sockets import create_listener
+from tests.cluster.faults.scenario import flip_bit, truncate_file
+from tests.cluster.harness import wait_until
+from tests.unit.storage.fragment_cluster import GENERATION, JOB_ID, compute_digest
+
+DATA = random.Random(0).randbytes(4 << 20)
+BOUNDARY_SIZES = st.builds(
+    lambda unit, count, offset: unit * count + offset,
+    st.sampled_from([4096, CHUNK_BYTES, 3 * CHUNK_BYTES, BLOCK_BYTES]),
+    st.integers(1, 12),
+    st.integers(-1, 1),
+)
+DAMAGES = [lambda path: flip_bit(path, 0), truncate_file, lambda path: path.unlink()]
+
+
+def download(source, stored):
+    buffer = allocate_buffer(stored.size)
+    download_object(source, stored, BlockView(buffer), Transfer(JOB_ID))
+    return xxhash.xxh3_64_hexdigest(buffer)
+
+
+def hash_prefix(size):
+    return xxhash.xxh3_64_hexdigest(DATA[:size])
+
+
+def verify_object(storage, stored):
+    class StoredJob:
+        def get_view(self, refresh=False):
+            checkpoint = Checkpoint(1, 1, 1, 0.0, (Part(stored.size, stored.digest, stored),))
+            record = Record(JOB_ID, NO_VERSION, 1, (), checkpoints=(checkpoint,))
+            return CommittedView(record, storage.create_source())
+
+    (health,) = verify_job(StoredJob())
+    return health
+
+
+@settings(derandomize=True, deadline=None, max_examples=50)
+@given(BOUNDARY_SIZES, st.integers(1, 10), st.integers(1, 2), st.integers(0, 1000))
+@example(1, 3, 2, 0)
+@example(10 * BLOCK_BYTES + 1, 10, 2, 1)  # The last data fragment is almost empty.
+def test_object_survives_damage_to_any_fragments(storage, size, data_count, parity_count, seed):
+    stored = storage.upload(DATA[:size], storage.holders[: data_count + parity_count], parity_count)
+    assert len(set(stored.holders)) == stored.data_count + parity_count
+    assert verify_object(storage, stored).redundancy == parity_count
+    rng, paths = random.Random(seed), storage.list_paths(stored)
+    for path in rng.sample(paths, parity_count):
+        rng.choice(DAMAGES)(path)
+    assert download(storage.create_source(), stored) == hash_prefix(size)
+    health = verify_object(storage, stored)
+    assert (health.redundancy, len(health.problems)) == (0, parity_count)
+    for path in paths:
+        path.unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("data_count", [1, 2, 3, 8])
+def test_every_set_of_unreachable_holders(storage, data_count):
+    size = data_count * BLOCK_BYTES + 5
+    stored = storage.upload(DATA[:size], storage.holders[: data_count + 2], 2)
+    assert stored.data_count == data_count
+    for unreachable in itertools.combinations(stored.holders, 2):
+        assert download(storage.create_source(unreachable), stored) == hash_prefix(size)
+
+
+@settings(derandomize=True, deadline=None, max_examples=30)
+@given(BOUNDARY_SIZES, BOUNDARY_SIZES, st.sets(st.integers(0, 12), min_size=1), st.integers(0, 4))
+def test_delta_restores_a_part_that_grew_or_shrank(storage, base_size, size, blocks, unreachable):
+    old, new = BlockView(memoryview(DATA[:base_size])), bytearray(DATA[:size])
+    for offset in {min(index * BLOCK_BYTES, size - 1) for index in blocks}:
+        new[offset] ^= 1
+    view = BlockView(memoryview(new))
+    changed = find_changed_blocks(old.compute_block_digests(), view.compute_block_digests())
+    base = storage.upload(old, storage.holders[:5], 2)
+    delta = storage.upload(BlockView(memoryview(new), changed), storage.holders[:5], 2)
+    part = Part(size, compute_digest(view), base, delta, encode_bitmap(changed))
+    buffer = allocate_buffer(get_buffer_size(part))
+    source = storage.create_source([unreachable + 1, 1])
+    download_part(source, part, buffer, Transfer(JOB_ID))
+    assert xxhash.xxh3_64_digest(buffer[:size]) == xxhash.xxh3_64_digest(new)
+
+
+def test_unreachable_is_not_lost(storage):
+    stored = storage.upload(DATA, storage.holders[:5], 2)
+    for path in storage.list_paths(stored)[:2]:
+        path.unlink()
+    with pytest.raises(TransferError, match=r"unavailable storage nodes.*storage-3"):
+        download(storage.create_source([3]), stored)
+    flip_bit(storage.list_paths(stored)[2])
+    with pytest.raises(CorruptionError, match=r"part of rank 0 .* damaged beyond repair"):
+        download(storage.create_source(), stored)
+
+
+def test_reader_reports_a_corrupt_fragment_to_its_holder(storage):
+    stored = storage.upload(DATA, storage.holders[:4], 2)
+    path = storage.list_paths(stored)[0]
+    flip_bit(path)
+    assert download(storage.create_source(), stored) == hash_prefix(len(DATA))
+    wait_until(lambda: not path.exists())
+    assert stored.list_fragments()[0][0] not in storage.servers[1].machine.inventory
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_verify_finds_redundancy_that_was_encoded_from_other_data(storage, node_count):
+    stored = storage.upload(DATA, storage.holders[:node_count], 2)
+    fragment, node = stored.list_fragments()[-1]
+    other = bytes(len(DATA) if stored.data_count == 1 else 43 * CHUNK_BYTES)
+    storage.servers[node].store.write(
+        fragment, len(other), lambda: None, len, lambda: xxhash.xxh3_64_intdigest(other)
+    )
+    health = verify_object(storage, stored)
+    assert health.redundancy == 1
+    assert "does not match the object" in health.problems[0]
+
+
+@pytest.mark.parametrize("fault", ["dead", "silent"])
+@pytest.mark.parametrize(("node_count", "data_count"), [(5, 3), (4, 2)])
+def test_fragment_is_redirected_or_the_code_is_narrowed(storage, fault, node_count, data_count):
+    with closing(create_listener("127.0.0.1", 0)) as listener:
+        faulty = Holder(99, "faulty", listener.getsockname())
+        if fault == "dead":
+            listener.shutdown(socket.SHUT_RDWR)
+        holders = [faulty, *storage.holders[:node_count]]
+        stored = storage.upload(DATA, holders, 2, data_fragments=3, failure_timeout=2.0)
+    assert (stored.data_count, len(set(stored.holders) - {99})) == (data_count, data_count + 2)
+    assert verify_object(storage, stored).redundancy == 2
+
+
+def test_upload_fails_instead_of_lowering_redundancy(storage):
+    with pytest.raises(TransferError, match="fewer than 3 storage nodes"):
+        storage.upload(DATA, [Holder(99, "down", None), *storage.holders[:2]], 2)
+
+
+def test_older_generation_can_neither_write_nor_read(storage):
+    with pytest.raises(TransferError, match="fenced"):
+        storage.upload(DATA, storage.holders, 2, generation=GENERATION - 1)
+    stored, source = storage.upload(DATA, storage.holders, 2), storage.create_source()
+    source.generation = GENERATION - 1
+    with pytest.raises(TransferError, match="fenced"):
+        download(source, stored)
+
+
+def test_cancelled_upload_leaves_no_file(storage):
+    transfer = Transfer(JOB_ID)
+    transfer.cancelled.set()
+    with pytest.raises(TransferError, match="cancelled"):
+        storage.upload(DATA, storage.holders, 2, transfer=transfer)
+    directories = [server.store.data_dir / "incoming" for server in storage.servers.values()]
+    wait_until(lambda: not any(any(directory.iterdir()) for directory in directories))

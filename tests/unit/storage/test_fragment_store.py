@@ -1,0 +1,160 @@
+import errno
+import io
+import os
+import random
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import xxhash
+
+from stepmark.errors import CorruptionError
+from stepmark.parts.messages import FragmentHeader
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.record import FragmentId, ObjectKey
+from stepmark.storage.fragment_store import (
+    BLOCK_BYTES,
+    IO_BYTES,
+    RESERVED_BYTES,
+    FragmentStore,
+    get_fragment_path,
+    open_fragment,
+)
+from tests.cluster.faults.scenario import flip_bit
+from tests.unit.transport.mutations import iterate_mutations
+
+
+@pytest.fixture
+def store(tmp_path):
+    return FragmentStore(tmp_path)
+
+
+def create_id(attempt):
+    return FragmentId(ObjectKey(1, attempt, 0, "part"), 2, 1)
+
+
+def create_data(attempt, size):
+    return random.Random(attempt).randbytes(size)
+
+
+def write_fragment(store, attempt, size, begin=lambda: None, digest=None):
+    data = create_data(attempt, size)
+    digest = digest or xxhash.xxh3_64_intdigest(data)
+    store.write(create_id(attempt), size, begin, io.BytesIO(data).readinto, lambda: digest)
+    return get_fragment_path(store.data_dir, create_id(attempt))
+
+
+def has_expected_data(store, attempt, size):
+    with open_fragment(store.data_dir, create_id(attempt)) as (file, header):
+        is_identical = file.read(header.size) == create_data(attempt, size)
+    return is_identical and store.is_intact(create_id(attempt))
+
+
+def list_files(store):
+    return list(store.data_dir.glob("*/*"))
+
+
+def raise_media_error(*_arguments):
+    raise OSError(errno.EIO, "injected")
+
+
+def test_sizes_around_boundaries_in_new_and_recycled_files(store):
+    sizes = [unit + d for unit in (1, BLOCK_BYTES, 2 * IO_BYTES, IO_BYTES) for d in (-1, 0, 1)]
+    for attempt, size in enumerate(sizes):
+        write_fragment(store, attempt, size)
+        assert has_expected_data(store, attempt, size)
+        assert store.list_fragments() == [create_id(attempt)]
+        store.delete([create_id(attempt)])
+        assert len(list_files(store)) <= 1
+
+
+def test_flipped_bit_and_truncation_are_detected(store):
+    for offset in (0, IO_BYTES, IO_BYTES + BLOCK_BYTES + 20):
+        flip_bit(write_fragment(store, 1, IO_BYTES + 1), offset)
+        assert not store.is_intact(create_id(1))
+    for size in (0, BLOCK_BYTES, IO_BYTES + BLOCK_BYTES, IO_BYTES + 2 * BLOCK_BYTES - 1):
+        os.truncate(write_fragment(store, 1, IO_BYTES + 1), size)
+        assert not store.is_intact(create_id(1))
+
+
+def test_every_mutation_of_the_trailer_is_refused(store):
+    path = write_fragment(store, 1, 100)
+    with open_fragment(store.data_dir, create_id(1)) as (_, header):
+        trailer = encode_envelope(header)
+    valid_envelopes = [
+        encode_envelope(FragmentHeader(create_id(2), 100, header.digest)),
+        encode_envelope(FragmentHeader(create_id(1), 1 << 60, header.digest)),
+        encode_envelope("another type"),
+    ]
+    with path.open("r+b") as file:
+        for mutated in (*iterate_mutations(trailer, 500), *valid_envelopes):
+            os.pwrite(file.fileno(), mutated.ljust(BLOCK_BYTES, b"\xee"), BLOCK_BYTES)
+            with pytest.raises(CorruptionError), open_fragment(store.data_dir, create_id(1)):
+                pass
+
+
+@pytest.mark.parametrize("function_name", ["pread", "preadv"])
+def test_media_error_counts_as_corruption(store, monkeypatch, function_name):
+    write_fragment(store, 1, 100)
+    monkeypatch.setattr(os, function_name, raise_media_error)
+    assert not store.is_intact(create_id(1))
+
+
+def test_wrong_digest_leaves_no_file(store):
+    with pytest.raises(CorruptionError, match="sender's digest"):
+        write_fragment(store, 1, 100, digest=1)
+    assert list_files(store) == []
+
+
+@pytest.mark.parametrize("successful_count", [0, 1], ids=["file", "directory"])
+def test_failed_fsync_leaves_no_file(store, monkeypatch, successful_count):
+    calls = iter([os.fsync] * successful_count + [raise_media_error])
+    monkeypatch.setattr(os, "fsync", lambda descriptor: next(calls)(descriptor))
+    with pytest.raises(OSError, match="injected"):
+        write_fragment(store, 1, 100)
+    assert list_files(store) == []
+
+
+def test_failed_fsync_of_a_deletion_frees_the_space(store, monkeypatch):
+    write_fragment(store, 1, IO_BYTES)
+    monkeypatch.setattr(os, "fsync", raise_media_error)
+    with pytest.raises(OSError, match="injected"):
+        store.delete([create_id(1)])
+    assert list_files(store) == []
+
+
+def test_full_disk_refuses_before_receiving_and_releases_recycled_files(store, monkeypatch):
+    write_fragment(store, 1, IO_BYTES)
+    store.delete([create_id(1)])
+    usage = shutil.disk_usage(store.data_dir)._replace(free=RESERVED_BYTES)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with pytest.raises(OSError, match="bytes are free"):
+        write_fragment(store, 2, 100, begin=pytest.fail)
+    assert list_files(store) == []
+
+
+def test_stalled_write_never_lands_in_a_recycled_file(store):
+    write_fragment(store, 1, IO_BYTES)
+    store.delete([create_id(1)])
+    barrier = threading.Barrier(2)
+    with ThreadPoolExecutor(1) as executor:
+        stalled = executor.submit(
+            write_fragment, store, 2, IO_BYTES, lambda: (barrier.wait(), barrier.wait())
+        )
+        barrier.wait()
+        for attempt in (3, 4, 5):
+            store.delete([create_id(2), create_id(attempt - 1)])
+            write_fragment(store, attempt, IO_BYTES)
+        barrier.wait()
+        stalled.result()
+    assert has_expected_data(store, 2, IO_BYTES)
+    assert has_expected_data(store, 5, IO_BYTES)
+
+
+def test_restart_removes_partial_files_and_ignores_foreign_names(store):
+    write_fragment(store, 1, 100)
+    (store.data_dir / "incoming" / "7").write_bytes(b"partial")
+    (store.data_dir / "fragments" / "notes.txt").write_bytes(b"")
+    assert FragmentStore(store.data_dir).list_fragments() == [create_id(1)]
+    assert not any((store.data_dir / "incoming").iterdir())
