@@ -12,6 +12,9 @@ ATTRIBUTION_SECONDS = 0.3
 """An error may be the effect of a peer's death, which is reported a moment later."""
 EXIT_LIMIT_FACTOR = 4
 MINORITY_WAIT_FACTOR = 10
+TRANSIENT_STALL_TIMEOUTS = 8
+"""A stall that ends by itself is assumed to last up to this many failure timeouts."""
+BACKOFF_FACTOR = 4.0
 STARTUP_TIMEOUT_SECONDS = 300.0
 ALL_RANKS_TIMEOUT_SECONDS = 1800.0
 BROKEN_LINK_SECONDS = 600.0
@@ -108,88 +111,85 @@ class FailureDetector:
         return Verdict(failure.cause, (rank,), message)
 
     def _check_stragglers(self, reports: list[AgentReport], redo_seconds: float) -> Verdict | None:
-        waits = sorted((r.stalled_seconds for r in reports if _is_waiting(r)), reverse=True)
-        # A step that is slow on most ranks has no straggler, however fast the others are.
-        half_count = -(-len(reports) // 2)
-        wait = waits[half_count - 1] if len(waits) >= half_count else 0.0
-        wait = max(wait, waits[0] / MINORITY_WAIT_FACTOR) if waits else 0.0
+        config, history = self._config, self._history
+        minimum_delay = min(1.0, (config.step_timeout or config.failure_timeout) / 2)
+        waits = sorted((r.stalled_seconds * _is_waiting(r) for r in reports), reverse=True)
+        # How long half of the ranks have waited. The wait of a minority is discounted.
+        group_wait = max(waits[(len(waits) - 1) // 2], waits[0] / MINORITY_WAIT_FACTOR)
+        if len(reports) == 1 and config.step_timeout:
+            group_wait = reports[0].stalled_seconds
         lagging, suspected, overdue, repeated_wait = [], [], [], 0.0
         for rank, report in enumerate(reports):
-            if report.stalled_seconds < 1.0 and not self._config.step_timeout:
+            # Every rank moved at the rollback point, which may be newer than its progress sample.
+            progress, stalled_seconds = report.progress, min(report.stalled_seconds, redo_seconds)
+            if stalled_seconds < minimum_delay or _is_blocked(report):
                 continue
-            activity, suspended = report.progress.activity, report.progress.suspended
-            if not suspended and (
-                _is_waiting(report) or activity in ("holding", "finishing", "returned")
-            ):
-                continue
-            delay = report.stalled_seconds if suspended else min(wait, report.stalled_seconds)
-            timeout = self._get_timeout(report, redo_seconds)
-            if activity == "stepping" and self._history.counts["straggler", report.progress.step]:
+            delay = stalled_seconds if progress.suspended else min(group_wait, stalled_seconds)
+            work_seconds = redo_seconds - max(delay, waits[0])
+            timeout = self._get_timeout(report, work_seconds + history.recovery_seconds)
+            if progress.activity == "stepping" and history.counts["straggler", progress.step]:
                 repeated_wait = max(repeated_wait, delay)
-            if delay >= min(1.0, timeout / 2):
+            if delay >= minimum_delay:
                 lagging.append(rank)
             if delay >= timeout / 2:
                 suspected.append(rank)
-            if delay >= timeout or report.stalled_seconds >= max(
-                timeout, ALL_RANKS_TIMEOUT_SECONDS * self._get_backoff(report)
-            ):
+            limit = ALL_RANKS_TIMEOUT_SECONDS * self._get_backoff("straggler", report)
+            if delay >= timeout or stalled_seconds >= max(limit, self._get_timeout(report, 0.0)):
                 overdue.append(rank)
-        self._learn_from_repeated_wait(repeated_wait)
+        if not repeated_wait:  # A step that stalled again after an eviction has now ended.
+            history.longest_legitimate_wait = max(
+                history.longest_legitimate_wait, self._repeated_wait
+            )
+        self._repeated_wait = repeated_wait
         self.lagging_ranks, self.suspected_ranks = tuple(lagging), tuple(suspected)
         if not overdue:
             return None
         first = reports[overdue[0]]
-        self._history.counts["straggler", first.progress.step] += 1
-        self._history.evicted.update(reports[rank].info.process_id for rank in overdue)
+        history.counts["straggler", first.progress.step] += 1
+        history.evicted.update(reports[rank].info.process_id for rank in overdue)
         message = (
             f"rank {join_names(overdue)} made no progress for {first.stalled_seconds:.1f} s "
             f"at step {first.progress.step}"
         )
         return Verdict("straggler", tuple(overdue), message)
 
-    def _learn_from_repeated_wait(self, wait: float) -> None:
-        """A step that stalled again after an eviction, and then ended, is legitimately slow."""
-        if wait == 0.0:
-            history = self._history
-            history.longest_legitimate_wait = max(
-                history.longest_legitimate_wait, self._repeated_wait
-            )
-        self._repeated_wait = wait
+    def _get_backoff(self, cause: str, report: AgentReport) -> float:
+        exponent: int = min(self._history.counts[cause, report.progress.step], 32)
+        return BACKOFF_FACTOR**exponent
 
-    def _get_backoff(self, report: AgentReport) -> float:
-        return 4.0 ** self._history.counts["straggler", report.progress.step]
+    def _get_timeout(self, report: AgentReport, rollback_seconds: float) -> float:
+        """Replace a rank early if that beats a transient stall, else wait for such a stall to end.
 
-    def _get_timeout(self, report: AgentReport, redo_seconds: float) -> float:
-        """Wait about as long as a rollback would cost."""
-        config, history = self._config, self._history
-        rollback_seconds = redo_seconds - report.stalled_seconds + history.recovery_seconds
-        timeout = config.step_timeout or max(2 * config.failure_timeout, rollback_seconds)
-        if report.progress.suspended:
+        journal/stragglers.md compares this rule with a timeout that equals rollback_seconds.
+        """
+        config, progress = self._config, report.progress
+        timeout = config.failure_timeout * (1 if progress.suspended else 2)
+        transient_seconds = TRANSIENT_STALL_TIMEOUTS * config.failure_timeout
+        if timeout + rollback_seconds >= transient_seconds:
+            timeout = max(rollback_seconds, transient_seconds + config.failure_timeout)
+        timeout = config.step_timeout or timeout
+        if progress.suspended:
             return timeout
-        if report.progress.activity != "stepping":
+        if progress.activity == "finishing":
+            timeout = max(timeout, ALL_RANKS_TIMEOUT_SECONDS)
+        elif progress.activity != "stepping":
             timeout = max(timeout, STARTUP_TIMEOUT_SECONDS)
-        return max(timeout * self._get_backoff(report), 2 * history.longest_legitimate_wait)
+        timeout *= self._get_backoff("straggler", report)
+        return max(timeout, 2 * self._history.longest_legitimate_wait)
 
     def _check_links(self, now: float, reports: list[AgentReport]) -> Verdict | None:
         """When no rank is computing and none makes progress, a link between two has failed."""
         timeout = 2 * self._config.failure_timeout
-        waiting = {}
-        for rank, report in enumerate(reports):
-            is_waiting = _is_waiting(report)
-            is_idle = is_waiting or report.progress.activity in ("holding", "returned")
-            if not is_idle or report.stalled_seconds < timeout or report.progress.suspended:
-                return None
-            if is_waiting:
-                waiting[rank] = report.progress.waiting_for
+        if not all(_is_blocked(r) and r.stalled_seconds >= timeout for r in reports):
+            return None
+        waiting = {rank: r.progress.waiting_for for rank, r in enumerate(reports) if _is_waiting(r)}
         if not waiting:
             return None
         if min(waiting.values()) < 0:  # An external collective reports no progress of its own.
-            step = reports[0].progress.step
-            if reports[0].stalled_seconds < timeout * 4.0 ** (
-                1 + self._history.counts["link", step]
-            ):
+            first = reports[0]
+            if first.stalled_seconds < timeout * BACKOFF_FACTOR * self._get_backoff("link", first):
                 return None
-            self._history.counts["link", step] += 1
+            self._history.counts["link", first.progress.step] += 1
         rank = max(
             waiting, key=lambda r: (waiting.get(waiting[r]) == r, reports[r].stalled_seconds)
         )
@@ -208,3 +208,11 @@ class FailureDetector:
 
 def _is_waiting(report: AgentReport) -> bool:
     return report.progress.waiting_for != NOT_WAITING
+
+
+def _is_blocked(report: AgentReport) -> bool:
+    """Whether the rank depends on a peer or on a commit for its progress."""
+    progress = report.progress
+    return not progress.suspended and (
+        _is_waiting(report) or progress.activity in ("holding", "returned")
+    )

@@ -1,0 +1,189 @@
+import pytest
+from msgspec.structs import replace
+
+from stepmark.coordinator.assignment import assign_ranks
+from stepmark.coordinator.failures import FailureDetector, FailureHistory
+from stepmark.exchange.topology import get_peer_ranks
+from stepmark.protocol.agent import (
+    NOT_WAITING,
+    WAITING_FOR_UNKNOWN_RANK,
+    AgentReport,
+    Failure,
+    Progress,
+)
+from stepmark.protocol.config import JobConfig
+from stepmark.quorum.messages import NodeInfo
+
+GENERATION = 3
+STEP = 50
+
+
+def create_report(rank, stalled_seconds=0.0, waiting_for=NOT_WAITING, failure=None, **progress):
+    name = f"agent-{rank}"
+    return AgentReport(
+        info=NodeInfo(100 + rank, 1, name, name, name, (name, 1)),
+        counter=1,
+        generation=GENERATION,
+        directive_sequence=1,
+        job_id=1,
+        record_sequence=1,
+        worker_is_ready=True,
+        environment={},
+        load_error=None,
+        last_rank=rank,
+        part_digests=(),
+        restoring=False,
+        progress=replace(Progress(GENERATION, "stepping", STEP, 99, waiting_for), **progress),
+        stalled_seconds=stalled_seconds,
+        failure=failure,
+    )
+
+
+def create_detector(history=None, **settings):
+    return FailureDetector(JobConfig(**settings), history or FailureHistory(), GENERATION)
+
+
+def run_stall(detector, seconds=10_000, slow=(0,), world_size=4, age=0.0, **progress):
+    """Stall the slow ranks, age seconds after the rollback point. Return when they are evicted."""
+    for now in range(seconds):
+        reports = [
+            create_report(rank, now, **progress) if rank in slow else create_report(rank, now, 0)
+            for rank in range(world_size)
+        ]
+        if verdict := detector.check(now, reports, age + now):
+            assert (verdict.cause, verdict.ranks, verdict.stops_job) == ("straggler", slow, False)
+            return now
+    assert not detector.check(seconds, list(map(create_report, range(world_size))), age + seconds)
+    return None
+
+
+@pytest.mark.parametrize("suspended", [False, True])
+def test_stall_of_40_seconds_never_costs_more_than_waiting(suspended):
+    for age in range(120):
+        history = FailureHistory()
+        rollback_seconds = age + history.recovery_seconds
+        time = run_stall(create_detector(history), 41, age=age, suspended=suspended)
+        if time is None:
+            assert rollback_seconds >= 30
+        else:
+            assert time == (5 if suspended else 10)
+            assert time + rollback_seconds < 40
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_time"),
+    [
+        ({"age": 30}, 45),
+        ({"age": 500}, 502),
+        ({"slow": (0, 1)}, 10),
+        ({"slow": (0, 1, 2)}, 100),
+        ({"slow": (0, 1, 2, 3)}, 1800),
+        ({"world_size": 1}, 1800),
+        ({"world_size": 1, "suspended": True}, 5),
+        ({"activity": "starting"}, 300),
+        ({"activity": "finishing"}, 1800),
+        ({"activity": "holding", "suspended": True}, 5),
+    ],
+)
+def test_worker_that_never_returns_is_always_replaced(arguments, expected_time):
+    history = FailureHistory()
+    assert run_stall(create_detector(history), **arguments) == expected_time
+    assert history.evicted == {100 + rank for rank in arguments.get("slow", (0,))}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_time"),
+    [({"age": 500}, 3), ({"world_size": 1}, 3), ({"slow": (0, 1, 2)}, 30)],
+)
+def test_step_timeout_replaces_the_adaptive_rule(arguments, expected_time):
+    assert run_stall(create_detector(step_timeout=3), **arguments) == expected_time
+
+
+def test_rollback_cost_includes_the_current_step():
+    reports = [create_report(0, 135), create_report(1, 15, waiting_for=0)]
+    detector = create_detector()
+    assert detector.check(0, reports, 135) is None
+    assert (detector.lagging_ranks, detector.suspected_ranks) == ((0,), ())
+
+
+def test_progress_sample_from_before_the_last_snapshot_is_no_stall():
+    reports = [create_report(0, 40, suspended=True), create_report(1, 40, waiting_for=0)]
+    assert create_detector().check(0, reports, 0.05) is None
+
+
+def test_rank_is_suspected_at_half_of_its_timeout():
+    detector = create_detector()
+    detector.check(0, [create_report(0, 5), create_report(1, 5, waiting_for=0)], 5)
+    assert detector.suspected_ranks == (0,)
+
+
+def test_legitimately_slow_rank_is_not_evicted_in_a_loop():
+    history = FailureHistory()
+    times = [run_stall(create_detector(history), 100) for _ in range(3)]
+    assert times == [10, 40, None]
+    assert run_stall(create_detector(history), 150, step=STEP + 1) is None
+    assert run_stall(create_detector(history), step=STEP + 2) == 198
+
+
+def test_ranks_that_wait_for_a_commit_are_no_stragglers():
+    reports = [
+        create_report(0, 9999, activity="holding"),
+        create_report(1, 9999, activity="holding"),
+    ]
+    assert create_detector().check(0, reports, 9999) is None
+
+
+def test_failed_link_is_blamed_and_avoided():
+    history = FailureHistory()
+    detector, peers = create_detector(history), [1, 3, 3, 1]
+    reports = [create_report(rank, 9, peer) for rank, peer in enumerate(peers)]
+    assert detector.check(9, reports, 9) is None
+    reports = [replace(report, stalled_seconds=10) for report in reports]
+    verdict = detector.check(10, reports, 10)
+    assert (verdict.cause, verdict.ranks) == ("link", (1, 3))
+    order = assign_ranks(4, reports, None, (), history.list_broken_links(10))
+    assert order.index(103) not in get_peer_ranks(order.index(101), 4)
+    assert not history.list_broken_links(1000)
+
+
+def test_external_collective_gets_a_longer_timeout_each_time():
+    history = FailureHistory()
+    for timeout in (40, 160):
+        for seconds in (timeout - 1, timeout):
+            reports = [create_report(rank, seconds, WAITING_FOR_UNKNOWN_RANK) for rank in (0, 1)]
+            verdict = create_detector(history).check(0, reports, seconds)
+            assert bool(verdict) == (seconds == timeout)
+    assert not history.broken_links
+
+
+def test_exit_of_a_peer_explains_an_exchange_error():
+    history = FailureHistory()
+    detector = create_detector(history)
+    reports = [create_report(0, failure=Failure(GENERATION, "exchange", STEP, "reset", 1))]
+    assert detector.check(0, [*reports, create_report(1)], 1) is None
+    reports.append(create_report(1, failure=Failure(GENERATION, "exit", STEP, "killed")))
+    verdict = detector.check(0.1, reports, 1)
+    assert (verdict.cause, verdict.ranks, history.broken_links) == ("exit", (1,), {})
+
+
+@pytest.mark.parametrize(
+    ("cause", "limit"), [("exception", 3), ("exit", 12), ("fatal", 1), ("replay", 1)]
+)
+def test_repeated_failure_at_one_step_stops_the_job(cause, limit):
+    history, reports = FailureHistory(), [create_report(0, failure=Failure(3, cause, STEP, "text"))]
+    for count in range(1, limit + 1):
+        detector = create_detector(history)
+        verdict = detector.check(0, reports, 1) or detector.check(1, reports, 2)
+        assert verdict.stops_job == (count == limit)
+    assert f"rank 0 at step {STEP}: text" in verdict.message
+
+
+def test_failure_of_an_older_generation_is_ignored():
+    reports = [create_report(0, failure=Failure(GENERATION - 1, "exit", STEP, "killed"))]
+    assert create_detector().check(0, reports, 1) is None
+
+
+def test_agent_that_never_joins_is_evicted():
+    reports = [create_report(0), replace(create_report(1), generation=GENERATION - 1)]
+    assert create_detector().check(0, reports, 19) is None
+    assert create_detector().check(0, reports, 20).ranks == (1,)
