@@ -1,6 +1,7 @@
 """The commands that change a job."""
 
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Annotated
@@ -77,12 +78,7 @@ def drain_machine(
             or _has_ended(status)
         )
 
-    agents = [node for node in status.nodes if node.role == "agent"]
-    remaining_count = sum(node.machine != command.machine for node in agents)
-    if remaining_count < min(status.workers, len(agents)):
-        raise UsageError(
-            f"{remaining_count} agents would remain for {status.workers} workers; add a spare first"
-        )
+    check_can_drain(status, command.machine)
     status = _repeat_until(job, command, timeout, is_drained)
     print(format_status_line(status) if _has_ended(status) else f"{command.machine} is drained")
 
@@ -114,6 +110,19 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
     _edit_record(job, command, timeout, lambda record: record.checkpoints[-1].step == step)
     print(f"the job resumes from step {step}")
+
+
+def check_can_drain(status: JobStatus, machine: str) -> None:
+    """Refuse a drain that the coordinator could only answer by stopping the job."""
+    leaving = {machine, *status.draining, *status.drained}
+    remaining = Counter(node.role for node in status.nodes if node.machine not in leaving)
+    required = {"agent": status.workers, "coordinator": 1, "storage": MINIMUM_VOTERS - 1}
+    for role in (node.role for node in status.nodes if node.machine == machine):
+        if remaining[role] < required[role]:
+            raise UsageError(
+                f"without {machine}, {remaining[role]} {role} nodes remain and the job needs "
+                f"{required[role]}; add a spare first, or use `stepmark stop`"
+            )
 
 
 def _has_ended(status: JobStatus) -> bool:

@@ -24,6 +24,7 @@ from stepmark.cli.options import (
 from stepmark.errors import UsageError
 from stepmark.launch.launcher import run_launch
 from stepmark.launch.plan import LaunchPlan, MachineOptions, plan_local_cluster, plan_machine
+from stepmark.parts.archive import read_archive_record
 from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.transport.handshake import Credentials
 
@@ -127,6 +128,8 @@ def run_machine(
 
 
 def _launch(plan: LaunchPlan, keep_serving: bool = False) -> None:
+    if plan.job.create and plan.job.archive_url:
+        read_archive_record(plan.job.archive_url)  # Every machine refuses a damaged archive.
     try:
         with ProgressDisplay() as display:
             status = run_launch(plan, display, keep_serving)

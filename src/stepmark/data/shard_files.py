@@ -2,7 +2,6 @@
 
 import errno
 import fnmatch
-import logging
 import os
 import re
 import stat
@@ -16,14 +15,13 @@ from typing import Any, TypeVar
 import msgspec
 
 from stepmark.errors import DataError, UsageError
+from stepmark.retries import call_with_retries, is_permanent
 
 InputT = TypeVar("InputT")
 ResultT = TypeVar("ResultT")
 Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
-RETRY_DELAYS_SECONDS = (0.1, 0.2, 0.5, 1.0, 2.0, 4.0, 8.0, 15.0, 30.0)
 _REMOTE_THREAD_COUNT = 16
-_PERMANENT_ERRORS = (FileNotFoundError, PermissionError, IsADirectoryError, NotADirectoryError)
 _VERSION_FIELDS = (
     "ETag",
     "etag",
@@ -34,8 +32,6 @@ _VERSION_FIELDS = (
     "created",
 )
 _WILDCARD = re.compile(r"[*?\[]")
-
-logger = logging.getLogger(__name__)
 
 
 class ShardFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -225,26 +221,7 @@ class _RemoteFiles(ShardFiles):
     def _call_with_retries(
         self, function: Callable[[], ResultT], name: str, cancelled: threading.Event | None = None
     ) -> ResultT:
-        cancelled = cancelled or threading.Event()
-        delays = iter(RETRY_DELAYS_SECONDS)
-        while True:
-            try:
-                return function()
-            except Exception as error:  # fsspec backends share no base class for network errors.
-                if _is_permanent(error):
-                    raise
-                message = f"cannot read {self.get_path(name)!r}: {error!r}"
-                delay = next(delays, None)
-                if delay is not None:
-                    logger.warning("%s; retrying in %s s", message, delay)
-                if delay is None or cancelled.wait(delay):
-                    # Not a DataError: a restart of the worker can outlast the outage.
-                    raise ConnectionError(message) from error
-
-
-def _is_permanent(error: Exception) -> bool:
-    """EINVAL includes a range that lies beyond the end of a truncated object."""
-    return isinstance(error, _PERMANENT_ERRORS) or getattr(error, "errno", None) == errno.EINVAL
+        return call_with_retries(function, f"cannot read {self.get_path(name)!r}", cancelled)
 
 
 @contextmanager
@@ -252,7 +229,7 @@ def _report_permanent_errors(description: str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if _is_permanent(error):
+        if is_permanent(error):
             raise DataError(f"cannot read {description}: {error!s}") from error
         error.add_note(f"while reading {description}")
         raise

@@ -128,9 +128,11 @@ class Link:
         yield from self._receive_into(memoryview(body))
         header = decode_body(bytes(body), checksum, _HEADER_DECODER)
         if header.call != call:
+            has_barrier = "barrier" in (call.kind, header.call.kind)
             raise UsageError(
                 f"ranks must make the same collective calls: rank {self._rank} called {call}, "
                 f"but rank {self._peer_rank} called {header.call}"
+                + ("; barrier() is worker.finish() or the end of a step" if has_barrier else "")
             )
         if not 0 <= header.payload_bytes <= MAX_PAYLOAD_BYTES:
             raise ProtocolError(

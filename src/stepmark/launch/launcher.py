@@ -19,6 +19,7 @@ from stepmark.reader.run_directory import CREATED_NAME
 from stepmark.storage.files import replace_file
 
 POLL_SECONDS = 0.05
+MINIMUM_FAILURE_NOTICE_SECONDS = 3.0
 LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
 
@@ -102,6 +103,9 @@ def run_launch(
             while keep_serving and not is_terminating.is_set():
                 supervisor.poll(POLL_SECONDS)
             if plan.machine and plan.machine not in status.drained and not keep_serving:
+                if status.state == "failed" and not status.is_leader:
+                    # No record holds this failure: it shows only while all storage nodes run.
+                    time.sleep(max(MINIMUM_FAILURE_NOTICE_SECONDS, plan.job.failure_timeout))
                 supervisor.stop(["storage"])
                 _linger(plan, supervisor, poller)
             exit_timeout = EXIT_TIMEOUT_SECONDS
@@ -126,7 +130,9 @@ def _wait_for_end(
         shown = status or shown
         if is_terminating.is_set():
             poller.commands = [
-                Command("drain", machine=plan.machine) if plan.machine else Command("stop")
+                Command("drain", machine=plan.machine, is_forced=True)
+                if plan.machine
+                else Command("stop")
             ]
         if not is_terminating.is_set() or (
             status and status.is_leader and status.state != "waiting"

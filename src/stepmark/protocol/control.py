@@ -71,12 +71,15 @@ class Command(Struct, frozen=True, tag=True):
     checkpoint: commit a checkpoint at or after `step`.
     pin, unpin, rollback: apply to the retained checkpoint of `step`. A rollback applies only
     while `newest_step` is the newest checkpoint's, so that a repeat discards nothing more.
+    lease: retain the checkpoint of `step` for some seconds more, without a record write.
     """
 
-    action: Literal["stop", "checkpoint", "drain", "pin", "unpin", "rollback"]
+    action: Literal["stop", "checkpoint", "drain", "pin", "unpin", "rollback", "lease"]
     step: int = 0
     newest_step: int = 0
     machine: str = ""
+    is_forced: bool = False
+    """drain: the machine is being terminated, so the job stops if it cannot go on without it."""
 
 
 class RecordRequest(Struct, frozen=True, tag=True):

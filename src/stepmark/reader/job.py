@@ -1,5 +1,6 @@
 """A job as commands see it: through its run directory, or through its coordinators."""
 
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -58,8 +59,9 @@ class CommittedView:
         return buffer
 
     def read_part(self, rank: int, step: int | None = None) -> memoryview:
+        checkpoint = self.find_checkpoint(step)
         self.check_rank(rank)
-        part = self.find_checkpoint(step).parts[rank]
+        part = checkpoint.parts[rank]
         buffer = allocate_buffer(get_buffer_size(part))
         download_part(self.source, part, buffer, Transfer(self.record.job_id))
         return buffer[: part.size]
@@ -91,12 +93,13 @@ class Job:
     def __init__(
         self, coordinators: Sequence[Address], credentials: Credentials, local_dir: Path | None
     ) -> None:
-        """local_dir is set if it holds every storage node."""
+        """local_dir is set if it holds every storage node. The methods are thread-safe."""
         self.local_dir = local_dir
         self._coordinators = coordinators
         self._client = ControlClient(coordinators, credentials)
         self._remote_source = RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)
         self._view: CommittedView | None = None
+        self._lock = threading.RLock()
 
     @classmethod
     def open_directory(cls, run_dir: Path) -> "Job":
@@ -113,7 +116,8 @@ class Job:
         self._remote_source.close()
 
     def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
-        status = self._client.get_status(commands=commands)
+        with self._lock:
+            status = self._client.get_status(commands=commands)
         if self.local_dir is None:
             return status or self._raise_unreachable()
         return merge_status(status, self._get_stored_status(self.local_dir))
@@ -126,11 +130,12 @@ class Job:
         return status
 
     def get_view(self, refresh: bool = False) -> CommittedView:
-        if self._view is None or refresh:
-            self._view = (
-                self._read_local_view(self.local_dir) if self.local_dir else self._fetch_view()
-            )
-        return self._view
+        with self._lock:
+            if self._view is None or refresh:
+                self._view = (
+                    self._read_local_view(self.local_dir) if self.local_dir else self._fetch_view()
+                )
+            return self._view
 
     def read(self, read_view: Callable[[CommittedView], ResultT]) -> ResultT:
         """Call read_view, again with a newer record if the job has meanwhile retired an object."""

@@ -5,7 +5,8 @@ import uuid
 import pytest
 import s3fs
 
-from stepmark.data import JsonlDataset, shard_files
+from stepmark import retries
+from stepmark.data import JsonlDataset
 from stepmark.errors import DataError
 from tests.s3_server import FaultProxy
 from tests.s3_server import s3_server as s3_server
@@ -22,7 +23,7 @@ from tests.unit.data.support import (
 def proxy(s3_server, monkeypatch):
     # One attempt in s3fs, so that every fault reaches the retries under test.
     monkeypatch.setattr(s3fs.S3FileSystem, "retries", 1)
-    monkeypatch.setattr(shard_files, "RETRY_DELAYS_SECONDS", (0.001,) * 5)
+    monkeypatch.setattr(retries, "RETRY_DELAYS_SECONDS", (0.001,) * 5)
     with FaultProxy(s3_server.port) as proxy:
         yield proxy
 

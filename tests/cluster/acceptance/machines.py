@@ -1,0 +1,71 @@
+"""Runs `stepmark node` several times on this host, each time as a machine of its own."""
+
+import json
+import os
+import secrets
+import subprocess
+
+from tests.cluster.acceptance.support import JOB_DIRECTORY, WORKERS, Control
+from tests.cluster.harness import COMMAND, run_command, wait_until
+
+
+class Machines(Control):
+    def __init__(self, directory):
+        super().__init__(directory / "control")
+        self.root = directory
+        self.processes = {}
+        self.token_file = directory / "token"
+        self.token_file.write_text(secrets.token_hex(16))
+        # All of 127.0.0.0/8 is loopback. The pid keeps concurrent test processes apart.
+        high, low = divmod(os.getpid(), 256)
+        first = high // 256 * 8 % 240 + 2
+        self.hosts = [f"127.{high % 256}.{low}.{first + index}" for index in range(5)]
+        self.connection_options = ["--join", ",".join(self.hosts), "--token-file", self.token_file]
+
+    def start(self, indexes, *options, has_target=True):
+        target = [f"{JOB_DIRECTORY}/jobs.py:train", "--workers", WORKERS] if has_target else []
+        for index in indexes:
+            host = self.hosts[index]
+            own = ["--dir", self.root / "{host}", "--host", host, "--bind", host]
+            arguments = map(str, [*target, *own, *self.connection_options, *options])
+            with (self.root / f"machine-{index}.log").open("wb") as log:
+                self.processes[index] = subprocess.Popen(
+                    [*COMMAND, "node", *arguments],
+                    stdout=log,
+                    stderr=log,
+                    env=os.environ | self.environment,
+                )
+
+    def wait(self, exit_code, indexes=None):
+        processes = [self.processes.pop(index) for index in list(indexes or self.processes)]
+        try:
+            wait_until(lambda: all(p.poll() is not None for p in processes), self.read_logs)
+            assert {process.returncode for process in processes} == {exit_code}, self.read_logs()
+        finally:
+            for process in processes:
+                process.kill()
+
+    def terminate(self):
+        for process in self.processes.values():
+            process.terminate()
+
+    def kill(self):
+        while self.processes:
+            _, process = self.processes.popitem()
+            process.kill()
+            process.wait()
+
+    def read_logs(self):
+        paths = sorted(self.root.glob("machine-*.log"))
+        return "\n".join(f"{path.name}:\n{path.read_text()}" for path in paths)
+
+    def call(self, command, *arguments, **options):
+        return run_command(command, *self.connection_options, *arguments, **options)
+
+    def wait_for_status(self, condition):
+        def check():
+            result = self.call("status", "--json", check=False)
+            status = result.returncode == 0 and json.loads(result.stdout)
+            return status and condition(status) and status
+
+        return wait_until(check, self.read_logs)

@@ -1,0 +1,62 @@
+"""A job whose ranks, once woken from a pause, try everything that fencing must reject."""
+
+import msgspec
+from jobs import CONTROL, append_line, create_counting_loader, pass_gate
+
+import stepmark
+from stepmark.parts.messages import (
+    Accepted,
+    FragmentHeader,
+    ReadFragment,
+    Refusal,
+    WriteFragment,
+)
+from stepmark.quorum.record import FragmentId, ObjectKey
+from stepmark.reader.job import Job
+from stepmark.reader.run_directory import read_launch_info
+from stepmark.transport.sockets import connect, receive_message, send_message
+
+RUN_DIRECTORY = CONTROL.with_suffix("")
+
+
+def train(worker):
+    state = {"total": 0}
+    batches = worker.steps(state, create_counting_loader(worker, 12))
+    for batch in batches:
+        pass_gate(worker, f"step-{batch.step}")
+        if (CONTROL / f"stale-{worker.rank}-{worker.generation}").exists():
+            attempt_stale_operations(worker, batches)
+        state["total"] += worker.all_reduce(batch.step)
+        worker.emit(b"%d\n" % state["total"])
+
+
+def attempt_stale_operations(worker, batches):
+    job = Job.open_directory(RUN_DIRECTORY)
+    record = job.get_view().record
+    credentials = read_launch_info(RUN_DIRECTORY).load_credentials()
+    committed, _ = record.checkpoints[-1].parts[worker.rank].base.list_fragments()[0]
+    new = FragmentId(ObjectKey(worker.generation, 1000, worker.rank, "part"), 1, 0)
+    requests = {
+        "write": WriteFragment(record.job_id, new, 1),
+        "read": ReadFragment(record.job_id, worker.generation, committed),
+    }
+    decoder = msgspec.msgpack.Decoder(Accepted | FragmentHeader | Refusal)
+    for address in [node.address for node in job.get_status().nodes if node.role == "storage"]:
+        for name, request in requests.items():
+            with connect(address, credentials, 30) as connection:
+                send_message(connection, request)
+                reason = getattr(receive_message(connection, decoder), "reason", "accepted")
+            append_line("attempts", worker.rank, name, reason)
+    worker.emit(b"stale\n")  # The agent is still paused, so only the commit can reject this.
+    append_line("attempts", worker.rank, "early emit", "buffered")
+    for name, call in (
+        ("exchange", lambda: worker.all_reduce(1000)),
+        ("emit", lambda: worker.emit(b"stale\n")),
+        ("next batch", lambda: next(batches)),
+    ):
+        try:
+            call()
+            append_line("attempts", worker.rank, name, "accepted")
+        except stepmark.Rollback:
+            append_line("attempts", worker.rank, name, "rollback")
+    raise stepmark.Rollback
