@@ -12,6 +12,8 @@ from stepmark.bench.arrays import StateArrays
 from stepmark.bench.spec import JobSpec, parse_spec
 from stepmark.data.layout import divide_up
 
+GATE_POLL_SECONDS = 0.01
+
 
 def train(worker: Worker) -> None:
     call_time = time.time()
@@ -42,12 +44,13 @@ def train(worker: Worker) -> None:
             timing.append_entry(directory, timing.Start(rank, generation, batch.step, *fields))
         between_seconds = begin_time - end_time
 
-        work_digest = workload.run_hash_rounds(spec.hash_rounds)
-        if spec.control_plane_sleep_seconds:
-            time.sleep(spec.control_plane_sleep_seconds)
+        work_digest = workload.run_work(spec)
         work_seconds = time.time() - begin_time
         work_cpu_seconds = time.thread_time() - begin_cpu_seconds
         _hang_if_triggered(directory, rank, call_time)
+        while timing.get_gate_path(directory, batch.step).exists():
+            time.sleep(GATE_POLL_SECONDS)
+            _hang_if_triggered(directory, rank, call_time)
 
         chain = workload.absorb_batch(state["chain"], batch.records, work_digest)
         vector = workload.create_exchange_vector(pattern, *workload.derive_coefficients(chain))

@@ -68,6 +68,10 @@ def get_hang_trigger(directory: Path, rank: int) -> Path:
     return directory / f"hang-{rank}"
 
 
+def get_gate_path(directory: Path, step: int) -> Path:
+    return directory / f"gate-{step}"
+
+
 def append_entry(directory: Path, entry: Entry) -> None:
     with (directory / f"timing-{socket.gethostname()}-{os.getpid()}.jsonl").open("ab") as file:
         file.write(msgspec.json.encode(entry) + b"\n")

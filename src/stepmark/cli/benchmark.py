@@ -2,16 +2,131 @@
 
 import json
 import math
+import shutil
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
+from msgspec.structs import replace
 from typer import Argument, Option
 
+from stepmark.bench.settings import BenchSettings, FaultKind
+from stepmark.bench.spec import JobSpec
 from stepmark.bench.timing import Fault
-from stepmark.cli.options import DEFAULTS, create_positive_option
+from stepmark.cli.options import (
+    DEFAULTS,
+    MAX_WORKERS,
+    create_job_config,
+    create_positive_option,
+    use_options,
+)
+from stepmark.cli.run import MAX_COORDINATORS
 from stepmark.errors import UsageError
+from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
+
+SPEC_DEFAULTS = JobSpec()
+
+
+def create_spec(
+    state_mb: Annotated[
+        float, Option(help="Mean state per rank, in 10^6 bytes.")
+    ] = SPEC_DEFAULTS.state_mb,
+    state_skew: Annotated[
+        float, Option(help="States range from 1 - this to 1 + this times the mean.")
+    ] = 0.0,
+    frozen_fraction: Annotated[
+        float, Option(help="Share of the state that no step changes.")
+    ] = 0.0,
+    exchange_mb: Annotated[
+        float, Option(help="Size of each step's float32 all_reduce.")
+    ] = SPEC_DEFAULTS.exchange_mb,
+    records: int = SPEC_DEFAULTS.records,
+    shards: int = SPEC_DEFAULTS.shards,
+    batch_size: int = SPEC_DEFAULTS.batch_size,
+    seed: Annotated[int, Option(help="Selects the data, the state and the faults.")] = 0,
+    near_end: Annotated[
+        bool, Option("--near-end", help="End with the dataset's last batches.")
+    ] = False,
+) -> JobSpec:
+    return JobSpec(**locals())
+
+
+def create_settings(
+    step_seconds: Annotated[float, create_positive_option("CPU time of a step's work.")] = 2.0,
+    steps: Annotated[
+        int | None, Option(min=1, help="Default: enough for the checkpoints and the faults.")
+    ] = None,
+    hash_rounds: Annotated[
+        int | None, Option(min=1, help="Work per step. Default: calibrated to --step-seconds.")
+    ] = None,
+    control_plane_sleep: Annotated[
+        bool, Option("--control-plane-sleep", help="Sleep in each step; gives no lost time.")
+    ] = False,
+    checkpoint_count: Annotated[
+        int, Option(min=0, help="Checkpoints to measure, after the warm-up.")
+    ] = 6,
+    automatic_interval: Annotated[
+        bool, Option("--automatic-interval", help="Use sqrt(2CM), not one checkpoint in 4 steps.")
+    ] = False,
+    bare_loop: Annotated[
+        bool, Option("--bare-loop", help="Compare steps without checkpoints with a bare loop.")
+    ] = False,
+    spares: Annotated[int, Option(min=0, max=MAX_WORKERS)] = 1,
+    coordinators: Annotated[int, Option(min=1, max=MAX_COORDINATORS)] = 1,
+    cores_per_worker: Annotated[
+        int, Option(min=0, help="Pin each worker and its agent; 0 does not pin.")
+    ] = 1,
+    storage_cores: Annotated[
+        int, Option(min=0, help="Extra cores for the storage nodes; 0 shares the workers' cores.")
+    ] = 0,
+    first_core: Annotated[int, Option(min=0, help="The lowest core to use.")] = 0,
+    fault: FaultKind = FaultKind.NONE,
+    fault_count: Annotated[int, Option(min=1)] = 1,
+    mean_fault_seconds: Annotated[
+        float | None, create_positive_option("Time faults exponentially, for the whole run.")
+    ] = None,
+    stall_seconds: Annotated[float, create_positive_option("Length of a stop or a hang.")] = 40.0,
+) -> BenchSettings:
+    return BenchSettings(**locals())
+
+
+@use_options(spec=create_spec, settings=create_settings, job=create_job_config)
+def run_benchmark(
+    spec: JobSpec,
+    settings: BenchSettings,
+    job: JobConfig,
+    workers: Annotated[int, Option(min=1, max=MAX_WORKERS, help="Number of ranks.")] = 8,
+    storage_nodes: Annotated[int, Option(min=MINIMUM_VOTERS, max=MAX_WORKERS)] = 5,
+    parent_directory: Annotated[
+        Path,
+        Option("--dir", exists=True, file_okay=False, help="Holds a temporary run directory."),
+    ] = Path(),
+    keep_files: Annotated[
+        bool, Option("--keep-files", help="Keep the run directory and the timing files.")
+    ] = False,
+) -> None:
+    """Measure the synthetic job on this machine and print JSON. Exit 1 if its output is wrong."""
+    from stepmark.bench import runner
+
+    job = replace(job, workers=workers, storage_nodes=storage_nodes)
+    directory = Path(tempfile.mkdtemp(prefix="stepmark-bench-", dir=parent_directory))
+    try:
+        report = runner.run_benchmark(directory, spec, job, settings)
+    finally:
+        if not keep_files:
+            shutil.rmtree(directory)
+    _print_report(report | {"directory": str(directory) if keep_files else None})
+
+
+def run_demo() -> None:
+    """Run a small job through a kill and a pause, and compare it with a failure-free run."""
+    from stepmark.bench import demo
+
+    with tempfile.TemporaryDirectory(prefix="stepmark-demo-") as directory:
+        has_passed = demo.run_demo(Path(directory))
+    raise typer.Exit(0 if has_passed else 1)
 
 
 def report_benchmark(
@@ -57,4 +172,8 @@ def _print_report(report: dict[str, Any]) -> None:
     raise typer.Exit(0 if report["correct"] else 1)
 
 
-COMMANDS: dict[str, Callable[..., None]] = {"bench-report": report_benchmark}
+COMMANDS: dict[str, Callable[..., None]] = {
+    "demo": run_demo,
+    "bench": run_benchmark,
+    "bench-report": report_benchmark,
+}
