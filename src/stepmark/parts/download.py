@@ -1,6 +1,8 @@
 """Reads an object from its fragments, in parallel, and verifies it."""
 
 import mmap
+import time
+from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 
 import xxhash
@@ -14,6 +16,12 @@ from stepmark.parts.upload import Transfer, TransferError
 from stepmark.quorum.record import Part, StoredObject
 
 READ_BYTES = 1 << 20
+SLOW_READ_SECONDS = 1.0
+SLOW_READ_FACTOR = 3
+
+
+class _SlowReadError(Exception):
+    """Another holder is likely to be faster."""
 
 
 def allocate_buffer(size: int) -> memoryview:
@@ -50,40 +58,66 @@ def download_object(
     enough may exist on nodes that do not answer now.
     """
     code = Code(view, stored.data_count, len(stored.holders) - stored.data_count)
-    parity: dict[int, memoryview] = {}
-
-    def read(number: int) -> None:
-        if code.is_parity(number):
-            parity[number] = allocate_buffer(code.share_size)
-            ranges = [parity[number]]
-        else:
-            ranges = code.list_data_ranges(number, 0, code.share_size)
-        read_fragment(source, stored, number, ranges, transfer)
-
-    numbers = range(len(stored.holders))
-    unread = sorted(numbers, key=lambda number: not source.is_reachable(stored.holders[number]))
-    errors: dict[int, BaseException] = {}
-    running: dict[Future[None], int] = {}
-    complete: set[int] = set()
-    with ThreadPoolExecutor(stored.data_count) as executor:
-        while len(complete) < stored.data_count and (unread or running):
-            while unread and len(complete) + len(running) < stored.data_count:
-                running[executor.submit(read, unread[0])] = unread[0]
-                del unread[0]
-            for future in wait(running, return_when=FIRST_COMPLETED).done:
-                number = running.pop(future)
-                if error := future.exception():
-                    errors[number] = error
-                else:
-                    complete.add(number)
-    if len(complete) < stored.data_count:
-        raise _create_error(source, stored, errors)
-    if used_parity := {number: data for number, data in parity.items() if number in complete}:
-        code.reconstruct([n for n in range(stored.data_count) if n not in complete], used_parity)
+    fragments = _read_enough_fragments(source, stored, code, transfer)
+    if parity := {n: ranges[0] for n, ranges in fragments.items() if code.is_parity(n)}:
+        code.reconstruct([n for n in range(stored.data_count) if n not in fragments], parity)
     block_digests = view.compute_block_digests()
     if combine_digests(block_digests) != stored.digest:
         raise CorruptionError(f"{describe_object(stored)} does not match its digest")
     return block_digests
+
+
+def _read_enough_fragments(
+    source: FragmentSource, stored: StoredObject, code: Code, transfer: Transfer
+) -> dict[int, list[memoryview]]:
+    """Return the memory of data_count verified fragments, by number.
+
+    A read that is much slower than the others is postponed once, in favour of another holder.
+    """
+    is_reachable = [source.is_reachable(node_id) for node_id in stored.holders]
+    unread = sorted(range(len(stored.holders)), key=lambda number: not is_reachable[number])
+    complete: dict[int, list[memoryview]] = {}
+    durations: list[float] = []
+    postponed: set[int] = set()
+    errors: dict[int, BaseException] = {}
+
+    def read(number: int) -> list[memoryview]:
+        start_time = time.monotonic()
+
+        def check_speed() -> None:
+            if number in postponed or 2 * len(durations) < stored.data_count:
+                return
+            limit = SLOW_READ_SECONDS + SLOW_READ_FACTOR * max(durations)
+            has_alternative = any(is_reachable[n] and n not in postponed for n in unread[:])
+            if has_alternative and time.monotonic() - start_time > limit:
+                raise _SlowReadError
+
+        if code.is_parity(number):
+            ranges = [allocate_buffer(code.share_size)]
+        else:
+            ranges = code.list_data_ranges(number, 0, code.share_size)
+        read_fragment(source, stored, number, ranges, transfer, check_speed)
+        durations.append(time.monotonic() - start_time)
+        return ranges
+
+    running: dict[Future[list[memoryview]], int] = {}
+    with ThreadPoolExecutor(stored.data_count) as executor:
+        while len(complete) < stored.data_count and (unread or running):
+            while unread and len(complete) + len(running) < stored.data_count:
+                number = unread.pop(0)
+                running[executor.submit(read, number)] = number
+            for future in wait(running, return_when=FIRST_COMPLETED).done:
+                number = running.pop(future)
+                try:
+                    complete[number] = future.result()
+                except _SlowReadError:
+                    postponed.add(number)
+                    unread.append(number)
+                except OSError as error:
+                    errors[number] = error
+    if len(complete) < stored.data_count:
+        raise _create_error(source, stored, errors)
+    return complete
 
 
 def read_fragment(
@@ -92,6 +126,7 @@ def read_fragment(
     number: int,
     ranges: list[memoryview],
     transfer: Transfer,
+    check_speed: Callable[[], None] = lambda: None,
 ) -> None:
     """Fill ranges with one fragment and verify it. Raises OSError or TransferError."""
     fragment, node_id = stored.list_fragments()[number]
@@ -102,6 +137,7 @@ def read_fragment(
         for target in ranges:
             for start in range(0, len(target), READ_BYTES):
                 transfer.check_cancelled()
+                check_speed()
                 piece = target[start : start + READ_BYTES]
                 read_into(piece)
                 hasher.update(piece)

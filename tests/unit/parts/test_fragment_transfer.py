@@ -1,7 +1,8 @@
 import itertools
 import random
 import socket
-from contextlib import closing
+import time
+from contextlib import closing, contextmanager
 
 import pytest
 import xxhash
@@ -9,6 +10,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from stepmark.errors import CorruptionError
+from stepmark.parts import download as download_module
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, encode_bitmap, find_changed_blocks
 from stepmark.parts.coding import CHUNK_BYTES
 from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
@@ -106,6 +108,29 @@ def test_unreachable_is_not_lost(storage):
     flip_bit(storage.list_paths(stored)[2])
     with pytest.raises(CorruptionError, match=r"part of rank 0 .* damaged beyond repair"):
         download(storage.create_source(), stored)
+
+
+@pytest.mark.parametrize("lost_count", [0, 2])
+def test_slow_holder_is_read_only_if_no_other_has_a_fragment(storage, monkeypatch, lost_count):
+    monkeypatch.setattr(download_module, "SLOW_READ_SECONDS", 0.0)
+    monkeypatch.setattr(download_module, "SLOW_READ_FACTOR", 1)
+    monkeypatch.setattr(download_module, "READ_BYTES", 4096)
+    stored, source = storage.upload(DATA, storage.holders[:4], 2), storage.create_source()
+    for path in storage.list_paths(stored)[2 : 2 + lost_count]:
+        path.unlink()
+    open_fragment, opened = source.open, []
+
+    @contextmanager
+    def open_slowly(fragment, node_id):
+        opened.append(fragment.number)
+        with open_fragment(fragment, node_id) as (header, read_into):
+            is_slow = opened.count(0) == 1 and fragment.number == 0
+            yield header, lambda buffer: (time.sleep(0.05 * is_slow), read_into(buffer))
+
+    source.open = open_slowly
+    assert download(source, stored) == hash_prefix(len(DATA))
+    assert 2 in opened
+    assert lost_count == 0 or opened.count(0) == 2
 
 
 def test_reader_reports_a_corrupt_fragment_to_its_holder(storage):
