@@ -1,0 +1,45 @@
+"""Runs another job unchanged, but checkpoints and blocks at chosen steps, for a test's faults.
+
+GATED_JOB is JSON with `target`, `directory`, `gates` and `max_steps`. For a gate [step, rank], a
+checkpoint of that step is taken. The rank then blocks GATE_DELAY steps later, the first time only.
+"""
+
+import functools
+import json
+import os
+import runpy
+import time
+from pathlib import Path
+
+import stepmark
+
+GATE_DELAY = 2
+SETTINGS = json.loads(os.environ["GATED_JOB"])
+DIRECTORY = Path(SETTINGS["directory"])
+GATES = dict(SETTINGS["gates"])
+if SETTINGS["max_steps"]:
+    stepmark.Loader = functools.partial(stepmark.Loader, max_steps=SETTINGS["max_steps"])
+LOCATION, _, NAME = SETTINGS["target"].rpartition(":")
+FUNCTION = runpy.run_path(LOCATION)[NAME]
+
+
+def iterate_with_gates(worker, batches):
+    session = worker._session
+    for batch in batches:
+        if batch.step + 1 in GATES:
+            session.wait_until(lambda directive: session.schedule.is_unused(directive.permit))
+            worker.request_checkpoint()
+        marker = DIRECTORY / f"gate-{batch.step - GATE_DELAY}"
+        if GATES.get(batch.step - GATE_DELAY) == worker.rank and not marker.exists():
+            marker.touch()
+            while True:
+                time.sleep(1)
+        yield batch
+
+
+def train(worker):
+    with (DIRECTORY / f"pids-{worker.rank}").open("a") as pids:
+        print(os.getpid(), file=pids)
+    steps = worker.steps
+    worker.steps = lambda state, loader: iterate_with_gates(worker, steps(state, loader))
+    FUNCTION(worker)

@@ -1,0 +1,59 @@
+"""Jobs for test_process_group.py."""
+
+import torch
+import torch.distributed as dist
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+from stepmark.integrations.torch import TorchLoader, init_process_group
+
+
+def check_collectives(rank, size):
+    generator = torch.Generator().manual_seed(0)
+    for dtype in (torch.float32, torch.bfloat16, torch.int64):
+        for shape in ((), (0,), (2,), (100, 7)):
+            terms = (100 * torch.randn(size, *shape, generator=generator)).to(dtype)
+            total = terms[rank].clone()
+            total = total.T if total.ndim == 2 and total.is_floating_point() else total
+            expected = sum(terms[1:], terms[0])
+            dist.all_reduce(total, async_op=True).wait()
+            assert torch.equal(total, expected if total.shape == shape else expected.T)
+    value, ranks = torch.tensor([float(rank)]), torch.arange(float(size))
+    gathered = torch.empty(size)
+    dist.all_gather_into_tensor(gathered, value)
+    assert torch.equal(gathered, ranks)
+    dist.all_to_all_single(gathered, value.repeat(size))
+    assert torch.equal(gathered, ranks)
+    dist.reduce_scatter_tensor(value, ranks)
+    assert value == rank * size
+    dist.all_reduce(value, dist.ReduceOp.MAX)
+    assert value == (size - 1) * size
+    objects = [None] * size
+    dist.all_gather_object(objects, rank)
+    assert objects == list(range(size))
+    subgroup = dist.new_group([0, 2])
+    if rank != 1:
+        value = torch.tensor([1.0 + rank])
+        dist.all_reduce(value, group=subgroup)
+        assert value == 4
+    dist.barrier()
+
+
+def read_unequal_shares(worker):
+    """Rank r has 10 + 7r records."""
+    init_process_group(worker)
+    check_collectives(worker.rank, worker.world_size)
+    torch.manual_seed(worker.rank)
+    records = [100 * worker.rank + index for index in range(10 + 7 * worker.rank)]
+    loader = StatefulDataLoader(records, batch_size=3, shuffle=True, num_workers=2)
+    state = {"total": torch.zeros(())}
+    for batch in worker.steps(state, TorchLoader(loader, epochs=3)):
+        ids = [] if batch.records is None else batch.records.tolist()
+        total = torch.rand(()) * sum(ids)
+        dist.all_reduce(total)
+        state["total"] += total
+        worker.emit("".join(f"{batch.epoch} {record}\n" for record in ids).encode())
+
+
+def reduce_unsupported_dtype(worker):
+    init_process_group(worker)
+    dist.all_reduce(torch.zeros(3, dtype=torch.int16))
