@@ -21,6 +21,7 @@ from stepmark.agent.machine import (
     StartRewrite,
     StartUpload,
 )
+from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_process import WorkerProcess
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
@@ -28,6 +29,7 @@ from stepmark.parts.upload import Transfer
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.worker import Notice, WorkerDirective, WorkerMessage
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.streams import Channel, CoordinatorLinks
@@ -48,12 +50,13 @@ class AgentNode:
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
         self._running: dict[str, Transfer] = {}
-        self._links: CoordinatorLinks[AgentDirective] = CoordinatorLinks(
+        self._pacer = UploadPacer(config.job)
+        self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
             tasks,
             config.coordinators,
             config.credentials,
             config.job.failure_timeout,
-            msgspec.msgpack.Decoder(AgentDirective),
+            msgspec.msgpack.Decoder(AgentDirective | CoordinatorList),
             self._handle_directive,
             lambda _channel, _connected: self._tick(),
         )
@@ -69,11 +72,17 @@ class AgentNode:
         self._worker.wait_for_exit()
 
     def _tick(self) -> None:
+        progress, permit = self._worker.read_progress(), self._machine.directive.permit
         if upload := self._running.get("upload"):
             self._machine.transferred_bytes = upload.total_bytes
-        self._execute(self._machine.tick(time.monotonic(), self._worker.read_progress()))
+            if progress.activity == "holding" or (permit and permit.hold):
+                upload.bytes_per_second = None  # The job's last checkpoint is queued behind it.
+        self._execute(self._machine.tick(time.monotonic(), progress))
 
-    def _handle_directive(self, directive: AgentDirective, _channel: Channel) -> None:
+    def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
+        if isinstance(directive, CoordinatorList):
+            self._links.add_addresses(directive.coordinators)
+            return
         actions = self._machine.handle_directive(time.monotonic(), directive)
         if self._machine.directive is not directive:
             return
@@ -109,10 +118,12 @@ class AgentNode:
                     self._running[action.task].cancelled.set()
                 case StartUpload():
                     work = partial(transfers.upload, action)
-                    self._start("upload", work, machine.handle_upload_done)
+                    rate = self._pacer.choose_rate(time.monotonic(), action.snapshot)
+                    self._start("upload", work, machine.handle_upload_done, rate)
                 case StartRewrite():
                     rewrite = partial(transfers.rewrite, action)
-                    self._start("rewrite", rewrite, machine.handle_rewrite_done)
+                    rate = self._pacer.bytes_per_second
+                    self._start("rewrite", rewrite, machine.handle_rewrite_done, rate)
                 case StartRestore():
                     self._start(
                         "restore",
@@ -128,8 +139,9 @@ class AgentNode:
         task: str,
         work: Callable[[Transfer], ResultT],
         finish: Callable[[float, ResultT], list[AgentAction]],
+        bytes_per_second: float | None = None,
     ) -> None:
-        self._running[task] = transfer = Transfer(self._machine.directive.job_id)
+        self._running[task] = transfer = Transfer(self._machine.directive.job_id, bytes_per_second)
         future = self._loop.run_in_executor(self._executors[task], work, transfer)
 
         async def wait_for_result() -> None:

@@ -34,8 +34,6 @@ class Transfers:
 
     def upload(self, action: StartUpload, transfer: Transfer) -> Upload:
         lower_thread_priority(self._job.background_niceness)
-        if not action.snapshot.held:
-            transfer.bytes_per_second = self._job.upload_bytes_per_second
         try:
             return Upload(action.snapshot, self._prepare_part(action, transfer))
         except TransferError as error:
@@ -69,7 +67,6 @@ class Transfers:
 
     def rewrite(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
         lower_thread_priority(self._job.background_niceness)
-        transfer.bytes_per_second = self._job.upload_bytes_per_second
         key = action.rewrite.key
         try:
             view = BlockView(self._spool_sources(action.rewrite, transfer))

@@ -100,7 +100,7 @@ def create_job_config(
         ),
     ] = DEFAULTS.data_fragments,
     upload_mb_per_second: Annotated[
-        float | None, create_positive_option("Upload rate limit for each worker.", "Tuning")
+        float | None, create_positive_option("Upload rate. Default: from measured cost.", "Tuning")
     ] = None,
     background_niceness: Annotated[
         int, Option(min=0, max=19, help="Nice value of upload threads.", rich_help_panel="Tuning")

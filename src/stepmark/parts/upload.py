@@ -131,9 +131,10 @@ class Uploader:
             for stream in failed:
                 nodes.remove(stream.holder)
                 errors.append(f"{stream.holder.name}: {stream.error}")
-                if getattr(stream.error, "reason", None) == "fenced":
+                reason = stream.error.reason if isinstance(stream.error, RefusedError) else None
+                if reason == "fenced":
                     raise TransferError(errors[-1])
-                if isinstance(stream.error, TimeoutError):
+                if reason == "write_failed" or isinstance(stream.error, TimeoutError):
                     self._avoid_until[stream.holder.node_id] = time.monotonic() + AVOID_SECONDS
             if sum(isinstance(stream.error, TimeoutError) for stream in failed) > width / 3:
                 self._timeout = min(2 * self._timeout, 64 * self._config.failure_timeout)

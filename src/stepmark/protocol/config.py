@@ -1,5 +1,6 @@
 """Settings of a job, and of one of its processes."""
 
+import math
 from typing import Literal
 
 from msgspec import Struct
@@ -43,6 +44,10 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     relay_record: bool = True
     scrub_seconds: float = 600.0
     trace_state: bool = False
+
+    def get_best_interval(self, cost_seconds: float) -> float:
+        """Return the checkpoint interval that loses the least time."""
+        return math.sqrt(2 * cost_seconds * self.seconds_between_failures)
 
     @property
     def heartbeat_seconds(self) -> float:

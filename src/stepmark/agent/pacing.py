@@ -1,0 +1,32 @@
+"""Chooses the upload rate. No I/O happens here.
+
+A burst takes CPU time from the step, and in lockstep the worst-hit machine delays all. A slow
+upload costs less, but adds its duration to every rollback. See journal/upload-pacing.md.
+"""
+
+from stepmark.protocol.agent import Snapshot
+from stepmark.protocol.config import JobConfig
+
+UPLOAD_FRACTION = 0.1
+"""The share of the interval that an upload takes. It adds at most this share to the lost time."""
+MINIMUM_BYTES_PER_SECOND = 20e6
+WIRE_OVERHEAD = 1.25
+
+
+class UploadPacer:
+    def __init__(self, config: JobConfig) -> None:
+        self.bytes_per_second = config.upload_bytes_per_second
+        """The rate of the last paced upload, which repairs use too. None is unlimited."""
+        self._config = config
+        self._snapshot_time = float("-inf")
+
+    def choose_rate(self, now: float, snapshot: Snapshot) -> float | None:
+        config = self._config
+        interval = min(config.get_best_interval(snapshot.cost_seconds), now - self._snapshot_time)
+        self._snapshot_time = now
+        if snapshot.held:  # Every rank is waiting for this commit.
+            return None
+        if config.upload_bytes_per_second is None and interval > 0:
+            rate = WIRE_OVERHEAD * snapshot.part_size / (UPLOAD_FRACTION * interval)
+            self.bytes_per_second = max(MINIMUM_BYTES_PER_SECOND, rate)
+        return self.bytes_per_second

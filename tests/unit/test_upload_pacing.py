@@ -1,0 +1,32 @@
+import pytest
+
+from stepmark.agent.pacing import MINIMUM_BYTES_PER_SECOND, UploadPacer
+from stepmark.protocol.agent import Snapshot
+from stepmark.protocol.config import JobConfig
+
+
+def create_snapshot(cost_seconds, size=400_000_000, held=False):
+    return Snapshot(1, 1, 1, size, 0, 0, 0, False, held, False, {}, cost_seconds=cost_seconds)
+
+
+def test_upload_takes_a_tenth_of_the_best_interval():
+    pacer = UploadPacer(JobConfig(seconds_between_failures=5000))
+    assert pacer.choose_rate(0.0, create_snapshot(1.0)) == pytest.approx(50e6)
+
+
+def test_frequent_checkpoints_shorten_the_upload():
+    pacer = UploadPacer(JobConfig())
+    pacer.choose_rate(0.0, create_snapshot(1.0))
+    assert pacer.choose_rate(10.0, create_snapshot(1.0)) == pytest.approx(500e6)
+
+
+def test_small_part_is_not_slowed_below_the_minimum_rate():
+    rate = UploadPacer(JobConfig()).choose_rate(0.0, create_snapshot(1.0, size=1000))
+    assert rate == MINIMUM_BYTES_PER_SECOND
+
+
+def test_unknown_cost_and_held_snapshot_are_not_paced():
+    assert UploadPacer(JobConfig()).choose_rate(0.0, create_snapshot(0.0)) is None
+    pacer = UploadPacer(JobConfig(upload_bytes_per_second=1e6))
+    assert pacer.choose_rate(0.0, create_snapshot(1.0, held=True)) is None
+    assert pacer.choose_rate(1.0, create_snapshot(1.0)) == 1e6
