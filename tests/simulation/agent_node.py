@@ -30,7 +30,7 @@ class AgentNode(Node):
         self._pipe_seconds = cluster.rng.choice((0.0001, 0.002, 0.05))
         self.call_periodically(cluster.config.heartbeat_seconds, self._tick)
 
-    def receive(self, source, directive) -> None:
+    def handle_message(self, source, directive) -> None:
         actions = self.machine.handle_directive(self.read_clock(), directive)
         if self.machine.directive is directive:
             for task in (directive.restore, directive.rewrite):

@@ -4,7 +4,7 @@ import random
 
 from stepmark.coordinator.context import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
-from stepmark.protocol.control import CoordinatorList, CoordinatorReport, JobStatus
+from stepmark.protocol.control import CoordinatorReport, JobStatus
 from tests.simulation.network import Node
 
 
@@ -25,10 +25,7 @@ class CoordinatorNode(Node):
     def get_status(self) -> JobStatus:
         return self.machine.get_status(self.read_clock(), include_nodes=False)
 
-    def receive(self, source, message) -> None:
-        if isinstance(message, CoordinatorList):
-            self.update_addresses(self.coordinator_addresses + message.coordinators)
-            return
+    def handle_message(self, source, message) -> None:
         if self.machine.handle_message(self.read_clock(), message):
             self._wake()
         if isinstance(message, CoordinatorReport) and source is not self:

@@ -1,9 +1,11 @@
 """A network that loses, delays, duplicates and reorders messages, and the nodes on it."""
 
 import random
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from stepmark.protocol.control import CoordinatorList
 from stepmark.quorum.messages import NodeInfo
 from tests.simulation.event_loop import EventLoop, Host, Process
 
@@ -50,7 +52,7 @@ class Network:
         self._loop.schedule(delay, target, target.receive, source, message)
 
 
-class Node(Process):
+class Node(Process, ABC):
     """A process that drives one production state machine, as its I/O layer does."""
 
     def __init__(self, cluster: "Cluster", host: Host, role: str) -> None:
@@ -71,7 +73,13 @@ class Node(Process):
         self.network.nodes_by_id[self.info.process_id] = self
 
     def receive(self, source: "Node", message: object) -> None:
-        raise NotImplementedError
+        if isinstance(message, CoordinatorList):
+            self.update_addresses(self.coordinator_addresses + message.coordinators)
+        else:
+            self.handle_message(source, message)
+
+    @abstractmethod
+    def handle_message(self, source: "Node", message: object) -> None: ...
 
     def handle_disconnect(self, peer: "Node") -> None:
         """An agent takes no action when a connection ends."""

@@ -55,6 +55,7 @@ class RandomFaults:
         self._images: dict[int, Disk] = {}
         self._rolled_back: Host | None = None
         self._command: Command | None = None
+        self._may_hang = cluster.settings.workers > 1
         kinds = [getattr(self, name) for name in FAULT_KINDS]
         kinds = rng.sample(kinds, rng.randint(2, len(kinds)))
         for _ in range(rng.randint(4, 20)):
@@ -85,7 +86,7 @@ class RandomFaults:
                 self._undo_later(process.resume)
 
     def fail_worker(self) -> None:
-        """A worker that hangs never returns."""
+        """One worker may hang for good. When all ranks do, the timeout is half an hour."""
         if agents := self._cluster.list_nodes("agent"):
             agent, draw = self._rng.choice(agents), self._rng.random()
             if draw < 0.6:
@@ -93,7 +94,8 @@ class RandomFaults:
             elif draw < 0.9:
                 agent.worker.pause()
                 self._undo_later(agent.worker.resume)
-            else:
+            elif self._may_hang:
+                self._may_hang = False
                 agent.worker.hangs_in_next_step = True
 
     def partition(self) -> None:
@@ -201,12 +203,12 @@ class RandomFaults:
         else:
             inject()
 
-    def _has_old_image(self) -> bool:
-        if self._rolled_back is None:
-            return False
-        node = self._rolled_back.processes.get("storage")
+    def _observe_confirmation(self) -> None:
+        node = self._rolled_back and self._rolled_back.processes.get("storage")
         if node and node.machine.acceptor.confirmed:
             self._rolled_back = None
+
+    def _has_old_image(self) -> bool:
         return self._rolled_back is not None
 
     def _can_lose(self, host: Host) -> bool:
@@ -232,6 +234,7 @@ class RandomFaults:
         self._call_later(0.5, self._operate)
         disk = self._draw_storage_host().disk
         self._images[disk.state.node_id] = Disk(disk.state, dict(disk.fragments))
+        self._observe_confirmation()
         if self._command:
             cluster.send_command(self._command)
         for status in cluster.list_statuses():
@@ -249,7 +252,12 @@ class RandomFaults:
             return
 
     def _needs_bare_majority(self) -> bool:
-        return not self._has_old_image() and not keeps_quorum(self._cluster, None, True)
+        cluster = self._cluster
+        return (
+            not self._has_old_image()
+            and keeps_quorum(cluster, None, False)
+            and not keeps_quorum(cluster, None, True)
+        )
 
     def _relaunch(self, **options: object) -> None:
         self._command = None

@@ -20,7 +20,7 @@ class StorageNode(Node):
             config.retry_seconds, lambda: self._execute(self.machine.tick(self.read_clock()))
         )
 
-    def receive(self, source, message) -> None:
+    def handle_message(self, source, message) -> None:
         if isinstance(message, ConfirmFragments):
             self.discard_if_absent(message.fragments)
         self._execute(self.machine.handle_message(self.read_clock(), message), source)

@@ -1,7 +1,7 @@
 """Which permanent losses the system promises to survive.
 
 - Every uploaded object that no commit has retired keeps data_count fragments.
-- Each voter set that is in force, or is being written, keeps a majority of its disks.
+- Each voter set that is in force, or is being prepared, keeps a majority of its disks.
 - At most one disk is an old image that no leader has confirmed yet, and meanwhile the voter sets
   keep the larger quorum of unconfirmed nodes.
 """
@@ -42,8 +42,11 @@ def keeps_quorum(cluster: Cluster, lost: Disk | None, has_old_image: bool) -> bo
         return False
     remaining = {node_id for node_id, disk in _index_disks(cluster).items() if disk is not lost}
     records = [r for version, r in checker.synced.items() if version >= checker.newest.version]
-    records += filter(None, (n.machine.proposer.pending for n in cluster.list_nodes("coordinator")))
-    for voters in (voters for record in records for voters in record.get_voter_sets()):
+    machines = [node.machine for node in cluster.list_nodes("coordinator")]
+    records += filter(None, (machine.proposer.pending for machine in machines))
+    voter_sets = [voters for record in records for voters in record.get_voter_sets()]
+    voter_sets += filter(None, (m.membership.candidates for m in machines if m.leader))
+    for voters in voter_sets:
         majority = len(voters) // 2 + 1
         required = len(voters) - majority + 2 if has_old_image else majority
         if len(remaining.intersection(voters)) < required:

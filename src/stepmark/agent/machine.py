@@ -345,6 +345,8 @@ class AgentMachine:
             self._restored = None  # A preloaded part of another rank or checkpoint.
         if self._failure and self._worker.assigned_generation != self.directive.generation:
             return None
+        if self._is_worker_unwinding():  # If it never unwinds, its successor gets the assignment.
+            return None
         if assignment and describe_differences(assignment.environment, self._environment or {}):
             return None
         return assignment

@@ -53,7 +53,7 @@ class CoordinatorMachine:
             info.process_id, priority, config, self.registry, self.proposer, rng, archived
         )
         self._history = FailureHistory()
-        self._membership = Membership(config.failure_timeout)
+        self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
         self._start_time = 0.0
@@ -135,7 +135,7 @@ class CoordinatorMachine:
                 now + context.unix_time_offset - checkpoint.unix_time if checkpoint else None
             ),
             record_sequence=record.version.sequence if record else 0,
-            is_leader=record is not None and self.proposer.phase is not Phase.STANDBY,
+            is_leader=self.proposer.is_incumbent,
             coordinators=self.proposer.coordinators,
             counters=counters | context.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
@@ -164,7 +164,7 @@ class CoordinatorMachine:
         context, proposer = self.context, self.proposer
         if self.leader is None or self.leader.generation != proposer.generation:
             self.leader = Leader(
-                context, proposer, self._history, self._membership, self._operations
+                context, proposer, self._history, self.membership, self._operations
             )
             self.registry.job_id = self.leader.record.job_id
             context.generation = proposer.generation

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.placement import choose_parity_count
 from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.quorum.proposer import LiveNodes
-from stepmark.quorum.record import Record, has_quorum
+from stepmark.quorum.record import NO_VERSION, Record, has_quorum
 
 ABSENCE_TIMEOUTS = 3
 """A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
@@ -16,6 +16,9 @@ ABSENCE_TIMEOUTS = 3
 class Membership:
     def __init__(self, failure_timeout: float) -> None:
         self.recently_absent: frozenset[int] = frozenset()
+        self.candidates: tuple[int, ...] = ()
+        """The voters of the change that is being prepared."""
+        self._candidate_version = NO_VERSION
         self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
         self._absence_times: dict[int, float] = {}
 
@@ -30,29 +33,54 @@ class Membership:
         )
 
     def update_record(self, record: Record, nodes: LiveNodes, draining: Collection[int]) -> Record:
-        """Apply the next step of a membership change. record's membership must be committed."""
+        """Apply the next step of a membership change. record must be committed.
+
+        Once one node has accepted a joint record, every election may need a quorum of the new
+        set. A node that died within the failure timeout still looks live, so an unchanged record
+        is written first, and only the nodes that acknowledge it count towards that quorum.
+        """
         if record.next_voters:
             return replace(record, voters=record.next_voters, next_voters=())
+        previous, self.candidates = self.candidates, self._choose_voters(record, nodes, draining)
+        if not self.candidates:
+            return record
+        is_stale = self._candidate_version.generation != record.version.generation
+        if self.candidates != previous or is_stale:
+            self._candidate_version = record.version
+            return replace(record)
+        joint = replace(
+            record,
+            next_voters=self.candidates,
+            parity_count=max(record.parity_count, choose_parity_count(nodes.values())),
+        )
+        votes = {
+            node: report.confirmed
+            for node, report in nodes.items()
+            if report.disk_is_healthy and report.accepted > self._candidate_version
+        }
+        return joint if has_quorum(joint, votes) else record
+
+    def _choose_voters(
+        self, record: Record, nodes: LiveNodes, draining: Collection[int]
+    ) -> tuple[int, ...]:
+        """Return the voters to change to, or none if record's may stay."""
         voters = set(record.voters)
-        target = voters & self.recently_absent
-        target.update(
+        target = {
             node
             for node, report in nodes.items()
             if report.disk_is_healthy
             and report.info.process_id not in draining
             and (report.confirmed or node in voters)
+        }
+        # An absent node starts no change, but is left out of one: it would enlarge the quorum.
+        if target | (voters & self.recently_absent) == voters:
+            return ()
+        leaving = sorted(
+            voters - target,
+            key=lambda node: (node not in nodes, node not in self.recently_absent, node),
         )
-        if target == voters:
-            return record
-        leaving = sorted(voters - target, key=lambda node: (node not in nodes, node))
         target.update(leaving[: max(0, MINIMUM_VOTERS - len(target))])
-        joint = replace(
-            record,
-            next_voters=tuple(sorted(target)),
-            parity_count=max(record.parity_count, choose_parity_count(nodes.values())),
-        )
-        votes = {node: report.confirmed for node, report in nodes.items() if report.disk_is_healthy}
-        return joint if target != voters and has_quorum(joint, votes) else record
+        return () if target == voters else tuple(sorted(target))
 
 
 def update_node_names(record: Record, nodes: LiveNodes) -> Record:

@@ -14,7 +14,7 @@ from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
 from stepmark.errors import StepmarkError
-from stepmark.protocol.agent import Rewrite
+from stepmark.protocol.agent import Holder, Rewrite
 from stepmark.quorum.record import ObjectKey, OutputSegment, Record, StoredObject
 
 MERGE_COUNT = 8
@@ -58,6 +58,10 @@ class Rewrites:
         self._planned_for = inputs
         objects = {stored.key: stored for stored in record.iterate_objects()}
         self._live_keys = set(objects)
+        for task in self.tasks.values():
+            if self._has_live_sources(task):  # A holder may have returned, or moved.
+                holders = _resolve_holders(record, storage, task.rewrite.sources)
+                task.rewrite = replace(task.rewrite, holders=holders)
         self._retry_times = {key: t for key, t in self._retry_times.items() if key in objects}
         self._failure_counts = Counter(
             {key: self._failure_counts[key] for key in self._retry_times}
@@ -97,7 +101,7 @@ class Rewrites:
                 continue
             busy.update(source.key for source in sources)
             key = ObjectKey(self._generation, self._allocate_attempt(), *sources[0].key[2:])
-            holders = storage.resolve_holders(record, (n for s in sources for n in s.holders))
+            holders = _resolve_holders(record, storage, sources)
             rewrite = Rewrite(key, sources, sizes, holders, record.archive_url)
             self.tasks[idle_agents.pop()] = _Task(rewrite, now)
 
@@ -120,9 +124,12 @@ class Rewrites:
     def list_open_attempts(self) -> list[int]:
         return [task.rewrite.key.attempt for task in self.tasks.values()]
 
+    def _has_live_sources(self, task: _Task) -> bool:
+        return self._live_keys.issuperset(source.key for source in task.rewrite.sources)
+
     def _advance_task(self, now: float, process_id: int, task: _Task) -> str | None:
         report, key = self._context.registry.agents.get(process_id), task.rewrite.key
-        if not self._live_keys.issuperset(source.key for source in task.rewrite.sources):
+        if not self._has_live_sources(task):
             return "the object was retired"
         if task.confirmation is None:
             if report is None:
@@ -161,6 +168,12 @@ def find_segments_to_merge(segments: tuple[OutputSegment, ...]) -> tuple[OutputS
         if 3 * window[0].size <= total <= MAX_MERGED_BYTES:
             return window
     return ()
+
+
+def _resolve_holders(
+    record: Record, storage: StorageMap, sources: tuple[StoredObject, ...]
+) -> tuple[Holder, ...]:
+    return storage.resolve_holders(record, (node for source in sources for node in source.holders))
 
 
 def _apply_merge(record: Record, rewrite: Rewrite, stored: StoredObject) -> Record:

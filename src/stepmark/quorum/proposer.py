@@ -49,6 +49,8 @@ class Proposer:
         self.committed: Record | None = None
         """The newest record that this process has committed."""
         self.pending: Record | None = None
+        self.is_incumbent = False
+        """It has led, and has not resigned since. It may be starting its next generation."""
         self.minimum_sequence = 0
         """The highest commit that an agent has seen. An election may not end below it."""
         self.accept_bare_majority = False
@@ -91,12 +93,11 @@ class Proposer:
 
     def start_generation(self, generation: int) -> None:
         """Abandon the current generation. The election resolves any write that is pending."""
-        self.resign()
-        self.phase = Phase.ELECTING
+        self._enter_phase(Phase.ELECTING)
         self.generation = generation
 
-    def resign(self) -> None:
-        self.phase = Phase.STANDBY
+    def _enter_phase(self, phase: Phase) -> None:
+        self.phase = phase
         self.pending = None
         self._probe_rounds.clear()
         self._probe_time = self._read_time = float("-inf")
@@ -106,10 +107,18 @@ class Proposer:
     def hand_over(self, nodes: LiveNodes) -> None:
         """Resign, and tell the nodes so that a standby need not wait for a timeout."""
         if self.known:
-            directive = StorageDirective(self.known.job_id, self.generation, self._id, 0, False)
+            directive = StorageDirective(
+                self.known.job_id,
+                self.generation,
+                self._id,
+                probe=0,
+                active=False,
+                coordinators=self.coordinators,
+            )
             for report in nodes.values():
                 self._send(report.info.process_id, directive)
-        self.resign()
+        self._enter_phase(Phase.STANDBY)
+        self.is_incumbent = False
 
     def propose(self, record: Record, nodes: LiveNodes) -> None:
         """Start writing record as the next version. It is committed once `pending` is None."""
@@ -130,7 +139,7 @@ class Proposer:
             if self.has_quorum(record, acceptors):
                 self.committed, self.pending = record, None
                 self._confirmable = self._confirming
-                self.phase = Phase.LEADING
+                self.phase, self.is_incumbent = Phase.LEADING, True
                 self.accept_bare_majority &= not self._has_confirmed_quorum(record, nodes)
 
     def send_messages(self, now: float, nodes: LiveNodes) -> None:
