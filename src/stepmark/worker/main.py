@@ -2,6 +2,7 @@
 
 import gc
 import os
+import signal
 import socket
 import sys
 import traceback
@@ -34,6 +35,8 @@ MAX_ERROR_CHARACTERS = 8000
 
 def main() -> None:
     bind_to_parent()
+    agent_pid = os.getppid()
+    signal.signal(signal.SIGTERM, lambda *_: os.kill(agent_pid, signal.SIGTERM))
     resources = _create_resources(socket.socket(fileno=int(sys.argv[1])))
     job, link = resources.config.job, resources.link
     assert job.target

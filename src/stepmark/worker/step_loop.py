@@ -184,7 +184,9 @@ class StepLoop(Generic[BatchT]):
                 permit = session.wait_until(lambda d: session.schedule.is_unused(d.permit)).permit
                 assert permit
                 attempt = permit.attempt
+            session.set_activity("stepping")  # The user's state_dict may hang, and must time out.
             snapshots.take(attempt, self._source.get_cursor(), held=True, final=final)
+            session.set_activity("holding")
             session.wait_until(
                 lambda directive: (
                     directive.committed_attempt == session.schedule.last_attempt
