@@ -47,10 +47,7 @@ def train(worker: Worker) -> None:
         work_digest = workload.run_work(spec)
         work_seconds = time.time() - begin_time
         work_cpu_seconds = time.thread_time() - begin_cpu_seconds
-        _hang_if_triggered(directory, rank, call_time)
-        while timing.get_gate_path(directory, batch.step).exists():
-            time.sleep(GATE_POLL_SECONDS)
-            _hang_if_triggered(directory, rank, call_time)
+        _obey_control_files(directory, worker, batch.step, call_time)
 
         chain = workload.absorb_batch(state["chain"], batch.records, work_digest)
         vector = workload.create_exchange_vector(pattern, *workload.derive_coefficients(chain))
@@ -102,10 +99,21 @@ def create_loader(spec: JobSpec, world_size: int) -> Loader:
     )
 
 
-def _hang_if_triggered(directory: Path, rank: int, call_time: float) -> None:
-    """A trigger from before call_time is ignored, so that a replacement does not hang too."""
-    trigger = timing.get_hang_trigger(directory, rank)
-    if trigger.exists() and trigger.stat().st_mtime > call_time and (text := trigger.read_text()):
-        trigger.unlink()
-        timing.append_entry(directory, timing.Fault("hang", time.time(), rank))
-        time.sleep(float(text))
+def _obey_control_files(directory: Path, worker: Worker, step: int, call_time: float) -> None:
+    """Hang if this rank's trigger exists, and wait while the step's gate does.
+
+    A trigger from before call_time is ignored, so that a replacement does not hang too. During a
+    hang the other ranks pass the gate, because a step that is slow on all ranks has no straggler.
+    """
+    trigger = timing.get_hang_trigger(directory, worker.rank)
+    hang_marker = directory / f"hanging-{worker.generation}"
+    while True:
+        if trigger.exists() and trigger.stat().st_mtime > call_time and trigger.stat().st_size:
+            seconds = float(trigger.read_text())
+            trigger.rename(hang_marker)
+            timing.append_entry(directory, timing.Fault("hang", time.time(), worker.rank))
+            time.sleep(seconds)
+            hang_marker.unlink(missing_ok=True)
+        if not timing.get_gate_path(directory, step).exists() or hang_marker.exists():
+            return
+        time.sleep(GATE_POLL_SECONDS)

@@ -16,6 +16,8 @@ from stepmark.bench.timing import Start
 
 Report = dict[str, Any]
 WARM_UP_STEPS = 3
+MINIMUM_CPU_SHARE = 0.8
+"""If quiet steps get less of a core than this, other programs oversubscribe the machine."""
 
 
 def create_report(
@@ -26,7 +28,12 @@ def create_report(
     difference = describe_difference(output, compute_expected_output(spec, world_size))
     generations, periods = group_starts(log), log.compute_periods()
     cycles = find_cycles(log, periods)
-    is_control_plane = spec.control_plane_sleep_seconds > 0 or _is_oversubscribed(generations[0])
+    steps = _summarize_steps(log, periods, cycles)
+    is_control_plane = (
+        spec.control_plane_sleep_seconds > 0
+        or _is_oversubscribed(generations[0])
+        or (steps["without_checkpoints"] and steps["work_cpu_share"] < MINIMUM_CPU_SHARE)
+    )
     report: Report = {
         "label": "control-plane" if is_control_plane else "measured",
         "correct": difference is None,
@@ -39,7 +46,7 @@ def create_report(
         "aborts": len(log.select_events("abort")),
         "failures": [event["message"] for event in log.select_events("failure")],
         "cold_start_seconds": start_time and max(s.time for s in generations[0]) - start_time,
-        "step": _summarize_steps(log, periods, cycles),
+        "step": steps,
         **_summarize_checkpoints(log),
         "checkpoint_cost": _summarize_cost(cycles),
         "faults": [describe_fault(log, periods, fault) for fault in log.faults],
@@ -94,6 +101,9 @@ def _summarize_steps(log: RunLog, periods: list[Period], cycles: list[Cycle]) ->
         "without_checkpoints": is_quiet,
         "seconds": _compute_median(period.seconds for period in selected),
         "work_seconds": _compute_median(step.work_seconds for step in steps),
+        "work_cpu_share": _compute_median(
+            step.work_cpu_seconds / max(step.work_seconds, 1e-9) for step in steps
+        ),
         "slowest_work_cpu_seconds": _compute_median(p.work_cpu_seconds for p in selected),
         "update_seconds": _compute_median(s.end_time - s.exchange_end_time for s in steps),
         "exchange_seconds": _compute_median(exchanges),

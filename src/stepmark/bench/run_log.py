@@ -88,9 +88,12 @@ def read_run_log(directory: Path, faults: Sequence[Fault] = ()) -> RunLog:
         raise UsageError(
             f"the {TIMING_PATTERN} files under {directory} describe {len(jobs)} jobs, expected 1"
         )
+    steps = [entry for entry in entries if isinstance(entry, Step)]
+    if len({(step.generation, step.step, step.rank) for step in steps}) < len(steps):
+        raise UsageError(f"the {TIMING_PATTERN} files under {directory} are of more than one run")
     return RunLog(
         starts,
-        [entry for entry in entries if isinstance(entry, Step)],
+        steps,
         [entry for entry in entries if isinstance(entry, Copy)],
         sorted((entry for entry in entries if isinstance(entry, Fault)), key=lambda f: f.time),
         sorted(_read_lines(directory, EVENT_LOG_NAME, Event), key=lambda event: event["time"]),
