@@ -43,13 +43,15 @@ class CoordinatorNode(Node):
 
     def _advance(self) -> None:
         self._is_awake = False
-        actions = self.machine.advance(self.read_clock())
-        if (committed := self.machine.proposer.committed) is not self._committed:
-            self._committed = committed
-            self.cluster.observe_commit(committed)
+        try:
+            actions = self.machine.advance(self.read_clock())
+        finally:  # A wrong commit is reported as such, also if the leader then crashes on it.
+            if (committed := self.machine.proposer.committed) is not self._committed:
+                self._committed = committed
+                self.cluster.observe_commit(committed)
         for action in actions:
             if isinstance(action, LogEvent):
                 self.cluster.log_event(self.info.name, action.name, **action.fields)
-            elif self.is_alive:  # A message filter may kill the sender between two messages.
+            else:
                 target = self.network.nodes_by_id.get(action.process_id)
                 self.network.send(self, target, action.message)

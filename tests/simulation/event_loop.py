@@ -19,6 +19,9 @@ class Disk:
     is_failing: bool = False
     sync_seconds: float = 0.01
 
+    def create_image(self) -> "Disk":
+        return Disk(self.state, dict(self.fragments))
+
 
 @dataclass(eq=False)
 class Host:

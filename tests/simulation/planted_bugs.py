@@ -1,1 +1,120 @@
-PLANTED_BUGS = {}
+"""Bugs that the checks must catch. Each function returns a context in which one is patched in."""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from unittest.mock import patch
+
+from stepmark.coordinator.attempt import CheckpointAttempt
+from stepmark.coordinator.confirmation import HolderConfirmation
+from stepmark.quorum.acceptor import Acceptor, AcceptorState
+from stepmark.quorum.proposer import Phase, Proposer
+from stepmark.quorum.record import NO_VERSION
+from stepmark.storage.machine import StorageMachine
+from tests.simulation.cluster import Cluster
+from tests.simulation.event_loop import Disk
+from tests.simulation.job import PrefetchingLoader
+
+
+def _wrap_method(owner: type, name: str, wrapper: Callable) -> AbstractContextManager:
+    """wrapper gets the original method as its first argument."""
+    original = getattr(owner, name)
+    return patch.object(owner, name, lambda *args: wrapper(original, *args))
+
+
+def plant_prefetch_cursor() -> AbstractContextManager:
+    return patch.object(PrefetchingLoader, "get_cursor", lambda loader: loader.fetched_count)
+
+
+@contextmanager
+def plant_missing_part() -> Iterator[None]:
+    def collect_uploads(original, attempt, now, reports) -> None:
+        is_prepared = reports[-1].upload and reports[-1].upload.prepared
+        original(attempt, now, reports if is_prepared else reports[:-1] or reports)
+
+    def add_checkpoint(original, attempt, record, reports, *args):
+        return original(attempt, record, reports[: len(attempt.uploads)], *args)
+
+    with (
+        _wrap_method(CheckpointAttempt, "_collect_uploads", collect_uploads),
+        _wrap_method(CheckpointAttempt, "add_checkpoint", add_checkpoint),
+    ):
+        yield
+
+
+@contextmanager
+def plant_no_fencing() -> Iterator[None]:
+    with (
+        patch.object(Acceptor, "admits", lambda *_: True),
+        patch.object(StorageMachine, "_check_generation", lambda *_: None),
+    ):
+        yield
+
+
+def plant_no_write_back() -> AbstractContextManager:
+    def write_back(original, proposer, record, nodes) -> None:
+        original(proposer, record, nodes)
+        if record.version != NO_VERSION:
+            proposer.committed, proposer.pending, proposer.known = proposer.pending, None, record
+            proposer.phase, proposer._confirmable = Phase.LEADING, set()
+
+    return _wrap_method(Proposer, "_write_back", write_back)
+
+
+def plant_early_acknowledgement() -> AbstractContextManager:
+    def handle_message(original, machine, now, message) -> list:
+        actions, acceptor = original(machine, now, message), machine.acceptor
+        durable, acceptor.durable = acceptor.durable, acceptor.state
+        actions.append(machine._publish_report(now))
+        acceptor.durable = durable
+        return actions
+
+    return _wrap_method(StorageMachine, "handle_message", handle_message)
+
+
+@contextmanager
+def plant_voting_empty_disk() -> Iterator[None]:
+    def create_disk(original, cluster, previous=None) -> Disk:
+        return Disk(AcceptorState(previous.state.node_id)) if previous else original(cluster)
+
+    with (
+        _wrap_method(Cluster, "create_disk", create_disk),
+        _confirm_at_start(lambda state: state.accepted == NO_VERSION),
+    ):
+        yield
+
+
+def plant_no_unconfirmed_rule() -> AbstractContextManager:
+    return _confirm_at_start(lambda _: True)
+
+
+def plant_no_probe_round() -> AbstractContextManager:
+    def advance_election(original, proposer, now, nodes) -> None:
+        proposer._probe_rounds = [(0, {report.info.process_id for report in nodes.values()})]
+        original(proposer, now, nodes)
+
+    return _wrap_method(Proposer, "_advance_election", advance_election)
+
+
+def plant_no_holder_confirmation() -> AbstractContextManager:
+    return patch.object(HolderConfirmation, "advance", lambda *_: True)
+
+
+def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
+    def initialize(original, acceptor, state, process_id) -> None:
+        original(acceptor, state, process_id)
+        acceptor.confirmed = condition(state)
+
+    return _wrap_method(Acceptor, "__init__", initialize)
+
+
+PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
+    "prefetch_cursor": plant_prefetch_cursor,
+    "missing_part": plant_missing_part,
+    "no_fencing": plant_no_fencing,
+    "no_write_back": plant_no_write_back,
+    "early_acknowledgement": plant_early_acknowledgement,
+    "voting_empty_disk": plant_voting_empty_disk,
+    "no_unconfirmed_rule": plant_no_unconfirmed_rule,
+    "no_probe_round": plant_no_probe_round,
+    "no_holder_confirmation": plant_no_holder_confirmation,
+}

@@ -2,7 +2,6 @@
 
 import random
 from collections.abc import Callable
-from dataclasses import replace
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
@@ -24,7 +23,7 @@ def draw_settings(rng: random.Random) -> Settings:
         storage_nodes=rng.choice((3, 3, 4, 5, 5, 6, 7)),
         coordinators=rng.randint(1, 3),
         colocated=rng.random() < 0.5,
-        step_count=rng.randint(8, 24),
+        step_count=rng.randint(12, 36),
         step_seconds=rng.choice((0.2, 0.4)),
         upload_seconds=rng.choice((0.005, 0.05, 0.2)),
         segment_bytes=rng.choice((1, 1, 16, 1000)),
@@ -147,7 +146,7 @@ class RandomFaults:
             return
         lost = [fragment for fragment in disk.fragments if fragment not in image.fragments]
         if keeps_quorum(cluster, None, True) and can_lose_fragments(cluster, disk, lost):
-            cluster.replace_disk(host, replace(image, fragments=dict(image.fragments)))
+            cluster.replace_disk(host, image.create_image())
             cluster.log_event("faults", "disk_rolled_back", host=host.name)
             self._rolled_back = host
             self._undo_later(cluster.start, host)
@@ -164,7 +163,8 @@ class RandomFaults:
 
     def drain_host(self) -> None:
         host = self._rng.choice(self._cluster.hosts)
-        self._command = self._command or Command("drain", machine=host.name)
+        command = Command("drain", machine=host.name, is_forced=self._rng.random() < 0.5)
+        self._command = self._command or command
 
     def _call_later(self, delay: float, callback: Callable[..., object], *args: object) -> None:
         self._cluster.loop.schedule(delay, None, callback, *args)
@@ -233,7 +233,7 @@ class RandomFaults:
         cluster = self._cluster
         self._call_later(0.5, self._operate)
         disk = self._draw_storage_host().disk
-        self._images[disk.state.node_id] = Disk(disk.state, dict(disk.fragments))
+        self._images[disk.state.node_id] = disk.create_image()
         self._observe_confirmation()
         if self._command:
             cluster.send_command(self._command)

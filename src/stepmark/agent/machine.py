@@ -333,8 +333,10 @@ class AgentMachine:
         return now - start_time > self._failure_timeout
 
     def _is_worker_unwinding(self) -> bool:
-        worker = self._worker
-        return worker.rank is not None and worker.entered_generation < self.directive.generation
+        worker, generation = self._worker, self.directive.generation
+        return (
+            0 < worker.assigned_generation < generation and worker.entered_generation < generation
+        )
 
     def _is_restored(self, restore: Restore) -> bool:
         return self._restored is not None and self._restored[0] == restore.part.digest

@@ -57,6 +57,8 @@ class Campaign:
         problem = None
         if proposer.phase is Phase.STANDBY and may_stand:
             problem = self._stand_if_needed(now, registry.storage)
+        elif proposer.phase is Phase.STANDBY:
+            self.message = "standing by"
         elif proposer.phase is Phase.LEADING:
             self._loss_count = 0
         if proposer.phase is not Phase.STANDBY:

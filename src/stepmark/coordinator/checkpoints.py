@@ -1,6 +1,5 @@
 """The sequence of checkpoint attempts in one generation: when each is due, and how it ended."""
 
-import math
 import statistics
 from collections.abc import Callable
 
@@ -42,7 +41,7 @@ class Checkpoints:
         cost = self._context.gauges.get("checkpoint_cost_seconds", 0.0)
         if not self._has_checkpoint:
             return 0.0  # The first checkpoint measures the cost.
-        return max(MINIMUM_INTERVAL_SECONDS, math.sqrt(2 * cost * config.seconds_between_failures))
+        return max(MINIMUM_INTERVAL_SECONDS, config.get_best_interval(cost))
 
     def advance(
         self, now: float, reports: list[AgentReport], can_store: bool, due: bool, hold: bool
@@ -65,6 +64,8 @@ class Checkpoints:
             interval = self.get_interval_seconds()
             due = due or hold or (interval is not None and now - self.boundary_time >= interval)
             self.permit = Permit(self.attempt.number, due, hold)
+        elif hold:  # Too late for this snapshot, but it ends the pacing of the uploads.
+            self.permit = Permit(self.attempt.number, self.permit.due, hold)
 
     def update_record(
         self, now: float, record: Record, reports: list[AgentReport], storage: StorageMap

@@ -106,11 +106,9 @@ class Leader:
             self._context.log_event("outcome", state=outcome.state, message=outcome.message)
 
     def _observe_storage(self, now: float) -> None:
-        record, registry, operations = self.record, self._context.registry, self._operations
-        draining = {info.process_id for info in operations.list_draining_processes()}
-        can_drain = not draining or operations.can_continue_without(draining, record)
-        self._must_stop = operations.stop_requested or not can_drain
-        self.draining = set() if self._must_stop else draining
+        record, registry = self.record, self._context.registry
+        draining = self._operations.choose_draining_processes(record)
+        self._must_stop, self.draining = draining is None, draining or set()
         inputs = (registry.storage_revision, record.parity_count, self.draining)
         if inputs != self._storage_inputs:
             self._storage_inputs = inputs

@@ -56,7 +56,7 @@ class CoordinatorMachine:
         self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
-        self._start_time = 0.0
+        self._start_time = self._announcement_time = 0.0
         self._report_count = 0
         self._outnumbered_time: float | None = None
 
@@ -91,7 +91,7 @@ class CoordinatorMachine:
         context.leases = {step: end for step, end in context.leases.items() if end > now}
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
-        draining = {info.process_id for info in self._operations.list_draining_processes()}
+        draining = self._operations.list_draining_processes()
         is_leaving = context.info.process_id in draining and registry.coordinators.keys() - draining
         self._campaign.advance(now, may_stand=not is_leaving and not self._is_outnumbered(now))
         proposer.advance(now, registry.storage)
@@ -99,6 +99,7 @@ class CoordinatorMachine:
             self._lead(now)
         if proposer.phase is not Phase.LEADING:
             self.leader = None
+            self._announce_coordinators(now)
         proposer.send_messages(now, registry.storage)
         actions, context.actions = context.actions, []
         return actions
@@ -151,6 +152,14 @@ class CoordinatorMachine:
         elif now - self._clock > tolerance:
             self.registry.extend_deadlines(now - self._clock)
         self._clock = now
+
+    def _announce_coordinators(self, now: float) -> None:
+        """A restarted node knows only its seed addresses, which may not include the leader's."""
+        registry, message = self.registry, self.get_coordinator_list()
+        if registry.coordinators and now >= self._announcement_time:
+            self._announcement_time = now + self.context.config.failure_timeout / 2
+            for info in registry.list_processes():
+                self.context.send(info.process_id, message)
 
     def _is_outnumbered(self, now: float) -> bool:
         """Whether another coordinator has long reached enough agents while this one has not."""

@@ -17,7 +17,8 @@ class Operations:
         """A checkpoint is due until one at or after this step has committed."""
         self._info = info
         self._registry = registry
-        self._draining: set[tuple[int, str]] = set()
+        self._draining: dict[tuple[int, str], bool] = {}
+        """Whether the drain is forced, by launch id and machine."""
         self._edits: list[Command] = []
 
     def handle_command(self, command: Command, is_leader: bool) -> None:
@@ -27,20 +28,30 @@ class Operations:
             case "checkpoint":
                 self.required_step = max(self.required_step, command.step)
             case "drain":
-                self._draining.update(
-                    (info.launch_id, info.machine)
-                    for info in self._list_processes()
-                    if info.machine == command.machine
-                )
+                for info in self._list_processes():
+                    if info.machine == command.machine:
+                        key = (info.launch_id, info.machine)
+                        self._draining[key] = self._draining.get(key, False) or command.is_forced
             case _ if is_leader and command not in self._edits:
                 self._edits.append(command)
 
-    def list_draining_processes(self) -> list[NodeInfo]:
-        if not self._draining:
-            return []
-        return [i for i in self._list_processes() if (i.launch_id, i.machine) in self._draining]
+    def list_draining_processes(self, only_forced: bool = False) -> set[int]:
+        keys = {key for key, is_forced in self._draining.items() if is_forced or not only_forced}
+        processes = self._list_processes() if keys else ()
+        return {info.process_id for info in processes if (info.launch_id, info.machine) in keys}
 
-    def can_continue_without(self, process_ids: set[int], record: Record) -> bool:
+    def choose_draining_processes(self, record: Record) -> set[int] | None:
+        """Return the processes to move the job away from, or None if the job must stop.
+
+        A drain that the job cannot afford is suspended, unless its machine leaves regardless.
+        """
+        for only_forced in () if self.stop_requested else (False, True):
+            process_ids = self.list_draining_processes(only_forced)
+            if not process_ids or self._can_continue_without(process_ids, record):
+                return process_ids
+        return None
+
+    def _can_continue_without(self, process_ids: set[int], record: Record) -> bool:
         registry = self._registry
         storage = [r for r in registry.storage.values() if r.info.process_id not in process_ids]
         coordinators = {self._info.process_id, *registry.coordinators} - process_ids

@@ -1,0 +1,85 @@
+"""Steps that the scenario tests share."""
+
+from collections.abc import Collection
+
+from stepmark.quorum.messages import WriteRecord
+from tests.simulation.checker import get_step
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
+from tests.simulation.event_loop import Host
+
+LONG_WAIT_SECONDS = 10 * FAILURE_TIMEOUT
+"""Longer than the timeouts for elections, for aborts and for the removal of a voter."""
+
+
+def start_cluster(seed: int = 0, **settings: object) -> Cluster:
+    """Return a cluster that has committed step 4."""
+    cluster = Cluster(Settings(**settings), seed)
+    cluster.run_until_step(4)
+    return cluster
+
+
+def drop_writes_to(cluster: Cluster, hosts: Collection[Host]) -> None:
+    cluster.network.filters.append(
+        lambda _, target, message: target.host in hosts and isinstance(message, WriteRecord)
+    )
+
+
+def heal_network(cluster: Cluster) -> None:
+    cluster.network.filters.clear()
+    cluster.network.partitions.clear()
+
+
+def write_manifest_to_one_node(cluster: Cluster, host: Host) -> int:
+    """Let the next manifest reach only host, and return its step."""
+    committed_step = cluster.get_committed_step()
+    drop_writes_to(cluster, [other for other in cluster.hosts if other is not host])
+
+    def get_accepted_step() -> int:
+        return get_step(cluster.checker.synced[host.disk.state.accepted])
+
+    cluster.run_until(lambda: get_accepted_step() > committed_step)
+    return get_accepted_step()
+
+
+def find_agent(cluster: Cluster, rank: int):
+    process_id = list(cluster.find_leader().machine.leader.group.assignments)[rank]
+    return cluster.network.nodes_by_id[process_id]
+
+
+def count_prepared_ranks(cluster: Cluster) -> int:
+    leader = cluster.find_leader()
+    group = leader and leader.machine.leader.group
+    return sum(bool(r.upload and r.upload.prepared) for r in group.reports) if group else 0
+
+
+def list_voter_names(cluster: Cluster) -> set[str]:
+    record = cluster.checker.newest
+    return {record.node_names[voter].removesuffix("-storage") for voter in record.voters}
+
+
+def has_full_redundancy(cluster: Cluster) -> bool:
+    disks = {host.disk.state.node_id: host.disk for host in cluster.list_hosts("storage")}
+    return all(
+        node_id in disks and fragment in disks[node_id].fragments
+        for stored in cluster.checker.live_objects.values()
+        for fragment, node_id in stored.list_fragments()
+    )
+
+
+def wait_until_repaired(cluster: Cluster) -> None:
+    """Wait until the voters are the existing storage nodes, and no fragment is missing."""
+    node_ids = {host.disk.state.node_id for host in cluster.list_hosts("storage")}
+    checker = cluster.checker
+    cluster.run_until(
+        lambda: (
+            set(checker.newest.voters) == node_ids
+            and not checker.newest.next_voters
+            and has_full_redundancy(cluster)
+        )
+    )
+
+
+def assert_no_commit(cluster: Cluster, seconds: float = LONG_WAIT_SECONDS) -> None:
+    version = cluster.checker.newest.version
+    cluster.run_for(seconds)
+    assert cluster.checker.newest.version == version

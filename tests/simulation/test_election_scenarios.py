@@ -1,0 +1,225 @@
+"""Elections, takeovers and old disks. The cluster checks every promise while it runs."""
+
+import pytest
+
+from stepmark.quorum.messages import StorageDirective
+from stepmark.quorum.proposer import Phase
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    assert_no_commit,
+    drop_writes_to,
+    heal_network,
+    list_voter_names,
+    start_cluster,
+    write_manifest_to_one_node,
+)
+
+
+def commit_on_a_and_b_then_roll_back_b(cluster):
+    a, b, c = cluster.list_hosts("storage")
+    image = b.disk.create_image()
+    drop_writes_to(cluster, [c])
+    cluster.run_until_step(8)
+    cluster.run_for(0.1)  # The agents hear of the commit.
+    cluster.cut_power(a, b, c, *cluster.list_hosts("coordinator"))
+    cluster.replace_disk(b, image)
+    heal_network(cluster)
+    return a
+
+
+def test_old_disk_image_cannot_hide_a_commit_from_an_election():
+    cluster = start_cluster(options={"data_fragments": 1})
+    a = commit_on_a_and_b_then_roll_back_b(cluster)
+    cluster.cut_power(*cluster.hosts)
+    cluster.start(*(host for host in cluster.hosts if host is not a))
+    assert_no_commit(cluster)
+    assert all(f"missing: {a.name}-storage" in s.message for s in cluster.list_statuses())
+    cluster.start(a)
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == 8
+
+
+def test_election_below_a_commit_that_agents_saw_is_refused():
+    cluster = start_cluster(options={"accept_bare_majority": True})
+    a = commit_on_a_and_b_then_roll_back_b(cluster)
+    cluster.start(*(host for host in cluster.hosts if host is not a))
+    assert_no_commit(cluster)
+    assert any("lack a commit that agents saw" in s.message for s in cluster.list_statuses())
+    cluster.start(a)
+    cluster.run_to_end()
+
+
+def test_promise_that_an_old_disk_image_forgot_is_not_counted():
+    cluster = start_cluster(step_count=60, options={"data_fragments": 1})
+    a, b, c = cluster.list_hosts("storage")
+    leader, candidate = cluster.list_nodes("coordinator")
+    old_b, node_c, delayed = b.processes["storage"], c.processes["storage"], []
+    image = b.disk.create_image()
+
+    def drop(source, target, message) -> bool:
+        if source is candidate and target is node_c and isinstance(message, StorageDirective):
+            delayed.append(message)
+        if source is leader and target in (old_b, node_c):
+            return isinstance(message, StorageDirective)
+        if target is leader:
+            return getattr(message, "promised_generation", 1) > 1
+        if target is candidate:
+            return source not in (old_b, node_c)
+        return source is candidate and target is not old_b
+
+    # B promises generation 2, and the candidate is paused with that promise in hand.
+    cluster.network.filters.append(drop)
+    reports = candidate.machine.registry.storage
+    cluster.run_until(lambda: reports[b.disk.state.node_id].promised_generation == 2)
+    candidate.pause()
+    # B forgets it, and the leader of generation 1 confirms B.
+    cluster.replace_disk(b, image)
+    cluster.start(b)
+    cluster.run_until(lambda: b.processes["storage"].machine.acceptor.confirmed)
+    # C promises too, and then A and B commit a record that C lacks.
+    cluster.network.deliver(candidate, node_c, delayed[0])
+    cluster.run_until(lambda: c.disk.state.promised_generation == 2)
+    cluster.run_until(lambda: cluster.checker.newest.version > c.disk.state.accepted)
+    leader.pause()
+    candidate.resume()
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    cluster.cut_power(a, *cluster.list_hosts("agent"))
+    heal_network(cluster)
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.start(*cluster.hosts)
+    leader.resume()
+    cluster.run_to_end()
+
+
+def test_empty_disks_do_not_vote():
+    cluster = start_cluster(storage_nodes=5)
+    a, b, c, d, e = cluster.list_hosts("storage")
+    drop_writes_to(cluster, [d, e])
+    cluster.run_until_step(8)
+    cluster.cut_power(*cluster.hosts)
+    cluster.replace_disk(b)
+    cluster.replace_disk(c)
+    heal_network(cluster)
+    cluster.start(*(host for host in cluster.hosts if host is not a))
+    assert_no_commit(cluster)
+    cluster.relaunch(accept_bare_majority=True)
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == 8
+
+
+def test_wiped_storage_is_not_read_as_a_new_job():
+    cluster = start_cluster()
+    for host in cluster.list_hosts("storage"):
+        cluster.replace_disk(host)
+    cluster.relaunch()
+    assert_no_commit(cluster)
+    assert {status.state for status in cluster.list_statuses()} == {"failed"}
+
+
+def test_commit_survives_a_power_loss_right_after_it_is_reported():
+    cluster = start_cluster()
+    for host in cluster.list_hosts("storage"):
+        host.disk.sync_seconds = 0.2
+    cluster.run_until_step(6)
+    committed_step = cluster.get_committed_step()
+    cluster.relaunch()
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == committed_step
+
+
+def test_manifest_on_a_minority_is_written_back_before_it_is_restored():
+    cluster = start_cluster()
+    a = cluster.list_hosts("storage")[0]
+    step = write_manifest_to_one_node(cluster, a)
+    cluster.crash(cluster.find_leader())
+    heal_network(cluster)
+    cluster.run_until(lambda: 2 in cluster.checker.start_steps)
+    assert cluster.checker.start_steps[2] == step
+    cluster.destroy(a)
+    cluster.run_to_end()
+
+
+def test_manifest_on_an_unreachable_minority_is_buried_for_good():
+    cluster = start_cluster(coordinators=3, options={"data_fragments": 1})
+    a = cluster.list_hosts("storage")[0]
+    write_manifest_to_one_node(cluster, a)
+    cluster.crash(cluster.find_leader())
+    heal_network(cluster)
+    cluster.partition([a])
+    cluster.run_until(lambda: 2 in cluster.checker.start_steps)
+    cluster.crash(cluster.find_leader())
+    heal_network(cluster)
+    cluster.run_to_end()
+    assert cluster.checker.start_steps == {1: 0, 2: 4, 3: 4}
+
+
+def test_majority_of_a_stale_member_list_elects_nobody():
+    cluster = start_cluster(step_count=90, options={"data_fragments": 1})
+    a, b, c = cluster.list_hosts("storage")
+    standby = cluster.list_hosts("coordinator")[1]
+    added = cluster.add_hosts([("storage",)] * 2)
+    cluster.partition([a, standby])
+    cluster.run_until(lambda: cluster.checker.newest.next_voters)
+    heal_network(cluster)
+    cluster.partition([a, standby], one_way=True)
+    cluster.run_until(lambda: not cluster.checker.newest.next_voters)
+    heal_network(cluster)
+    cluster.partition([a, b, standby])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert list_voter_names(cluster) == {host.name for host in (c, *added)}
+    heal_network(cluster)
+    cluster.run_to_end()
+    assert len(cluster.list_events("generation")) == 1
+
+
+def test_restarted_coordinator_does_not_win_the_same_generation_twice():
+    cluster = start_cluster(coordinators=1)
+    (host,), disks = cluster.list_hosts("coordinator"), cluster.list_hosts("storage")
+    cluster.crash(host.processes["coordinator"])
+    cluster.start(host)
+    cluster.run_until(lambda: all(h.disk.state.promised_generation == 2 for h in disks))
+    cluster.crash(host.processes["coordinator"])
+    cluster.start(host)
+    cluster.run_to_end()
+    assert [event["generation"] for event in cluster.list_events("generation")] == [1, 3]
+
+
+def test_standby_that_cannot_hear_the_leader_does_not_depose_it():
+    cluster = start_cluster(step_count=50)
+    first, second = cluster.list_hosts("coordinator")
+    cluster.network.partitions.append({(first, second), (second, first)})
+    cluster.run_to_end()
+    assert len(cluster.list_events("generation")) == 1
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_five_candidates_on_a_slow_lossy_network_do_not_duel_for_long(seed):
+    cluster = start_cluster(seed, coordinators=6, storage_nodes=4, step_count=16)
+    network = cluster.network
+    network.loss_probability, network.delay_probability, network.max_delay_seconds = 0.1, 1.0, 0.3
+    cluster.cut_power(cluster.find_leader().host)
+    cluster.run_until(lambda: cluster.checker.newest.version.generation > 1, LONG_WAIT_SECONDS)
+    cluster.run_to_end()
+    assert cluster.checker.newest.version.generation <= 6
+
+
+@pytest.mark.parametrize("fault", ["pause", "partition", "one_way_partition"])
+def test_old_leader_that_returns_with_a_pending_commit_changes_nothing(fault):
+    cluster = start_cluster(step_count=40)
+    old_leader = cluster.find_leader()
+    proposer = old_leader.machine.proposer
+    drop_writes_to(cluster, cluster.hosts)
+    cluster.run_until(lambda: proposer.pending)
+    heal_network(cluster)
+    if fault == "pause":
+        old_leader.pause()
+    else:
+        cluster.partition([old_leader.host], one_way=fault == "one_way_partition")
+    cluster.run_until_step(12)
+    old_leader.resume()
+    heal_network(cluster)
+    cluster.run_to_end()
+    assert proposer.phase is Phase.STANDBY
+    assert not old_leader.get_status().is_leader
+    assert cluster.checker.start_steps == {1: 0, 2: 4}

@@ -1,0 +1,87 @@
+"""A quick subset of the seed sweep, and proof that its checks can fail."""
+
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from tests.simulation import test_checkpoint_scenarios as checkpoints
+from tests.simulation import test_election_scenarios as elections
+from tests.simulation.checker import Violation
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.random_faults import FAULT_KINDS
+from tests.simulation.sweep import run_seed
+
+SEEDS_PER_TEST = 60
+CATCHING_SCENARIOS = {
+    "prefetch_cursor": (
+        checkpoints.test_restore_applies_the_batches_that_were_only_prefetched,
+        "exactly_once",
+    ),
+    "missing_part": (checkpoints.test_511_of_512_durable_parts_are_not_a_checkpoint, "complete"),
+    "no_fencing": (
+        checkpoints.test_paused_agent_that_wakes_after_a_restart_cannot_write_its_old_part,
+        "fencing",
+    ),
+    "no_write_back": (
+        elections.test_manifest_on_a_minority_is_written_back_before_it_is_restored,
+        "durable",
+    ),
+    "early_acknowledgement": (
+        elections.test_commit_survives_a_power_loss_right_after_it_is_reported,
+        "durable",
+    ),
+    "voting_empty_disk": (elections.test_empty_disks_do_not_vote, "newest"),
+    "no_unconfirmed_rule": (
+        elections.test_old_disk_image_cannot_hide_a_commit_from_an_election,
+        "newest",
+    ),
+    "no_probe_round": (
+        elections.test_promise_that_an_old_disk_image_forgot_is_not_counted,
+        "newest",
+    ),
+    "no_holder_confirmation": (
+        lambda: (
+            checkpoints.test_holder_that_fails_while_the_last_rank_uploads_aborts_the_checkpoint(
+                "wipe"
+            )
+        ),
+        "durable",
+    ),
+}
+
+
+@pytest.mark.parametrize("first_seed", range(0, 4 * SEEDS_PER_TEST, SEEDS_PER_TEST))
+def test_job_keeps_every_promise_and_finishes_under_random_faults(first_seed):
+    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    counts = Counter(event.name for result in results for event in result.events)
+    effects = ("disk_wiped", "disk_rolled_back", "host_destroyed", "abort", "rewrite", "membership")
+    assert [name for name in (*FAULT_KINDS, *effects) if not counts[name]] == []
+
+
+@pytest.mark.parametrize("bug", PLANTED_BUGS)
+def test_planted_bug_is_caught_by_its_scenario(bug):
+    scenario, check = CATCHING_SCENARIOS[bug]
+    with PLANTED_BUGS[bug](), pytest.raises(Violation) as raised:
+        scenario()
+    assert raised.value.check == check
+
+
+def test_failing_seed_replays_exactly_in_other_processes():
+    failures = (run_seed(seed, "no_fencing") for seed in range(200))
+    result = next(result for result in failures if result.error)
+    for hash_seed in ("1", "2"):
+        options = ["--replay", str(result.seed), "--plant", "no_fencing"]
+        replay = subprocess.run(
+            [sys.executable, "-m", "tests.simulation.sweep", *options],
+            cwd=Path(__file__).parents[2],
+            env={**os.environ, "PYTHONHASHSEED": hash_seed},
+            capture_output=True,
+            text=True,
+        )
+        assert replay.returncode == 1
+        assert replay.stdout.endswith(f"{result.error}\ndigest {result.compute_digest()}\n")
