@@ -4,12 +4,12 @@ from collections.abc import Collection, Mapping
 
 
 def describe_differences(
-    expected: Mapping[str, str], actual: Mapping[str, str], allowed_changes: Collection[str] = ()
+    expected: Mapping[str, str], actual: Mapping[str, str], allowed_changes: Collection[str] = (), is_overridable: bool = True
 ) -> str:
     """Return each difference by name, or an empty string if there is none."""
     return "; ".join(
-        f"{name} is {actual.get(name, 'unset')}, expected {expected.get(name, 'unset')} "
-        f"(--allow-change {name} accepts this)"
+        f"{name} is {actual.get(name, 'unset')}, expected {expected.get(name, 'unset')}"
+        + (f" (--allow-change {name} accepts this)" if is_overridable else "")
         for name in sorted(expected.keys() | actual.keys())
         if expected.get(name) != actual.get(name) and name not in allowed_changes
     )

@@ -1,5 +1,6 @@
 """Entry point of the worker process. Its only argument is the descriptor of the agent's socket."""
 
+import faulthandler
 import gc
 import os
 import signal
@@ -35,6 +36,7 @@ MAX_ERROR_CHARACTERS = 8000
 
 def main() -> None:
     bind_to_parent()
+    faulthandler.enable()  # A crash in native code leaves a traceback in the rank's log.
     agent_pid = os.getppid()
     signal.signal(signal.SIGTERM, lambda *_: os.kill(agent_pid, signal.SIGTERM))
     resources = _create_resources(socket.socket(fileno=int(sys.argv[1])))

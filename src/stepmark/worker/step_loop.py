@@ -103,6 +103,7 @@ class StepLoop(Generic[BatchT]):
         )
         fingerprint = self._source.get_fingerprint()
         session.step_count = self._source.get_step_count()
+        self._compare_with_first_rank({**fingerprint, "step count": str(session.step_count)})
         if assignment.start_step is not None and (
             differences := describe_differences(
                 assignment.input_fingerprint, fingerprint, config.job.allowed_changes
@@ -115,6 +116,15 @@ class StepLoop(Generic[BatchT]):
                 differences += f"; {changes}"
             raise MismatchError(f"the loader differs from the checkpoint's: {differences}")
         return fingerprint
+
+    def _compare_with_first_rank(self, settings: dict[str, str]) -> None:
+        """Ranks with different step counts would wait for each other until a timeout."""
+        session = self._session
+        expected, _ = session.run_collective(
+            lambda g, step, bits: g.broadcast(settings, 0, step, bits)
+        )
+        if differences := describe_differences(expected, settings, is_overridable=False):
+            raise MismatchError(f"the loader differs from rank 0's: {differences}")
 
     def _report_progress(self, label: str, done: int, total: int) -> None:
         self._session.check_fence()

@@ -8,8 +8,10 @@ import numpy as np
 import stepmark
 
 
-def create_loader():
-    return stepmark.Loader(stepmark.GeneratedDataset(lambda ids: ids, record_count=12), 1)
+def create_loader(epochs=1):
+    return stepmark.Loader(
+        stepmark.GeneratedDataset(lambda ids: ids, record_count=12), 1, epochs=epochs
+    )
 
 
 def catch_misuse(worker):
@@ -81,3 +83,8 @@ def finish_on_one_rank(worker):
         worker.all_reduce(1)
         if worker.rank:
             worker.finish()
+
+
+def mismatch_step_counts(worker):
+    for _ in worker.steps({}, create_loader(epochs=1 + worker.rank)):
+        pass

@@ -115,6 +115,7 @@ def test_misuse_raises_at_the_call(job):
         ("omit_loop", 1, "without calling worker.steps()"),
         ("mismatch_collectives", 2, "ranks must make the same collective calls"),
         ("mismatch_shapes", 2, "(3,)"),
+        ("mismatch_step_counts", 2, "differs from rank 0's: step count is 12, expected 6"),
         ("finish_on_one_rank", 2, "worker.finish()"),
     ],
 )
@@ -122,7 +123,7 @@ def test_misuse_stops_the_job_with_nothing_committed(job, function, workers, exp
     job.run(target=f"misuse_jobs.py:{function}", workers=workers, checkpoint_steps=50, exit_code=1)
     status = job.cluster.get_status()
     assert (status.state, status.committed_step) == ("failed", 0)
-    assert expected in status.message.rpartition("UsageError: ")[2]
+    assert expected in status.message.rpartition("Error: ")[2]
 
 
 def test_replay_check_in_process_blocks_until_overridden(job):
