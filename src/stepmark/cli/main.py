@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from stepmark.cli import benchmark, inspect, operate, run
+from stepmark.cli import benchmark, inspect, operate, run, tools
 from stepmark.cli.display import escape_controls
 from stepmark.errors import StepmarkError, UsageError
 
@@ -13,6 +13,7 @@ app = typer.Typer(
     no_args_is_help=True,
     add_completion=False,
     pretty_exceptions_enable=False,
+    rich_markup_mode=None,  # Rich's help tables truncate option names at 80 columns.
 )
 COMMANDS = {
     "run": run.run_local_job,
@@ -26,6 +27,11 @@ COMMANDS = {
     "drain": operate.drain_machine,
     "pin": operate.pin_checkpoint,
     "rollback": operate.roll_back,
+    "export": tools.export_checkpoint,
+    "archive": tools.archive_checkpoint,
+    "metrics": tools.serve_metrics,
+    "report": tools.write_report,
+    "check": tools.check_job,
     **benchmark.COMMANDS,
 }
 for name, command in COMMANDS.items():

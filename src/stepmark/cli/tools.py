@@ -1,0 +1,149 @@
+"""The commands that export, monitor and check a job. Each imports its own heavy modules."""
+
+import sys
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Exit, Option
+
+from stepmark.cli.display import ProgressDisplay, escape_controls
+from stepmark.cli.options import MAX_WORKERS, open_job, use_options
+from stepmark.cli.run import TARGET_HELP, Arguments
+from stepmark.errors import UsageError
+from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
+from stepmark.protocol.control import JobStatus
+from stepmark.protocol.text import join_names
+from stepmark.reader.job import Job
+
+Destination = Annotated[
+    str, Argument(help="A directory or an fsspec URL, such as s3://bucket/run.")
+]
+Step = Annotated[int | None, Option(min=0, help="A retained checkpoint. Default: the newest.")]
+Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier copy.")]
+
+
+@use_options(job=open_job)
+def export_checkpoint(
+    job: Job,
+    destination: Destination,
+    step: Step = None,
+    rank: Annotated[int | None, Option(min=0, help="Only this rank.")] = None,
+    overwrite: Overwrite = False,
+) -> None:
+    """Write a checkpoint as one safetensors file per rank, with the output up to its step."""
+    from stepmark.export import safetensors_writer
+    from stepmark.export.checkpoint_reader import CheckpointReader
+
+    reader = CheckpointReader(job, step)
+    manifest = safetensors_writer.export_checkpoint(reader, destination, rank, overwrite)
+    ranks = f"{len(manifest.ranks)} of {manifest.workers} ranks"
+    print(escape_controls(f"exported step {manifest.step} ({ranks}) to {destination}"))
+
+
+@use_options(job=open_job)
+def archive_checkpoint(
+    job: Job, destination: Destination, step: Step = None, overwrite: Overwrite = False
+) -> None:
+    """Copy a checkpoint and its output off the cluster, to resume with --from-archive."""
+    from stepmark.export import archive_writer
+    from stepmark.export.checkpoint_reader import CheckpointReader
+
+    reader = CheckpointReader(job, step)
+    archive_writer.archive_checkpoint(reader, destination, overwrite)
+    print(escape_controls(f"archived step {reader.checkpoint.step} to {destination}"))
+
+
+@use_options(job=open_job)
+def serve_metrics(
+    job: Job,
+    run_dir: Path | None,
+    port: Annotated[
+        int | None, Option(min=0, max=65535, help="Serve on this port. Default: print once.")
+    ] = None,
+    bind: Annotated[str, Option(help="The interface to listen on.")] = "127.0.0.1",
+) -> None:
+    """Print the job's Prometheus metrics, or serve them over HTTP until interrupted."""
+    from prometheus_client import generate_latest, start_http_server
+
+    from stepmark.monitoring.metrics import create_registry
+
+    def get_status() -> JobStatus:
+        if run_dir is None:
+            return job.get_status()
+        with closing(Job.open_directory(run_dir)) as current:  # Each launch has new ports.
+            return current.get_status()
+
+    if port is None:
+        status = job.get_status()
+        sys.stdout.buffer.write(generate_latest(create_registry(lambda: status)))
+        return
+    try:
+        server, thread = start_http_server(port, bind, create_registry(get_status))
+    except OSError as error:
+        raise UsageError(f"cannot listen on {bind}:{port}: {error}") from error
+    print(f"serving metrics at http://{bind}:{server.server_port}/metrics", flush=True)
+    thread.join()
+
+
+def write_report(
+    output: Annotated[Path, Option(dir_okay=False, help="The HTML file to write.")],
+    run_dir: Annotated[Path | None, Option("--dir", help="The run directory.")] = None,
+    events: Annotated[
+        list[Path] | None, Option(help="The event log of another coordinator. Repeatable.")
+    ] = None,
+    more_events: Annotated[list[Path] | None, Argument(hidden=True)] = None,
+) -> None:
+    """Write an HTML page with a timeline of steps, commits and failures, and the lost time."""
+    from stepmark.monitoring.events import read_events
+    from stepmark.monitoring.report import render_report
+    from stepmark.monitoring.timeline import build_timeline
+
+    paths = [*(events or ()), *(more_events or ())]  # `--events logs/*` gives several values.
+    # The run directory of a machine whose coordinator never led has no event log.
+    if run_dir and (not paths or not run_dir.is_dir() or (run_dir / EVENT_LOG_NAME).exists()):
+        paths.append(run_dir / EVENT_LOG_NAME)
+    if not paths:
+        raise UsageError("pass --dir, --events or both")
+    if output.resolve() in map(Path.resolve, paths):
+        raise UsageError(f"--output {output} is one of the event logs")
+    entries, invalid_line_count = read_events(paths)
+    timeline = build_timeline(entries)
+    if not timeline.launch_count:
+        raise UsageError(f"no event in {join_names(paths)} shows a job that has started")
+    name = (run_dir or paths[0]).resolve().name
+    page = render_report(timeline, name, invalid_line_count)
+    output.write_bytes(page.encode(errors="replace"))
+    print(escape_controls(f"wrote {output}"))
+
+
+def check_job(
+    target: Annotated[str, Argument(help=TARGET_HELP)],
+    workers: Annotated[int, Option(min=1, max=MAX_WORKERS, help="Number of ranks.")],
+    args: Arguments = None,
+    steps: Annotated[
+        int | None, Option(min=4, help="Stop each run after this many steps. Default: all.")
+    ] = None,
+    seed: Annotated[int, Option(help="Selects the steps and ranks of the faults.")] = 0,
+    directory: Annotated[
+        Path | None,
+        Option("--dir", file_okay=False, help="Keep the runs here. Default: delete them."),
+    ] = None,
+) -> None:
+    """Run a job without and with injected faults, and report the first difference."""
+    import tempfile
+
+    from stepmark.divergence.check import JobCheck
+
+    if directory and directory.exists() and any(directory.iterdir()):
+        raise UsageError(f"--dir {directory} is not empty")
+    job = JobConfig(target=target, args=tuple(args or ()), workers=workers)
+    with ExitStack() as resources:
+        if directory is None:
+            directory = Path(
+                resources.enter_context(tempfile.TemporaryDirectory(".stepmark-check"))
+            )
+        display = resources.enter_context(ProgressDisplay())
+        result = JobCheck(directory, job, steps, seed, display).run_check()
+    print(escape_controls("\n".join(result.lines)))
+    raise Exit(0 if result.has_passed else 1)

@@ -1,0 +1,1 @@
+"""Compares runs of the user's job with and without injected faults."""

@@ -1,0 +1,1 @@
+"""Copies a checkpoint off the cluster: as safetensors, or as an archive to resume from."""

@@ -1,0 +1,74 @@
+"""Writes a checkpoint and its output in the archive format of parts/archive.py."""
+
+import re
+import threading
+from typing import Literal
+
+from msgspec.structs import replace
+
+from stepmark.export.checkpoint_reader import CheckpointReader
+from stepmark.export.destination import open_destination
+from stepmark.parts.archive import OBJECT_DIRECTORY, RECORD_NAME, get_object_name
+from stepmark.parts.blocks import BlockView, combine_digests
+from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.record import ObjectKey, OutputSegment, Part, Record, StoredObject
+
+_DIGEST_PATTERN = re.compile(r"[0-9a-f]{32}")
+
+
+def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> Record:
+    """An earlier archive at url stays usable until the new record replaces its record."""
+    with reader.hold_lease():
+        directory = open_destination(url, overwrite)
+        copies = reader.map_ranks(_RankArchiver(reader, directory).copy_rank, reader.list_ranks())
+    source = reader.record
+    record = Record(
+        job_id=source.job_id,
+        version=source.version,
+        world_size=source.world_size,
+        voters=(),
+        checkpoints=(replace(reader.checkpoint, parts=tuple(part for part, _ in copies)),),
+        outputs={rank: segments for rank, (_, segments) in enumerate(copies) if segments},
+        environment=source.environment,
+        input_fingerprint=source.input_fingerprint,
+        outcome=source.outcome if source.outcome and source.outcome.blocking else None,
+    )
+    directory.write(RECORD_NAME, encode_envelope(record))
+    if overwrite:
+        digests = {stored.digest.hex() for stored in record.iterate_objects()}
+        for name in directory.list_sizes(OBJECT_DIRECTORY).keys() - digests:
+            if _DIGEST_PATTERN.fullmatch(name.removesuffix(PARTIAL_SUFFIX)):
+                directory.delete(f"{OBJECT_DIRECTORY}/{name}")
+    return record
+
+
+class _RankArchiver:
+    def __init__(self, reader: CheckpointReader, directory: ExternalDirectory) -> None:
+        self._reader = reader
+        self._directory = directory
+        self._claimed_digests: set[bytes] = set()
+        self._lock = threading.Lock()
+
+    def copy_rank(self, rank: int) -> tuple[Part, tuple[OutputSegment, ...]]:
+        """A part is stored whole, with its delta applied."""
+        base = self._store_object(self._reader.read_part(rank), 0, rank, "part")
+        segments, offset = [], 0
+        for index, data in enumerate(self._reader.iterate_output(rank)):
+            stored = self._store_object(data, index, rank, "output")
+            segments.append(OutputSegment(offset, stored.size, stored))
+            offset += stored.size
+        part = replace(self._reader.checkpoint.parts[rank], base=base, delta=None)
+        return replace(part, changed_blocks=b""), tuple(segments)
+
+    def _store_object(
+        self, data: memoryview, index: int, rank: int, kind: Literal["part", "output"]
+    ) -> StoredObject:
+        digest = combine_digests(BlockView(data).compute_block_digests())
+        stored = StoredObject(ObjectKey(0, index, rank, kind), len(data), digest, 1, ())
+        with self._lock:  # Ranks with equal output share a file, which only one may write.
+            is_new = digest not in self._claimed_digests
+            self._claimed_digests.add(digest)
+        if is_new:
+            self._directory.write(get_object_name(stored), data)
+        return stored

@@ -1,0 +1,96 @@
+"""Reads one checkpoint from several threads while its job may go on committing."""
+
+import os
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from typing import TypeVar
+
+from rich.console import Console
+from rich.progress import track
+
+from stepmark.errors import StepmarkError
+from stepmark.protocol.control import Command
+from stepmark.reader.job import CommittedView, Job
+
+LEASE_RENEWAL_SECONDS = 1.0
+MAX_THREADS = 8
+COPIES_PER_RANK = 3
+"""A rank in progress holds its part, the decoded state and the encoded file."""
+MAX_MEMORY_BYTES = 4 << 30
+ResultT = TypeVar("ResultT")
+
+
+class CheckpointReader:
+    def __init__(self, job: Job, step: int | None) -> None:
+        view = job.get_view()
+        self.record = view.record
+        self.checkpoint = view.find_checkpoint(step)
+        self._job = job
+
+    def list_ranks(self, rank: int | None = None) -> Sequence[int]:
+        if rank is None:
+            return range(len(self.checkpoint.parts))
+        self._job.get_view().check_rank(rank)
+        return [rank]
+
+    def read_part(self, rank: int) -> memoryview:
+        def read(view: CommittedView) -> memoryview:
+            self._check_retained(view)
+            return view.read_part(rank, self.checkpoint.step)
+
+        return self._job.read(read)
+
+    def iterate_output(self, rank: int) -> Iterator[memoryview]:
+        return self._job.iterate_output(rank, self.checkpoint.parts[rank].output_size)
+
+    def map_ranks(self, copy_rank: Callable[[int], ResultT], ranks: Sequence[int]) -> list[ResultT]:
+        """Call copy_rank in as many threads as fit in memory."""
+        console = Console(stderr=True)
+        with ThreadPoolExecutor(self._choose_thread_count()) as executor:
+            pending = executor.map(copy_rank, ranks)
+            is_hidden = not console.is_terminal
+            results = list(
+                track(
+                    pending, "ranks", len(ranks), console=console, transient=True, disable=is_hidden
+                )
+            )
+        # After a rollback, the output that was read could be that of another history.
+        self._check_retained(self._job.get_view())
+        return results
+
+    @contextmanager
+    def hold_lease(self) -> Iterator[None]:
+        """Retain the checkpoint. Unlike a pin, a lease expires if this process is killed."""
+        is_done = threading.Event()
+
+        def renew() -> None:
+            with suppress(StepmarkError):  # A failover; the next renewal reaches the new leader.
+                self._job.get_status([Command("lease", self.checkpoint.step)])
+
+        def keep_renewing() -> None:
+            while not is_done.wait(LEASE_RENEWAL_SECONDS):
+                renew()
+
+        renew()
+        thread = threading.Thread(target=keep_renewing, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            is_done.set()
+            thread.join()
+
+    def _choose_thread_count(self) -> int:
+        machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        rank_bytes = COPIES_PER_RANK * max(part.size for part in self.checkpoint.parts)
+        return max(1, min(MAX_THREADS, min(MAX_MEMORY_BYTES, machine_bytes // 4) // rank_bytes))
+
+    def _check_retained(self, view: CommittedView) -> None:
+        step, generation = self.checkpoint.step, self.checkpoint.generation
+        if not any((c.step, c.generation) == (step, generation) for c in view.record.checkpoints):
+            raise StepmarkError(
+                f"the job retired the checkpoint of step {step} while it was being read; "
+                "run the command again, or first retain a checkpoint with `stepmark pin`"
+            )

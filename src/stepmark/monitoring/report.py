@@ -1,0 +1,173 @@
+"""Renders a timeline as one HTML page that needs no network and no script."""
+
+import datetime
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from html import escape
+from importlib.resources import files
+
+from rich import filesize
+
+from stepmark.monitoring.chart import draw_timeline
+from stepmark.monitoring.timeline import Interruption, Timeline
+
+MAX_LISTED_INTERRUPTIONS = 100
+MAX_LISTED_ABORT_REASONS = 10
+MAX_MESSAGE_CHARACTERS = 4000
+_SUMMARY_CHARACTERS = 140
+_CAUSE_LABELS = {"lost": "lost node", "exit": "worker exit", "coordinator": "coordinator failover"}
+_LOSS_COLUMNS = ("Detection", "Recovery", "Repeated steps", "Lost")
+
+
+def render_report(timeline: Timeline, name: str, invalid_line_count: int) -> str:
+    note = f"Started {_format_time(timeline.start_unix_time)} UTC with {timeline.workers} workers."
+    if invalid_line_count:
+        note += f" Torn or invalid lines ignored: {invalid_line_count}."
+    sections = {
+        "Timeline": draw_timeline(timeline)
+        + "<p>No steps ran in the shaded periods. Downtime between launches is left out.</p>",
+        "Lost time by cause": _render_losses(timeline),
+        "Checkpoints": _render_checkpoints(timeline),
+        "Interruptions": _render_interruptions(timeline.interruptions),
+    }
+    body = "".join(f"<h2>{title}</h2><section>{s}</section>\n" for title, s in sections.items())
+    return f"""<!doctype html>
+<html lang="en"><head><meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<title>Stepmark report: {escape(name)}</title>
+<style>{files(__package__).joinpath("report.css").read_text()}</style></head>
+<body><h1>Stepmark report: {escape(name)}</h1><p>{note}</p>
+{_render_summary(timeline)}{_render_message(timeline.message)}
+{body}</body></html>
+"""
+
+
+def _render_summary(timeline: Timeline) -> str:
+    figures = {
+        "Outcome": timeline.state or "none yet",
+        "Last commit": f"step {timeline.commits[-1][1].step:,}" if timeline.commits else "none",
+        "Active time": _format_seconds(timeline.active_seconds),
+        "Lost time": _format_share(timeline.get_lost_seconds(), timeline),
+        "Commits": f"{len(timeline.commits):,}",
+        "Failures": f"{len(timeline.failures):,}",
+        "Launches": f"{timeline.launch_count:,}",
+    }
+    items = (f"<div><dt>{k}</dt><dd>{escape(value)}</dd></div>" for k, value in figures.items())
+    return f"<dl>{''.join(items)}</dl>"
+
+
+def _render_losses(timeline: Timeline) -> str:
+    def render_cause(cause: str, count: object, cells: list[str], seconds: float) -> str:
+        total = [_format_seconds(seconds), _format_share(seconds, timeline)]
+        return _render_row([_CAUSE_LABELS.get(cause, cause), count, *cells, *total])
+
+    startup, *interruptions = timeline.interruptions
+    by_cause: defaultdict[str, list[Interruption]] = defaultdict(list)
+    for interruption in interruptions:
+        by_cause[interruption.cause].append(interruption)
+    totals = {c: sum(i.get_lost_seconds() for i in items) for c, items in by_cause.items()}
+    commit_count = f"{len(timeline.commits):,}"
+    rows = [render_cause("checkpoints", commit_count, [""] * 3, timeline.checkpoint_seconds)]
+    for cause in sorted(totals, key=totals.__getitem__, reverse=True):
+        items = by_cause[cause]
+        rows.append(render_cause(cause, len(items), _format_losses(items), totals[cause]))
+    rows.append(
+        render_cause("Total", "", _format_losses(interruptions), timeline.get_lost_seconds())
+    )
+    return _render_table(("Cause", "Count", *_LOSS_COLUMNS, "Of active time"), rows) + (
+        f"<p>Not counted as lost: {_format_seconds(timeline.useful_seconds)} of useful steps, "
+        f"{_format_seconds(startup.get_lost_seconds())} of startup, and "
+        f"{_format_seconds(timeline.downtime_seconds)} of downtime between launches.</p>"
+    )
+
+
+def _render_checkpoints(timeline: Timeline) -> str:
+    commits = [event for _, event in timeline.commits]
+    if not commits:
+        return "<p>No checkpoint was committed.</p>" + _render_aborts(timeline)
+    series = {
+        "Snapshot pause": ([c.pause_seconds for c in commits], _format_seconds),
+        "Commit latency": ([c.commit_latency_seconds for c in commits], _format_seconds),
+        "Size": ([float(c.part_bytes) for c in commits], lambda size: filesize.decimal(int(size))),
+    }
+    rows = [
+        _render_row([name, *map(format_value, (min(v), statistics.median(v), max(v)))])
+        for name, (v, format_value) in series.items()
+    ]
+    table = _render_table(("Per commit", "Minimum", "Median", "Maximum"), rows)
+    return table + _render_aborts(timeline)
+
+
+def _render_aborts(timeline: Timeline) -> str:
+    if not timeline.aborts:
+        return ""
+    reasons = Counter(event.message for _, event in timeline.aborts)
+    return f"<p>Aborted attempts: {len(timeline.aborts):,}. Most frequent reasons:</p>" + "".join(
+        _render_message(f"{count} x {message}")
+        for message, count in reasons.most_common(MAX_LISTED_ABORT_REASONS)
+    )
+
+
+def _render_interruptions(interruptions: list[Interruption]) -> str:
+    by_loss = sorted(interruptions, key=Interruption.get_lost_seconds, reverse=True)
+    rows = []
+    for item in sorted(by_loss[:MAX_LISTED_INTERRUPTIONS], key=lambda item: item.start_time):
+        cause = _CAUSE_LABELS.get(item.cause, item.cause)
+        cells = [_format_time(item.unix_time), cause, item.generation, f"{item.step:,}"]
+        lost = _format_seconds(item.get_lost_seconds())
+        rows.append(_render_row([*cells, *_format_losses([item]), lost]))
+        if message := _render_message("\n".join(item.messages)):
+            rows.append(f'<tr class="detail"><td colspan="8">{message}</td></tr>')
+    table = _render_table(("Time (UTC)", "Cause", "Generation", "Step", *_LOSS_COLUMNS), rows)
+    if len(interruptions) <= MAX_LISTED_INTERRUPTIONS:
+        return table
+    return f"<p>The {MAX_LISTED_INTERRUPTIONS} longest of {len(interruptions):,}.</p>{table}"
+
+
+def _render_message(message: str) -> str:
+    """A long message is folded. It keeps both ends, because a traceback ends with its error."""
+    if len(message) > MAX_MESSAGE_CHARACTERS:
+        half = MAX_MESSAGE_CHARACTERS // 2
+        message = f"{message[:half]}\n[truncated; see the event log]\n{message[-half:]}"
+    lines = message.strip().splitlines()
+    if not lines:
+        return ""
+    text = f"<pre>{escape(message)}</pre>"
+    if len(lines) == 1 and len(message) <= _SUMMARY_CHARACTERS:
+        return text
+    return f"<details><summary>{escape(lines[-1][:_SUMMARY_CHARACTERS])}</summary>{text}</details>"
+
+
+def _render_table(columns: Sequence[str], rows: Iterable[str]) -> str:
+    return f"<table><thead>{_render_row(columns, 'th')}</thead>{''.join(rows)}</table>"
+
+
+def _render_row(cells: Iterable[object], tag: str = "td") -> str:
+    return f"<tr>{''.join(f'<{tag}>{escape(str(cell))}</{tag}>' for cell in cells)}</tr>\n"
+
+
+def _format_losses(items: list[Interruption]) -> list[str]:
+    repeated = _format_seconds(sum(item.repeated_seconds for item in items))
+    return [
+        _format_seconds(sum(item.detection_seconds for item in items)),
+        _format_seconds(sum(item.recovery_seconds for item in items)),
+        f"{repeated} ({sum(item.repeated_steps for item in items):,})",
+    ]
+
+
+def _format_seconds(seconds: float) -> str:
+    if seconds < 0.999:
+        return f"{seconds * 1000:.3g} ms" if seconds >= 1e-5 else "0 s"
+    if seconds < 120:
+        return f"{seconds:.1f} s"
+    return f"{seconds / 60:.1f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
+
+
+def _format_share(seconds: float, timeline: Timeline) -> str:
+    return f"{seconds / (timeline.active_seconds or 1):.2%}"
+
+
+def _format_time(unix_time: float) -> str:
+    return f"{datetime.datetime.fromtimestamp(unix_time, datetime.UTC):%F %T}"

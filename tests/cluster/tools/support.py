@@ -1,0 +1,81 @@
+import json
+import os
+import shutil
+import socket
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors
+import safetensors.numpy
+import xxhash
+
+from stepmark.state import flatten_state
+from tests.cluster.harness import Cluster, run_command
+from tests.cluster.tools import counting_job
+
+TARGET = f"{counting_job.__file__}:train"
+WORKERS = 3
+STEP_COUNT = 40
+ARGUMENTS = (STEP_COUNT, 0)
+OPTIONS = {"workers": WORKERS, "storage_nodes": 3, "checkpoint_steps": 2}
+
+
+@pytest.fixture(scope="session")
+def finished_run_dir(tmp_path_factory):
+    """A finished counting job with all its checkpoints. Tests must not change it."""
+    run_dir = tmp_path_factory.getbasetemp() / "finished-counting-job"
+    if not (run_dir / "ready").exists():  # Each importing module defines the fixture anew.
+        cluster = Cluster(run_dir)
+        try:
+            cluster.run(TARGET, *ARGUMENTS, **OPTIONS | {"storage_nodes": 5}, keep_checkpoints=100)
+        finally:
+            cluster.kill()
+        (run_dir / "ready").touch()
+    return run_dir
+
+
+def list_steps(run_dir):
+    rows = json.loads(run_command("checkpoints", "--dir", run_dir, "--json").stdout)
+    return [row["step"] for row in rows]
+
+
+def assert_expected_state(state, rank, step):
+    expected = counting_job.compute_state(rank, WORKERS, step)
+    np.testing.assert_equal(flatten_state(state), flatten_state(expected))
+
+
+def assert_expected_export(directory, ranks=range(WORKERS)):
+    """Return the exported step."""
+    manifest = json.loads((directory / "manifest.json").read_text())
+    step, names = manifest["step"], {"manifest.json"}
+    assert [entry["rank"] for entry in manifest["ranks"]] == list(ranks)
+    for entry in manifest["ranks"]:
+        for file in filter(None, (entry["state"], entry["output"])):
+            data = (directory / file["name"]).read_bytes()
+            assert (len(data), xxhash.xxh3_64_hexdigest(data)) == (file["size"], file["xxh3_64"])
+            names.add(file["name"])
+        path = directory / entry["state"]["name"]
+        with safetensors.safe_open(path, "numpy") as file:
+            leaves = {name: json.loads(text) for name, text in file.metadata().items()}
+        expected = counting_job.compute_state(entry["rank"], WORKERS, step)
+        np.testing.assert_equal(leaves | safetensors.numpy.load_file(path), flatten_state(expected))
+        output = (directory / entry["output"]["name"]).read_bytes() if entry["output"] else b""
+        assert output == counting_job.compute_output(entry["rank"], step)
+    assert {path.name for path in directory.iterdir()} == names
+    return step
+
+
+def copy_directory(source, destination):
+    return Path(shutil.copytree(source, destination))
+
+
+def allocate_port_ranges(count, length):
+    """Return the first ports of free ranges, below those that the kernel hands out."""
+    for start in range(10_000 + os.getpid() % 200 * 100, 32_000, 100):
+        with suppress(OSError), ExitStack() as stack:
+            for port in range(start, start + count * length):
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            return range(start, start + count * length, length)
+    pytest.fail("no range of loopback ports is free")

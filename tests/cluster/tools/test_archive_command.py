@@ -1,0 +1,134 @@
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+import stepmark
+from stepmark.parts.archive import get_object_name, read_archive_record
+from tests.cluster.harness import COMMAND, TIMEOUT_SECONDS, run_command, wait_until
+from tests.cluster.tools import counting_job
+from tests.cluster.tools.support import (
+    ARGUMENTS,
+    OPTIONS,
+    STEP_COUNT,
+    TARGET,
+    WORKERS,
+    allocate_port_ranges,
+    assert_expected_export,
+    assert_expected_state,
+    copy_directory,
+    list_steps,
+)
+from tests.cluster.tools.support import finished_run_dir as finished_run_dir
+
+EXPECTED_OUTPUT = b"".join(counting_job.compute_output(r, STEP_COUNT) for r in range(WORKERS))
+
+
+@pytest.fixture(scope="module")
+def archive(finished_run_dir, tmp_path_factory):
+    """An archive of a middle step that has replaced one of the last step."""
+    directory, steps = tmp_path_factory.mktemp("archive"), list_steps(finished_run_dir)
+    command = ("archive", directory, "--dir", finished_run_dir)
+    run_command(*command)
+    assert run_command(*command, check=False).returncode == 2
+    run_command(*command, "--step", steps[len(steps) // 2], "--overwrite")
+    return directory
+
+
+def test_overwritten_archive_holds_only_the_new_objects(archive):
+    names = set(map(get_object_name, read_archive_record(str(archive)).iterate_objects()))
+    assert {str(path.relative_to(archive)) for path in archive.glob("objects/*")} == names
+
+
+def test_archive_resumes_on_fewer_machines_with_the_same_bits(archive, tmp_path):
+    """The job had five storage nodes. Now it has three machines, two of them with agents."""
+    token_file = tmp_path / "token"
+    token_file.write_text("a token for this test")
+    ports = allocate_port_ranges(3, 4)
+    shared = [
+        *("--workers", WORKERS, "--from-archive", archive, "--token-file", token_file),
+        *("--host", "127.0.0.1", "--bind", "127.0.0.1", "--join", f"127.0.0.1:{ports[0]}"),
+    ]
+    with ExitStack() as stack:
+        machines = []
+        for index, agent_count in enumerate((2, 1, 0)):
+            own = ("--dir", tmp_path / f"machine-{index}", "--port", ports[index])
+            arguments = ["node", TARGET, *shared, *own, "--agents", agent_count, "--keep-serving"]
+            machines.append(subprocess.Popen([*COMMAND, *map(str, [*arguments, "--", *ARGUMENTS])]))
+            stack.callback(machines[-1].wait, TIMEOUT_SECONDS)
+            stack.callback(machines[-1].kill)
+        join = ("--join", f"127.0.0.1:{ports[0]}", "--token-file", token_file)
+
+        def has_finished():
+            assert all(machine.poll() is None for machine in machines)
+            return run_command("status", *join, check=False).stdout.startswith(b"finished")
+
+        wait_until(has_finished)
+        run_command("export", tmp_path / "export", *join)
+    assert assert_expected_export(tmp_path / "export") == STEP_COUNT
+    assert b'"step":0' not in (tmp_path / "machine-0" / "events.jsonl").read_bytes()
+
+
+def delete_record(directory, _):
+    (directory / "record").unlink()
+
+
+def corrupt_record(directory, _):
+    flip_byte(directory, directory / "record")
+
+
+def delete_object(_, path):
+    path.unlink()
+
+
+def truncate_object(_, path):
+    path.write_bytes(path.read_bytes()[:-1])
+
+
+def flip_byte(_, path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (delete_record, "is not a complete archive"),
+        (corrupt_record, "does not match its checksum"),
+        (delete_object, "is missing"),
+        (truncate_object, "bytes, expected"),
+    ],
+)
+def test_incomplete_archive_is_refused_before_a_job_exists(
+    archive, cluster, tmp_path, damage, message
+):
+    damaged = copy_directory(archive, tmp_path / "damaged")
+    damage(damaged, min(damaged.glob("objects/*")))
+    exit_code = 2 if damage is delete_record else 1
+    cluster.run(TARGET, *ARGUMENTS, **OPTIONS, from_archive=damaged, exit_code=exit_code)
+    assert message in cluster.read_log() and "Traceback" not in cluster.read_log()
+    assert not (cluster.run_dir / "created").exists()
+
+
+def test_corrupt_object_fails_the_import_until_it_is_restored(archive, cluster, tmp_path):
+    damaged = copy_directory(archive, tmp_path / "damaged")
+    path = min(damaged.glob("objects/*"))
+    flip_byte(damaged, path)
+    options = {**OPTIONS, "from_archive": damaged}
+    cluster.run(TARGET, *ARGUMENTS, **options, exit_code=1)
+    assert path.name in cluster.read_log() and "does not match its digest" in cluster.read_log()
+    assert not cluster.read_events("running")
+
+    flip_byte(damaged, path)
+    cluster.run(TARGET, *ARGUMENTS, **options)
+    archived_step = read_archive_record(str(archive)).checkpoints[0].step
+    assert 0 < cluster.read_events("running")[0]["step"] == archived_step < STEP_COUNT
+    assert cluster.read_output() == EXPECTED_OUTPUT
+    for rank in range(WORKERS):
+        assert_expected_state(stepmark.load_state(cluster.run_dir, rank), rank, STEP_COUNT)
+
+
+def test_archive_refuses_another_worker_count(archive, cluster):
+    cluster.run(TARGET, *ARGUMENTS, **OPTIONS | {"workers": 2}, from_archive=archive, exit_code=1)
+    assert f"a worker count of {WORKERS}" in cluster.read_log()
