@@ -2,15 +2,20 @@
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.coding import Code
 from stepmark.parts.download import allocate_buffer, describe_object, read_fragment
+from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.upload import ROUND_BYTES, Transfer
+from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import StoredObject
-from stepmark.reader.job import CommittedView, Job
+from stepmark.reader.job import READ_TIMEOUT_SECONDS, CommittedView, Job
+from stepmark.reader.run_directory import read_launch_info
 
 PARALLEL_OBJECTS = 4
 
@@ -27,13 +32,31 @@ def verify_job(job: Job) -> Iterator[ObjectHealth]:
     """Objects that a running job retires during the check are left out."""
     view = job.get_view()
     objects = {stored.key: stored for stored in view.record.iterate_objects()}
+    damaged = []
     with ThreadPoolExecutor(PARALLEL_OBJECTS) as executor:
         for health in executor.map(partial(_verify_object, view), objects.values()):
             if not health.problems or any(
                 stored.key == health.stored.key
                 for stored in job.get_view(refresh=True).record.iterate_objects()
             ):
+                damaged += [health.stored] if health.problems else []
                 yield health
+    if damaged and job.local_dir and job.is_running():
+        _request_scrub(job, job.local_dir, view, damaged)
+
+
+def _request_scrub(
+    job: Job, run_dir: Path, view: CommittedView, objects: list[StoredObject]
+) -> None:
+    """Start the repair now. A local job's files are read directly, so no node saw the damage."""
+    addresses = {node.name: node.address for node in job.get_status().nodes}
+    credentials = read_launch_info(run_dir).load_credentials()
+    with closing(RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)) as source:
+        names = view.record.node_names
+        source.update_holders(Holder(n, name, addresses.get(name)) for n, name in names.items())
+        for stored in objects:
+            for fragment, node_id in stored.list_fragments():
+                source.report_corruption(fragment, node_id)
 
 
 def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:

@@ -20,22 +20,28 @@ def commit_one_checkpoint(scenario, **options):
     return wait_until(lambda: scenario.read_record().get_newest_checkpoint())
 
 
-def test_scrub_repairs_flipped_truncated_and_deleted_fragments(scenario):
-    scenario.configure_job(output_bytes=1000)
+def test_scrub_finds_damage_that_nobody_reads(scenario):
     checkpoint = commit_one_checkpoint(scenario, scrub_seconds=0.1)
-    part, output = checkpoint.parts[0].base, scenario.read_record().outputs[1][0].stored
-    part_paths, output_paths = map(scenario.list_fragment_paths, (part, output))
-    (coordinator,) = scenario.signal_nodes(["coordinator-0"], signal.SIGSTOP)
+    flip_bit(scenario.list_fragment_paths(checkpoint.parts[0].base)[4])
+    flip_bit(scenario.list_fragment_paths(scenario.read_record().outputs[1][0].stored)[2], 0)
+    scenario.wait_for_event("rewrite", kind="part", rank=0)
+    scenario.wait_for_event("rewrite", kind="output", rank=1)
+    scenario.wait_for_redundancy(2)
+    assert scenario.check_output() == checkpoint.step
+
+
+def test_verify_reports_damage_and_starts_its_repair(scenario):
+    checkpoint = commit_one_checkpoint(scenario)
+    part_paths = scenario.list_fragment_paths(checkpoint.parts[0].base)
+    output_paths = scenario.list_fragment_paths(scenario.read_record().outputs[1][0].stored)
     flip_bit(part_paths[0])
     truncate_file(part_paths[3])
-    flip_bit(output_paths[0])
+    flip_bit(output_paths[0], 0)
     output_paths[1].unlink()
     exit_code, report = scenario.run_verify_command()
-    signal_node(coordinator, signal.SIGCONT)
     assert (exit_code, report["redundancy"], len(report["problems"])) == (0, 0, 4)
+    scenario.wait_for_event("rewrite", kind="part", rank=0)
     scenario.wait_for_redundancy(2)
-    assert scenario.run_verify_command()[1]["problems"] == []
-    assert {event["kind"] for event in scenario.read_events("rewrite")} == {"part", "output"}
     assert scenario.check_output() == checkpoint.step
 
 

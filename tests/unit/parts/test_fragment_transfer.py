@@ -46,6 +46,8 @@ def hash_prefix(size):
 
 def verify_object(storage, stored):
     class StoredJob:
+        local_dir = None
+
         def get_view(self, refresh=False):
             checkpoint = Checkpoint(1, 1, 1, 0.0, (Part(stored.size, stored.digest, stored),))
             record = Record(JOB_ID, NO_VERSION, 1, (), checkpoints=(checkpoint,))
