@@ -1,0 +1,105 @@
+"""Sends requests as a user does, and records each reply with its start and end time."""
+
+import json
+import random
+import subprocess
+import time
+
+import msgspec
+import xxhash
+
+from stepmark import StepmarkError
+from stepmark.reader.state import read_rank_state
+from tests.audit.deployment import COMMAND
+from tests.audit.job import describe_state
+
+COMMAND_TIMEOUT_SECONDS = 100
+STATUS_FIELDS = ("state", "message", "generation", "step", "committed_step", "is_leader")
+
+
+class Clients:
+    """An event's `error` is None if the request succeeded."""
+
+    def __init__(self, deployment, log, world_size):
+        self.last_status = None
+        self._deployment = deployment
+        self._log = log
+        self._world_size = world_size
+
+    def run_command(self, name, *arguments, **fields):
+        command = [*COMMAND, name, *self._deployment.get_client_options(), *map(str, arguments)]
+        start_time = time.monotonic()
+        try:
+            result = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
+        except subprocess.TimeoutExpired:
+            return self._log.append("timeout", error="timeout", waiting_for=f"the {name} command")
+        if name == "output":
+            fields |= {
+                "size": len(result.stdout),
+                "digest": xxhash.xxh3_64_hexdigest(result.stdout),
+            }
+        elif "--json" in arguments:
+            fields["reply"] = json.loads(result.stdout or "null")
+        else:
+            fields["reply"] = result.stdout.decode()
+        error = result.stderr.decode() if result.returncode else None
+        if name == "status" and error is None:
+            fields["reply"] = {field: fields["reply"][field] for field in STATUS_FIELDS}
+        return self._log.append(
+            name, start=start_time, arguments=list(arguments), error=error, **fields
+        )
+
+    def read_output(self, rank):
+        return self.run_command("output", "--rank", rank, rank=rank)
+
+    def get_status(self):
+        """Use the library call behind the command, which is fast enough to see every commit."""
+
+        def read(job):
+            self.last_status = status = job.get_status()
+            reply = msgspec.to_builtins(status)
+            return {field: reply[field] for field in STATUS_FIELDS}
+
+        return self._log.append("status", **self._call_library(read))
+
+    def read_state(self, rank, step=None):
+        fields = self._call_library(lambda job: describe_state(read_rank_state(job, rank, step)))
+        return self._log.append("state", rank=rank, **fields)
+
+    def stream_output(self, rank):
+        """Read as the output command does, without the cost of starting a process."""
+        hasher, size = xxhash.xxh3_64(), 0
+
+        def read(job):
+            nonlocal size
+            checkpoint = job.get_view().record.get_newest_checkpoint()
+            total_size = checkpoint.parts[rank].output_size if checkpoint else 0
+            for data in job.iterate_output(rank, total_size):
+                hasher.update(data)
+                size += len(data)
+
+        fields = self._call_library(read)
+        return self._log.append("output", rank=rank, size=size, digest=hasher.hexdigest(), **fields)
+
+    def poll_status(self, is_closed):
+        while not is_closed.wait(0.1):
+            self.get_status()
+
+    def poll_readers(self, is_closed, seed):
+        rng = random.Random(f"readers {seed}")
+        requests = [
+            *[self.stream_output, self.read_state] * 4,
+            self.read_output,
+            lambda _: self.run_command(rng.choice(["status", "checkpoints", "verify"]), "--json"),
+        ]
+        while not is_closed.wait(rng.uniform(0.1, 0.8)):
+            rng.choice(requests)(rng.randrange(self._world_size))
+
+    def _call_library(self, read):
+        start_time, reply, error = time.monotonic(), None, None
+        try:
+            with self._deployment.open_job() as job:
+                reply = read(job)
+        except (StepmarkError, OSError) as exception:
+            error = f"{type(exception).__name__}: {exception}"
+        return {"start": start_time, "reply": reply, "error": error}

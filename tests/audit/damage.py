@@ -1,0 +1,103 @@
+"""Damage to storage directories, within the stated tolerance.
+
+Each function starts from full redundancy and damages at most PARITY_COUNT nodes, of which at
+most one gets an old image. A restart needs 4 of 5 intact voters, so at most one node loses its
+vote while the cluster is down.
+"""
+
+import os
+import shutil
+import signal
+import time
+from contextlib import contextmanager, suppress
+
+import psutil
+
+from tests.audit.deployment import send_signal
+from tests.audit.faults import register_fault
+from tests.audit.scenario import PARITY_COUNT, STORAGE_NODE_COUNT
+
+DAMAGE_WEIGHTS = {}
+
+
+@contextmanager
+def suspend_storage(run, indexes, next_signal):
+    names = [run.deployment.get_storage_name(index) for index in indexes]
+    processes = [run.deployment.find_nodes("storage")[name] for name in names]
+    send_signal(processes, signal.SIGSTOP)
+    run.wait_until(lambda: all(p.status() == psutil.STATUS_STOPPED for p in processes), "SIGSTOP")
+    yield
+    send_signal(processes, next_signal)
+
+
+@contextmanager
+def restart_storage(run, rng, indexes, lost_vote_count):
+    """The directories are changed while their nodes, or all processes, are down."""
+    run.lost_vote_count = lost_vote_count
+    if lost_vote_count < 2 and rng.random() < 0.5:
+        with run.restart_launchers(run.deployment.machines):
+            run.deployment.kill(run.deployment.machines)
+            yield "while everything is down"
+    else:
+        with suspend_storage(run, indexes, signal.SIGKILL):
+            yield "while the job runs"
+
+
+def choose_nodes(rng):
+    return rng.sample(range(STORAGE_NODE_COUNT), rng.randint(1, PARITY_COUNT))
+
+
+def corrupt_file(path, rng):
+    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        offset = rng.randrange(max(1, os.fstat(file.fileno()).st_size))
+        if rng.random() < 0.2:
+            file.truncate(offset)
+        elif byte := os.pread(file.fileno(), 1, offset):
+            os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), offset)
+
+
+def corrupt_fragments(run, rng, index):
+    for path in sorted(run.deployment.get_storage_directory(index).glob("fragments/*")):
+        corrupt_file(path, rng)
+
+
+@register_fault(DAMAGE_WEIGHTS, 3)
+def wipe_disks(run, rng):
+    indexes = choose_nodes(rng)
+    with restart_storage(run, rng, indexes, len(indexes)) as circumstance:
+        for index in indexes:
+            shutil.rmtree(run.deployment.get_storage_directory(index))
+    return [indexes, circumstance]
+
+
+@register_fault(DAMAGE_WEIGHTS, 3)
+def roll_back_disk(run, rng):
+    index, *other_indexes = choose_nodes(rng)
+    directory, image = run.deployment.get_storage_directory(index), run.directory / "image"
+    with suspend_storage(run, [index], signal.SIGCONT):
+        shutil.copytree(directory, image)
+    time.sleep(rng.uniform(0.2, 2))
+    with restart_storage(run, rng, [index, *other_indexes], len(other_indexes)) as circumstance:
+        for damaged_index in (index, *other_indexes):
+            shutil.rmtree(run.deployment.get_storage_directory(damaged_index))
+        image.rename(directory)
+    return [index, {"wiped": other_indexes}, circumstance]
+
+
+@register_fault(DAMAGE_WEIGHTS, 3)
+def flip_fragment_bits(run, rng):
+    indexes = choose_nodes(rng)
+    for index in indexes:
+        corrupt_fragments(run, rng, index)
+    return indexes
+
+
+@register_fault(DAMAGE_WEIGHTS, 2)
+def flip_control_bits(run, rng):
+    indexes = choose_nodes(rng)
+    with restart_storage(run, rng, indexes, len(indexes)) as circumstance:
+        for index in indexes:
+            for name in ("control", "committed"):
+                corrupt_file(run.deployment.get_storage_directory(index) / name, rng)
+        corrupt_fragments(run, rng, indexes[0])
+    return [indexes, circumstance]

@@ -1,0 +1,151 @@
+"""The launchers of one audited job, and the processes below them."""
+
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+import psutil
+
+from stepmark.reader.job import Job
+from stepmark.transport.handshake import Credentials
+from tests.audit.scenario import STORAGE_NODE_COUNT
+
+COMMAND = [sys.executable, "-m", "stepmark"]
+PROJECT_ROOT = Path(__file__).parents[2]
+TARGET = "tests.audit.job:train"
+FIRST_PORT = 21340
+PORTS_PER_MACHINE = 4
+COORDINATOR_COUNT = 3
+
+
+def send_signal(processes, number):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def list_children(process):
+    try:
+        return process.children()
+    except psutil.NoSuchProcess:
+        return []
+
+
+class Deployment:
+    """A local job has one launcher. Otherwise each of five machines has its own."""
+
+    def __init__(self, scenario, directory, log):
+        self.is_local = scenario.is_local
+        self.keeps_serving = "--keep-serving" in scenario.options
+        self.machines = range(1 if self.is_local else STORAGE_NODE_COUNT)
+        self.launchers = {}
+        self._scenario = scenario
+        self._directory = directory
+        self._log = log
+        self._session_ids = set()
+        # A loopback address of this process alone keeps the fixed ports free across restarts.
+        pid = os.getpid()
+        self._host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
+        self._token = secrets.token_hex(16)
+        (directory / "token").write_text(self._token)
+
+    def get_machine_name(self, machine):
+        return "{}:{}".format(*self._get_address(machine))
+
+    def get_run_directory(self, machine=0):
+        return self._directory / f"machine-{machine}"
+
+    def get_storage_directory(self, index):
+        if self.is_local:
+            return self.get_run_directory() / f"storage-{index}"
+        return self.get_run_directory(index) / "storage"
+
+    def get_storage_name(self, index):
+        return f"storage-{index}" if self.is_local else f"{self.get_machine_name(index)}/storage"
+
+    def get_client_options(self):
+        if self.is_local:
+            return ["--dir", str(self.get_run_directory())]
+        join = ",".join(map(self.get_machine_name, range(COORDINATOR_COUNT)))
+        return ["--join", join, "--token-file", str(self._directory / "token")]
+
+    def open_job(self):
+        if self.is_local:
+            return closing(Job.open_directory(self.get_run_directory()))
+        addresses = [self._get_address(machine) for machine in range(COORDINATOR_COUNT)]
+        return closing(Job(addresses, Credentials(self._token, "default"), None))
+
+    def start(self, machines, serve_only=False):
+        python_path = os.pathsep.join(filter(None, [os.getenv("PYTHONPATH"), str(PROJECT_ROOT)]))
+        for machine in machines:
+            with (self._directory / f"launcher-{machine}.log").open("ab") as output:
+                output.write(f"--- started at {time.monotonic():.3f}\n".encode())
+                output.flush()
+                self.launchers[machine] = launcher = psutil.Popen(
+                    self._create_command(machine, serve_only),
+                    stdin=subprocess.DEVNULL,
+                    stdout=output,
+                    stderr=output,
+                    env=os.environ | {"PYTHONPATH": python_path},
+                    start_new_session=True,
+                )
+            self._session_ids.add(launcher.pid)
+            self._log.append("launch", machine=machine)
+
+    def kill(self, machines):
+        """Suspend every process first, so that none reacts to the death of another."""
+        launchers = [self.launchers.pop(machine) for machine in machines]
+        session_ids = {launcher.pid for launcher in launchers}
+        send_signal(self.list_processes(session_ids), signal.SIGSTOP)
+        while processes := self.list_processes(session_ids):
+            send_signal(processes, signal.SIGKILL)
+            time.sleep(0.01)
+        for launcher in launchers:
+            launcher.wait()
+
+    def close(self):
+        self.kill(list(self.launchers))
+        send_signal(self.list_processes(), signal.SIGKILL)
+
+    def list_processes(self, session_ids=None):
+        """Return the live processes that the launchers started, also those of ended launchers."""
+        processes = []
+        for pid in psutil.pids():
+            with suppress(ProcessLookupError, psutil.NoSuchProcess):
+                if os.getsid(pid) in (self._session_ids if session_ids is None else session_ids):
+                    process = psutil.Process(pid)
+                    # The main thread is a zombie before the other threads release the files.
+                    if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                        processes.append(process)
+        return processes
+
+    def find_nodes(self, role):
+        """Return the processes of role by node name."""
+        nodes = {}
+        launcher_pids = {launcher.pid for launcher in list(self.launchers.values())}
+        for process in self.list_processes(launcher_pids):
+            with suppress(psutil.NoSuchProcess):
+                arguments = process.cmdline()
+                is_node = process.ppid() in launcher_pids and len(arguments) > 1
+                if is_node and arguments[-1].rpartition("/")[2].startswith(role):
+                    nodes[arguments[-1]] = process
+        return dict(sorted(nodes.items()))
+
+    def _get_address(self, machine):
+        return self._host, FIRST_PORT + PORTS_PER_MACHINE * machine
+
+    def _create_command(self, machine, serve_only):
+        workers = str(self._scenario.workload.world_size)
+        job = [] if serve_only else [TARGET, "--workers", workers, "--", str(self._directory)]
+        options = [*self.get_client_options(), *self._scenario.options]
+        if self.is_local:
+            return [*COMMAND, "run", *options, *job]
+        host, port = self._get_address(machine)
+        options += ["--dir", str(self.get_run_directory(machine)), "--create"]
+        options += ["--host", host, "--bind", host, "--port", str(port)]
+        return [*COMMAND, "node", *options, "--storage-nodes", str(STORAGE_NODE_COUNT), *job]

@@ -1,0 +1,178 @@
+"""Process faults and operator commands. To add one, register a function of (run, rng).
+
+A function returns a description of what it did, or None if it found no target.
+"""
+
+import json
+import os
+import signal
+import time
+from functools import partial
+
+from tests.audit.deployment import list_children, send_signal
+
+FAULTS = {}
+FAULT_WEIGHTS = {}
+LIFECYCLE_WEIGHTS = {}
+FOREVER_SECONDS = 100_000
+COMMAND_TIMEOUT = ("--timeout", 60)
+
+
+def register_fault(weights, weight, name=None):
+    def register(function):
+        FAULTS[name or function.__name__] = function
+        weights[name or function.__name__] = weight
+        return function
+
+    return register
+
+
+def choose_processes(run, rng, role):
+    """Return processes by name. The worker of a suspended agent may keep running."""
+    nodes = run.deployment.find_nodes({"worker": "agent", "leader": "coordinator"}.get(role, role))
+    if role == "leader":
+        status = run.clients.last_status
+        leaders = {node.name for node in status.nodes if node.leader} if status else set()
+        nodes = {name: process for name, process in nodes.items() if name in leaders}
+    names = rng.sample(list(nodes), min(len(nodes), rng.choice([1, 1, 1, 2, 2, 3, 5])))
+    if role == "worker":
+        return {name: children for name in names if (children := list_children(nodes[name]))}
+    include_children = rng.random() < 0.6
+    return {name: [nodes[name], *list_children(nodes[name]) * include_children] for name in names}
+
+
+def kill_processes(role, run, rng):
+    if role == "storage":
+        run.wait_until_restart_is_tolerated()
+    chosen = choose_processes(run, rng, role)
+    for processes in chosen.values():
+        send_signal(processes, signal.SIGKILL)
+    return list(chosen) or None
+
+
+def suspend_processes(processes, rng):
+    seconds = rng.choice([rng.uniform(0.05, 1), rng.uniform(1, 3), rng.uniform(1, 7)])
+    send_signal(processes, signal.SIGSTOP)
+    time.sleep(seconds)
+    send_signal(processes, signal.SIGCONT)
+    return f"{seconds:.2f} s"
+
+
+def pause_processes(role, run, rng):
+    chosen = choose_processes(run, rng, role)
+    processes = [process for group in chosen.values() for process in group]
+    return [*chosen, suspend_processes(processes, rng)] if chosen else None
+
+
+for _role in ("worker", "agent", "storage", "coordinator", "leader"):
+    register_fault(FAULT_WEIGHTS, 3, f"kill_{_role}")(partial(kill_processes, _role))
+    register_fault(FAULT_WEIGHTS, 2, f"pause_{_role}")(partial(pause_processes, _role))
+
+
+@register_fault(FAULT_WEIGHTS, 1)
+def pause_machine(run, rng):
+    launchers = list(run.deployment.launchers.values())
+    if not launchers:
+        return None
+    return suspend_processes(run.deployment.list_processes({rng.choice(launchers).pid}), rng)
+
+
+@register_fault(FAULT_WEIGHTS, 0.5)
+def suspend_worker_forever(run, rng):
+    for name, processes in choose_processes(run, rng, "worker").items():
+        send_signal(processes, signal.SIGSTOP)
+        return name
+    return None
+
+
+def request_user_fault(modes, run, rng):
+    rank = rng.randrange(run.scenario.workload.world_size)
+    request = [rng.choice(modes), rng.choice([rng.uniform(1, 4), FOREVER_SECONDS])]
+    path = run.directory / f"request-{rank}"
+    run.write_control_file(path.name, json.dumps(request))
+    run.wait_until(lambda: not path.exists() or run.is_at_last_step(), "a step in user code")
+    return None if path.exists() else [rank, *request]
+
+
+register_fault(FAULT_WEIGHTS, 1.5, "hang")(partial(request_user_fault, ["sleep", "hold_gil"]))
+register_fault(FAULT_WEIGHTS, 0.3, "raise")(partial(request_user_fault, ["raise"]))
+
+
+@register_fault(FAULT_WEIGHTS, 1)
+def checkpoint(run, rng):
+    if run.is_at_last_step():
+        return None
+    event = run.clients.run_command("checkpoint", *COMMAND_TIMEOUT)
+    return event["reply"] if event["error"] is None else None
+
+
+@register_fault(FAULT_WEIGHTS, 1.5)
+def pin(run, rng):
+    """The checkpoint may be retired first. The command must then fail."""
+    with run.launcher_lock:  # With no launcher, the command starts one of its own.
+        checkpoints = run.clients.run_command("checkpoints", "--json").get("reply")
+        if not checkpoints:
+            return None
+        step = checkpoints[-1]["step"]
+        event = run.clients.run_command("pin", "--step", step, *COMMAND_TIMEOUT, step=step)
+    return step if event["error"] is None else None
+
+
+@register_fault(LIFECYCLE_WEIGHTS, 4)
+def kill_everything(run, rng):
+    run.wait_until_restart_is_tolerated()
+    with run.restart_launchers(run.deployment.machines):
+        run.deployment.kill(run.deployment.machines)
+        time.sleep(rng.uniform(0, 0.5))
+    return "all"
+
+
+@register_fault(LIFECYCLE_WEIGHTS, 3)
+def kill_launcher(run, rng):
+    """The nodes must end with their launcher."""
+    run.wait_until_restart_is_tolerated()
+    deployment = run.deployment
+    machines = rng.sample(deployment.machines, min(len(deployment.machines), rng.randint(1, 2)))
+    with run.restart_launchers(machines):
+        launchers = [deployment.launchers[machine] for machine in machines]
+        send_signal(launchers, signal.SIGKILL)
+        run.collect_exits(machines, -signal.SIGKILL)
+        time.sleep(rng.uniform(0, 4 * (not deployment.is_local)))
+    return machines
+
+
+@register_fault(LIFECYCLE_WEIGHTS, 3)
+def stop(run, rng):
+    """On many machines this waits for the other faults, so that each machine sees the stop."""
+    run.wait_until_restart_is_tolerated()
+    if not run.deployment.is_local:
+        run.wait_for_other_faults()
+    run.wait_until_running()
+    if run.is_at_last_step():
+        return None
+    with run.restart_launchers(run.deployment.machines):
+        event = run.clients.run_command("stop", *COMMAND_TIMEOUT)
+        if event["error"] is None:
+            run.collect_exits(run.deployment.machines, os.EX_TEMPFAIL)
+    return event["reply"] if event["error"] is None else None
+
+
+@register_fault(LIFECYCLE_WEIGHTS, 3)
+def drain(run, rng):
+    """A machine returns afterwards. A local agent stays drained until the next launch."""
+    run.wait_until_restart_is_tolerated()
+    run.wait_until_running()
+    deployment = run.deployment
+    if run.is_at_last_step():
+        return None
+    if deployment.is_local:
+        name = f"agent-{rng.randrange(run.scenario.workload.world_size)}"
+        event = run.clients.run_command("drain", name, *COMMAND_TIMEOUT)
+        return name if event["error"] is None else None
+    machine = rng.choice(deployment.machines)
+    with run.restart_launchers([machine]):
+        name = deployment.get_machine_name(machine)
+        event = run.clients.run_command("drain", name, *COMMAND_TIMEOUT)
+        if event["error"] is None:
+            run.collect_exits([machine], os.EX_TEMPFAIL)
+    return machine if event["error"] is None else None

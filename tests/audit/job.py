@@ -1,0 +1,82 @@
+"""The audited job. It logs what it restores and applies, and obeys the recorder's control files."""
+
+import ctypes
+import json
+import os
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+import stepmark
+from tests.audit import computation
+from tests.audit.history import EventLog
+from tests.audit.scenario import EPOCH_COUNT, Workload
+
+THROTTLE_SECONDS = 12.0
+"""Divided by the remaining steps, the delay of each step past the recorder's step limit."""
+
+
+def create_loader(workload, directory, batch_size):
+    dataset = stepmark.JsonlDataset(str(directory / "data" / "*.jsonl"))
+    return stepmark.Loader(dataset, batch_size, workload.seed, EPOCH_COUNT, shuffle_blocks=2)
+
+
+def describe_state(state):
+    return {
+        "step": state["step"],
+        "digest": computation.compute_state_digest(state),
+        "generations": state["generations"][: state["step"]].tolist(),
+    }
+
+
+def train(worker):
+    directory = Path(worker.args[0])
+    workload = msgspec.json.decode((directory / "workload.json").read_bytes(), type=Workload)
+    log = EventLog(directory / "workers.jsonl", generation=worker.generation, rank=worker.rank)
+    log.append("enter")
+    state = computation.create_state(workload, worker.rank)
+    # The generation that computed each step. It affects neither the digest nor the output.
+    state["generations"] = np.zeros(workload.step_count, np.int64)
+    batches = worker.steps(state, create_loader(workload, directory, workload.batch_size))
+    log.append("restore", **describe_state(state))
+    for batch in batches:
+        _throttle_step(directory, batch.step, workload.step_count)
+        gradient = computation.compute_gradient(state, batch.records)
+        _run_requested_fault(directory / f"request-{worker.rank}", log)
+        total = worker.all_reduce(gradient)
+        worker.emit(computation.apply_total(workload, worker.rank, state, total))
+        state["generations"][batch.step] = worker.generation
+        digest = computation.compute_state_digest(state)
+        ids = [record["id"] for record in batch.records]
+        log.append("apply", step=batch.step, epoch=batch.epoch, ids=ids, digest=digest)
+    log.append("return", **describe_state(state))
+
+
+def _throttle_step(directory, step, step_count):
+    """Keep the job from ending before the fault schedule does."""
+
+    def is_past_limit():
+        return step >= int((directory / "step_limit").read_text())
+
+    if is_past_limit():
+        time.sleep(min(1.0, THROTTLE_SECONDS / (step_count - step)))
+    while step == step_count - 1 and is_past_limit():
+        time.sleep(0.01)
+
+
+def _run_requested_fault(path, log):
+    claimed_path = path.with_name(f"claimed-{os.getpid()}")
+    try:
+        path.rename(claimed_path)
+    except FileNotFoundError:
+        return
+    kind, seconds = json.loads(claimed_path.read_text())
+    log.append("user_fault", mode=kind, seconds=seconds)
+    if kind == "raise":
+        raise RuntimeError("an exception that the audit injected")
+    if kind == "hold_gil":
+        ctypes.PyDLL(None).sleep(round(seconds))
+    else:
+        time.sleep(seconds)

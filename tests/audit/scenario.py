@@ -1,0 +1,106 @@
+"""What one audit run does: the job, the cluster and the fault schedule, all derived from a seed."""
+
+import random
+
+from msgspec import Struct
+
+EPOCH_COUNT = 2
+STORAGE_NODE_COUNT = 5
+PARITY_COUNT = 2
+
+
+class Workload(Struct, frozen=True):
+    seed: int
+    shard_sizes: tuple[int, ...]
+    batch_size: int
+    state_bytes: tuple[int, ...]
+    """By rank, as are the next two fields."""
+    frozen_fractions: tuple[float, ...]
+    output_bytes: tuple[int, ...]
+
+    @property
+    def world_size(self):
+        return len(self.state_bytes)
+
+    @property
+    def record_count(self):
+        return sum(self.shard_sizes)
+
+    @property
+    def steps_per_epoch(self):
+        return -(-self.record_count // (self.world_size * self.batch_size))
+
+    @property
+    def step_count(self):
+        return EPOCH_COUNT * self.steps_per_epoch
+
+
+class Episode(Struct, frozen=True):
+    """Faults that overlap. The damage comes first; the others start at random offsets."""
+
+    progress_fraction: float
+    """The share of the remaining steps to run first. 0 strikes during the previous recovery."""
+    faults: tuple[str, ...]
+    damage: str | None = None
+
+
+class Scenario(Struct, frozen=True):
+    seed: int
+    workload: Workload
+    is_local: bool
+    """True for `stepmark run`, False for five `stepmark node` launchers."""
+    options: tuple[str, ...]
+    episodes: tuple[Episode, ...]
+    final_faults: tuple[str, ...] = ()
+    """They strike around the final checkpoint."""
+
+
+def create_workload(seed, world_size, steps_per_epoch=36):
+    rng = random.Random(f"workload {seed}")
+    batch_size = rng.randint(4, 12)
+    record_count = steps_per_epoch * world_size * batch_size - rng.randrange(world_size * 4)
+    shard_sizes = [record_count // 3**index for index in range(1, 7)] + [0, 1]
+    shard_sizes.append(record_count - sum(shard_sizes))
+    rng.shuffle(shard_sizes)
+    output_bytes = [rng.choice([0, 40, 3_000, 30_000]) for _ in range(world_size)]
+    output_bytes[rng.randrange(world_size)] = rng.choice([60_000, 250_000])
+    return Workload(
+        seed,
+        tuple(shard_sizes),
+        batch_size,
+        tuple(rng.randint(300_000, 4_000_000) for _ in range(world_size)),
+        tuple(rng.choice([0.0, 0.0, 0.7, 0.9]) for _ in range(world_size)),
+        tuple(output_bytes),
+    )
+
+
+def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
+    """An episode has at most one lifecycle fault, since each ends and starts launchers."""
+    rng = random.Random(f"scenario {seed}")
+
+    def draw(weights, count=1):
+        return tuple(rng.choices(list(weights), list(weights.values()), k=count))
+
+    is_local = rng.random() < 0.65
+    options = ["--failure-timeout", str(rng.choice([1.0, 1.5, 2.0])), "--scrub-seconds", "1"]
+    options += rng.choice(
+        [["--checkpoint-steps", str(rng.choice([2, 5, 7, 12]))], ["--checkpoint-seconds", "0.4"]]
+    )
+    options += rng.choice([[], ["--step-timeout", "2.5"]])
+    options += rng.choice([[], [], ["--data-fragments", "1"], ["--upload-mb-per-second", "20"]])
+    options += rng.choice([[], ["--no-replay-check"]])
+    if is_local:
+        options += ["--spares", str(rng.randint(0, 2)), "--coordinators", str(rng.randint(1, 3))]
+    elif rng.random() < 0.6:
+        options.append("--keep-serving")
+    episodes = []
+    for _ in range(rng.randint(2, 4)):
+        faults = draw(fault_weights, rng.choice([1, 1, 2, 3, 4]))
+        faults += draw(lifecycle_weights) if rng.random() < 0.25 else ()
+        damage = draw(damage_weights)[0] if rng.random() < 0.25 else None
+        episodes.append(Episode(rng.choice([0.0, rng.uniform(0, 0.2), 0.1]), faults, damage))
+    final_faults = draw({n: w for n, w in fault_weights.items() if n.startswith("kill")}, 2)
+    if is_local and rng.random() < 0.3:
+        final_faults = ("kill_everything",)
+    workload = create_workload(seed, rng.randint(3, 5 if is_local else 4))
+    return Scenario(seed, workload, is_local, tuple(options), tuple(episodes), final_faults)
