@@ -20,7 +20,8 @@ from collections import Counter
 import msgspec
 from msgspec.structs import replace
 
-from stepmark.agent.machine import AgentMachine, StartRestore, StartUpload
+from stepmark.agent.actions import StartRestore, StartUpload
+from stepmark.agent.machine import AgentMachine
 from stepmark.coordinator import node as production
 from stepmark.coordinator.context import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
@@ -37,8 +38,8 @@ from stepmark.transport.framing import HEADER, decode_body, decode_header, encod
 STEP_SECONDS = 2.0
 CHECKPOINT_STEPS = 15
 PART_BYTES = 400_000_000
-ENVIRONMENT = {name: "0123456789abcdef" for name in ("code", "args", "python", "numpy", "threads")}
-FINGERPRINT = {name: "0123456789" for name in ("dataset", "seed", "batch_size", "sampler")}
+ENVIRONMENT = dict.fromkeys(("code", "args", "python", "numpy", "threads"), "0123456789abcdef")
+FINGERPRINT = dict.fromkeys(("dataset", "seed", "batch_size", "sampler"), "0123456789")
 DECODER = msgspec.msgpack.Decoder(production.Request)
 
 
@@ -257,7 +258,8 @@ def run_experiment(workers: int, relay_record: bool, profile: bool) -> None:
         f"| {workers} | {'on' if relay_record else 'off'} | {idle_cores:.3f} | {commit_cpu:.2f} "
         f"| {idle_cores + commit_cpu / (STEP_SECONDS * CHECKPOINT_STEPS):.3f} "
         f"| {recovery['cpu']:.2f} | {recovery['seconds']:.2f} | {latency:.2f} "
-        f"| {experiment.longest_advance_seconds:.2f} | {subtract_idle('bytes', commit) / 1e6:.1f} |",
+        f"| {experiment.longest_advance_seconds:.2f} "
+        f"| {subtract_idle('bytes', commit) / 1e6:.1f} |",
         flush=True,
     )
     if experiment.profile:

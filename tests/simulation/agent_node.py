@@ -3,14 +3,8 @@
 import signal
 from collections.abc import Callable, Iterator
 
-from stepmark.agent.machine import (
-    AgentMachine,
-    Cancel,
-    KillWorker,
-    StartRestore,
-    StartRewrite,
-    StartUpload,
-)
+from stepmark.agent.actions import Cancel, KillWorker, StartRestore, StartRewrite, StartUpload
+from stepmark.agent.machine import AgentMachine
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.worker import Notice, WorkerDirective
 from tests.simulation.network import Node

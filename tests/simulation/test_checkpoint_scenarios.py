@@ -39,9 +39,9 @@ def test_restore_applies_the_batches_that_were_only_prefetched():
 def test_paused_agent_that_wakes_after_a_restart_cannot_write_its_old_part():
     cluster = start_cluster(spares=1, upload_seconds=0.1)
     agent = find_agent(cluster, 1)
-    cluster.run_until(lambda: agent.machine._running_upload)
+    cluster.run_until(lambda: agent.machine.buffers.running_upload)
     cluster.run_for(0.01)
-    snapshot = agent.machine._running_upload.snapshot
+    snapshot = agent.machine.buffers.running_upload.snapshot
     agent.pause()
     cluster.run_until_step(10)
     agent.resume()
@@ -69,7 +69,7 @@ def test_holder_that_fails_while_the_last_rank_uploads_aborts_the_checkpoint(fau
 def test_buffer_is_not_reused_until_a_stalled_upload_has_ended():
     cluster = start_cluster(step_count=80)
     agent = find_agent(cluster, 1)
-    cluster.run_until(lambda: not agent.machine._running_upload)
+    cluster.run_until(lambda: not agent.machine.buffers.running_upload)
     agent.transfers.upload_seconds = 2 * LONG_WAIT_SECONDS
     cluster.run_until(lambda: cluster.list_events("abort"))
     agent.transfers.upload_seconds = 0.02

@@ -60,13 +60,14 @@ def test_promise_that_an_old_disk_image_forgot_is_not_counted():
     def drop(source, target, message) -> bool:
         if source is candidate and target is node_c and isinstance(message, StorageDirective):
             delayed.append(message)
+            return True
         if source is leader and target in (old_b, node_c):
             return isinstance(message, StorageDirective)
         if target is leader:
             return getattr(message, "promised_generation", 1) > 1
-        if target is candidate:
-            return source not in (old_b, node_c)
-        return source is candidate and target is not old_b
+        if candidate in (source, target):
+            return {source, target}.isdisjoint((old_b, node_c))
+        return False
 
     # B promises generation 2, and the candidate is paused with that promise in hand.
     cluster.network.filters.append(drop)

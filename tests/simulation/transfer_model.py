@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from stepmark.agent.machine import StartRestore, StartRewrite, StartUpload
+from stepmark.agent.actions import StartRestore, StartRewrite, StartUpload
 from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResult, Upload
 from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, StoredObject
 from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest

@@ -10,6 +10,8 @@ from stepmark.protocol.agent import AgentReport, Permit, Snapshot
 from stepmark.quorum.record import Record
 
 MINIMUM_INTERVAL_SECONDS = 1.0
+LATENCY_FACTOR = 3
+"""Workers measure the cost against steps that overlap no checkpoint, so there must be some."""
 PROGRESS_TIMEOUTS = 4
 
 
@@ -39,9 +41,12 @@ class Checkpoints:
         if config.checkpoint_steps or config.checkpoint_seconds:
             return config.checkpoint_seconds
         cost = self._context.gauges.get("checkpoint_cost_seconds", 0.0)
+        latency = self._context.gauges.get("commit_latency_seconds", 0.0)
         if not self._has_checkpoint:
             return 0.0  # The first checkpoint measures the cost.
-        return max(MINIMUM_INTERVAL_SECONDS, config.get_best_interval(cost))
+        return max(
+            MINIMUM_INTERVAL_SECONDS, LATENCY_FACTOR * latency, config.get_best_interval(cost)
+        )
 
     def advance(
         self, now: float, reports: list[AgentReport], can_store: bool, due: bool, hold: bool

@@ -10,15 +10,14 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.compaction import apply_merge, find_segments_to_merge
 from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
 from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import Holder, Rewrite
-from stepmark.quorum.record import ObjectKey, OutputSegment, Record, StoredObject
+from stepmark.quorum.record import ObjectKey, Record, StoredObject
 
-MERGE_COUNT = 8
-MAX_MERGED_BYTES = 1 << 30
 IMPORT_FAILURE_LIMIT = 3
 
 Plan = tuple[tuple[StoredObject, ...], tuple[int, ...]]
@@ -116,7 +115,7 @@ class Rewrites:
             if len(task.rewrite.sources) == 1:
                 replacements[task.rewrite.sources[0].key] = task.stored
             else:
-                record = _apply_merge(record, task.rewrite, task.stored)
+                record = apply_merge(record, task.rewrite, task.stored)
             key, source_count = task.stored.key, len(task.rewrite.sources)
             self._context.log_event("rewrite", rank=key.rank, kind=key.kind, sources=source_count)
         return record.replace_objects(replacements) if replacements else record
@@ -157,32 +156,7 @@ class Rewrites:
             raise StepmarkError(f"cannot import the archive: {error}")
 
 
-def find_segments_to_merge(segments: tuple[OutputSegment, ...]) -> tuple[OutputSegment, ...]:
-    """Size-tiered compaction, which keeps the count of segments logarithmic in their bytes.
-
-    The last segment is left out, because the next checkpoint may replace it.
-    """
-    for start in range(len(segments) - MERGE_COUNT):
-        window = segments[start : start + MERGE_COUNT]
-        total = sum(segment.size for segment in window)
-        if 3 * window[0].size <= total <= MAX_MERGED_BYTES:
-            return window
-    return ()
-
-
 def _resolve_holders(
     record: Record, storage: StorageMap, sources: tuple[StoredObject, ...]
 ) -> tuple[Holder, ...]:
     return storage.resolve_holders(record, (node for source in sources for node in source.holders))
-
-
-def _apply_merge(record: Record, rewrite: Rewrite, stored: StoredObject) -> Record:
-    rank, count = stored.key.rank, len(rewrite.sources)
-    segments = record.outputs[rank]
-    expected = list(zip(rewrite.sources, rewrite.sizes, strict=True))
-    for start in range(len(segments)):
-        if [(s.stored, s.size) for s in segments[start : start + count]] == expected:
-            merged = OutputSegment(segments[start].offset, stored.size, stored)
-            segments = (*segments[:start], merged, *segments[start + count :])
-            return replace(record, outputs={**record.outputs, rank: segments})
-    return record

@@ -1,0 +1,51 @@
+"""What an agent's state machine asks of its I/O layer."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+from stepmark.protocol.actions import Publish
+from stepmark.protocol.agent import Placement, Restore, Rewrite, Snapshot
+from stepmark.protocol.worker import WorkerDirective
+
+
+@dataclass(frozen=True)
+class StartUpload:
+    """Answered by handle_upload_done, also after a Cancel, once its I/O has ended."""
+
+    snapshot: Snapshot
+    rank: int
+    buffer_index: int
+    placement: Placement
+    delta_base: bytes | None
+
+
+@dataclass(frozen=True)
+class StartRestore:
+    """Verify the buffer, after filling it if `download`. Answered by handle_restore_done."""
+
+    restore: Restore
+    buffer_index: int
+    download: bool
+
+
+@dataclass(frozen=True)
+class StartRewrite:
+    """Answered by handle_rewrite_done."""
+
+    rewrite: Rewrite
+    placement: Placement
+
+
+@dataclass(frozen=True)
+class Cancel:
+    task: Literal["upload", "restore", "rewrite"]
+
+
+@dataclass(frozen=True)
+class KillWorker:
+    """Answered by handle_worker_exit. The I/O layer starts a new worker after every exit."""
+
+
+AgentAction = (
+    Publish | WorkerDirective | StartUpload | StartRestore | StartRewrite | Cancel | KillWorker
+)

@@ -1,0 +1,58 @@
+"""The intersection properties that elections and commits rely on."""
+
+from itertools import combinations
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stepmark.quorum.record import Record, Version, has_quorum
+
+NODE_IDS = st.integers(1, 9)
+VOTER_SETS = st.lists(NODE_IDS, min_size=3, max_size=7, unique=True).map(tuple)
+VOTES = st.lists(st.sampled_from([None, False, True, True]), min_size=9, max_size=9).map(
+    lambda votes: {node: vote for node, vote in enumerate(votes, 1) if vote is not None}
+)
+seeded = settings(derandomize=True, deadline=None, max_examples=200)
+
+
+def create_record(voters, next_voters=()) -> Record:
+    return Record(1, Version(1, 1), 1, voters, next_voters)
+
+
+@seeded
+@given(VOTER_SETS, VOTES)
+def test_quorum_shares_a_current_disk_with_every_majority(voters, votes):
+    """Any one unconfirmed node may be an old image. The rule is also no stricter than needed."""
+    old_images = [set(), *({node} for node, is_confirmed in votes.items() if not is_confirmed)]
+    is_safe = all(
+        votes.keys() & set(majority) - old_image
+        for majority in combinations(voters, len(voters) // 2 + 1)
+        for old_image in old_images
+    )
+    is_majority = 2 * len(votes.keys() & set(voters)) > len(voters)
+    assert has_quorum(create_record(voters), votes) == (is_safe and is_majority)
+
+
+@seeded
+@given(VOTER_SETS, VOTER_SETS, VOTES)
+def test_joint_quorum_is_a_quorum_of_both_sets(voters, next_voters, votes):
+    expected = all(has_quorum(create_record(nodes), votes) for nodes in (voters, next_voters))
+    assert has_quorum(create_record(voters, next_voters), votes) == expected
+
+
+@seeded
+@given(VOTER_SETS, VOTES, NODE_IDS)
+def test_another_vote_or_a_confirmation_never_breaks_a_quorum(voters, votes, node):
+    record = create_record(voters)
+    assert has_quorum(record, votes | {node: True}) >= has_quorum(record, votes)
+    assert has_quorum(record, {node: False} | votes) >= has_quorum(record, votes)
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "required_count"), [(3, 3), (4, 3), (5, 4), (6, 4), (7, 5), (512, 257)]
+)
+def test_quorum_size_after_a_restart_of_every_node(voter_count, required_count):
+    record = create_record(tuple(range(voter_count)))
+    assert has_quorum(record, dict.fromkeys(range(required_count), False))
+    assert not has_quorum(record, dict.fromkeys(range(required_count - 1), False))
