@@ -2,16 +2,17 @@
 
 import re
 from collections.abc import Iterator
-from functools import partial
+from contextlib import closing
+from dataclasses import dataclass
 
 import msgspec
 import xxhash
 
 from stepmark.export.checkpoint_reader import CheckpointReader
+from stepmark.export.conversion import StateConverter
 from stepmark.export.destination import open_destination
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
 from stepmark.parts.layout import split_part
-from stepmark.state import encode_safetensors, read_state
 
 MANIFEST_NAME = "manifest.json"
 _RANK_FILE_PATTERN = re.compile(r"rank-\d+\.(safetensors|output)")
@@ -41,11 +42,11 @@ def export_checkpoint(
     reader: CheckpointReader, url: str, rank: int | None, overwrite: bool
 ) -> Manifest:
     ranks = reader.list_ranks(rank)
-    with reader.hold_lease():
+    with reader.hold_lease(), closing(StateConverter(len(ranks))) as converter:
         directory = open_destination(url, overwrite)
         if overwrite:
             _delete_earlier_export(directory)
-        exported = reader.map_ranks(partial(_export_rank, reader, directory), ranks)
+        exported = reader.map_ranks(_RankExporter(reader, converter, directory).copy_rank, ranks)
     checkpoint = reader.checkpoint
     manifest = Manifest(
         step=checkpoint.step,
@@ -65,32 +66,31 @@ def _delete_earlier_export(directory: ExternalDirectory) -> None:
             directory.delete(name)
 
 
-def _export_rank(reader: CheckpointReader, directory: ExternalDirectory, rank: int) -> ExportedRank:
-    state = _export_state(reader, directory, rank)
-    return ExportedRank(rank, state, _export_output(reader, directory, rank))
+@dataclass(frozen=True)
+class _RankExporter:
+    reader: CheckpointReader
+    converter: StateConverter
+    directory: ExternalDirectory
 
+    def copy_rank(self, rank: int) -> ExportedRank:
+        return ExportedRank(rank, self._copy_state(rank), self._copy_output(rank))
 
-def _export_state(
-    reader: CheckpointReader, directory: ExternalDirectory, rank: int
-) -> ExportedFile:
-    state = read_state(split_part(reader.read_part(rank))[0])
-    name, encoded = f"rank-{rank:05d}.safetensors", encode_safetensors(state)
-    directory.write(name, encoded)
-    return ExportedFile(name, len(encoded), xxhash.xxh3_64_hexdigest(encoded))
+    def _copy_state(self, rank: int) -> ExportedFile:
+        name = f"rank-{rank:05d}.safetensors"
+        encoded = self.converter.convert_state(split_part(self.reader.read_part(rank))[0])
+        self.directory.write(name, encoded)
+        return ExportedFile(name, len(encoded), xxhash.xxh3_64_hexdigest(encoded))
 
+    def _copy_output(self, rank: int) -> ExportedFile | None:
+        name, hasher = f"rank-{rank:05d}.output", xxhash.xxh3_64()
 
-def _export_output(
-    reader: CheckpointReader, directory: ExternalDirectory, rank: int
-) -> ExportedFile | None:
-    name, hasher = f"rank-{rank:05d}.output", xxhash.xxh3_64()
+        def iterate_chunks() -> Iterator[memoryview]:
+            hasher.reset()  # A retry starts over.
+            for chunk in self.reader.iterate_output(rank):
+                hasher.update(chunk)
+                yield chunk
 
-    def iterate_chunks() -> Iterator[memoryview]:
-        hasher.reset()  # A retry starts over.
-        for chunk in reader.iterate_output(rank):
-            hasher.update(chunk)
-            yield chunk
-
-    if not (size := reader.checkpoint.parts[rank].output_size):
-        return None
-    directory.write_chunks(name, iterate_chunks)
-    return ExportedFile(name, size, hasher.hexdigest())
+        if not (size := self.reader.checkpoint.parts[rank].output_size):
+            return None
+        self.directory.write_chunks(name, iterate_chunks)
+        return ExportedFile(name, size, hasher.hexdigest())
