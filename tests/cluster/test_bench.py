@@ -68,7 +68,14 @@ def test_each_fault_fires_and_the_result_is_correct(tmp_path, fault, option):
 
 
 def test_bench_report_repeats_the_figures_and_rejects_wrong_output(tmp_path):
-    report = run_bench(tmp_path, "--fault=kill", "--fault-count=2", "--near-end", "--keep-files")
+    report = run_bench(
+        tmp_path,
+        "--fault=kill",
+        "--fault-count=2",
+        "--near-end",
+        "--keep-files",
+        "--checkpoint-steps=4",
+    )
     assert [entry["cause"] for entry in report["faults"]] == ["lost", "lost"]
     assert report["pause"]["ratio_to_plain_copy"] > 0
     assert report["bytes"]["wire_per_checkpoint"] > report["bytes"]["state_per_checkpoint"] > 2e6

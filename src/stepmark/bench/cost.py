@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from stepmark.bench.run_log import Event, Period, RunLog
@@ -22,11 +22,13 @@ class Cycle:
     commit: Event
     busy: list[Period]
     quiet: list[Period]
+    baseline: list[Period]
+    """The quiet steps, or those of the nearest cycle that has any."""
 
     def compute_delay(self, correct_drift: bool) -> float:
         busy, quiet = (
             [period.seconds - correct_drift * period.work_cpu_seconds for period in periods]
-            for periods in (self.busy, self.quiet)
+            for periods in (self.busy, self.baseline)
         )
         return sum(busy) - len(busy) * statistics.fmean(quiet)
 
@@ -51,10 +53,11 @@ def select_measured_commits(log: RunLog) -> list[Event]:
 
 
 def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
-    """Return the measured cycles that have a quiet step and that no fault or abort touches.
+    """Return the measured cycles that no fault or abort touches; none if no step is quiet.
 
     A cycle counts only if the next checkpoint committed too: without that event, the log does
-    not show which of the later steps overlap an attempt.
+    not show which of the later steps overlap an attempt. One without a quiet step does count,
+    because omitting the slowest checkpoints would make C too low.
     """
     measured = select_measured_commits(log)
     disturbances = [fault.time for fault in log.faults]
@@ -72,6 +75,12 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
             continue
         quiet_time = commit["time"] + TAIL_STEP_FRACTION * members[-1].seconds
         busy_count = max(1, sum(period.begin_time < quiet_time for period in members))
-        if busy_count < len(members):
-            cycles.append(Cycle(commit, members[:busy_count], members[busy_count:]))
-    return cycles
+        quiet = members[busy_count:]
+        cycles.append(Cycle(commit, members[:busy_count], quiet, quiet))
+    sources = [cycle for cycle in cycles if cycle.quiet]
+
+    def add_baseline(cycle: Cycle) -> Cycle:
+        nearest = min(sources, key=lambda other: abs(other.commit["time"] - cycle.commit["time"]))
+        return replace(cycle, baseline=nearest.quiet)
+
+    return list(map(add_baseline, cycles)) if sources else []

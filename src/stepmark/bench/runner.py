@@ -21,7 +21,7 @@ from stepmark.bench.workload import calibrate_hash_rounds
 from stepmark.errors import UsageError
 from stepmark.protocol.config import JobConfig
 
-DEFAULT_CHECKPOINT_STEPS = 4
+DEFAULT_CHECKPOINT_STEPS = 6
 DEFAULT_BARE_LOOP_STEPS = 15
 
 

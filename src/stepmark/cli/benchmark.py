@@ -68,7 +68,7 @@ def create_settings(
         int, Option(min=0, help="Checkpoints to measure, after the warm-up.")
     ] = 6,
     automatic_interval: Annotated[
-        bool, Option("--automatic-interval", help="Use sqrt(2CM), not one checkpoint in 4 steps.")
+        bool, Option("--automatic-interval", help="Use sqrt(2CM), not one checkpoint in 6 steps.")
     ] = False,
     bare_loop: Annotated[
         bool, Option("--bare-loop", help="Compare steps without checkpoints with a bare loop.")

@@ -108,6 +108,17 @@ def test_drift_widens_the_raw_interval_and_not_the_corrected_one(tmp_path):
     assert cost["drift_corrected"]["interval_95"] == pytest.approx((COST, COST))
 
 
+def test_a_checkpoint_that_fills_its_interval_still_counts(tmp_path):
+    write_logs(tmp_path)
+    path = tmp_path / "node0" / "events.jsonl"
+    events = [json.loads(line) for line in path.read_text().splitlines()]
+    events[5]["time"] += 7
+    path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
+    report = summarize(tmp_path)
+    assert report["step"]["samples"] == 7 * 3
+    assert report["checkpoint_cost"]["raw"]["delays"] == pytest.approx([COST] * 8)
+
+
 def test_missing_truncated_and_copied_files_change_no_figure(tmp_path):
     faults = write_logs(tmp_path, fault_step=43)
     (tmp_path / "node2" / "timing-host-1.jsonl").unlink()
