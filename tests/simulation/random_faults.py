@@ -132,15 +132,15 @@ class RandomFaults:
             if node := host.processes.get("storage"):
                 node.call_later(self._draw_duration(), node.discard_if_absent, fragments)
 
-    def wipe_disk(self) -> None:
-        host = self._draw_storage_host()
+    def wipe_disk(self, host: Host | None = None) -> None:
+        host = host or self._draw_storage_host()
         if self._can_lose(host):
             self._cluster.replace_disk(host)
             self._cluster.log_event("faults", "disk_wiped", host=host.name)
             self._undo_later(self._cluster.start, host)
 
-    def roll_back_disk(self) -> None:
-        cluster, host = self._cluster, self._draw_storage_host()
+    def roll_back_disk(self, host: Host | None = None) -> None:
+        cluster, host = self._cluster, host or self._draw_storage_host()
         disk, image = host.disk, self._images.get(host.disk.state.node_id)
         if image is None or cluster.config.accept_bare_majority or self._has_old_image():
             return
@@ -150,6 +150,30 @@ class RandomFaults:
             cluster.log_event("faults", "disk_rolled_back", host=host.name)
             self._rolled_back = host
             self._undo_later(cluster.start, host)
+
+    def hide_commit(self) -> None:
+        """A bare majority commits. Then one of its disks is lost, and the others return late."""
+        cluster, hosts = self._cluster, self._cluster.list_hosts("storage")
+        victim, *behind = self._rng.sample(hosts, (len(hosts) + 1) // 2)
+        image = victim.disk.create_image()
+
+        def drop_write(_source, target, message) -> bool:
+            return target.host in behind and isinstance(message, WriteRecord)
+
+        def lose_disk() -> None:
+            cluster.network.filters.remove(drop_write)
+            for host in cluster.hosts:
+                for role, node in list(host.processes.items()):
+                    if role != "storage" or host not in behind:
+                        node.kill()
+                is_late = host in hosts and host is not victim and host not in behind
+                self._call_later(2 * FAILURE_TIMEOUT * is_late, cluster.start, host)
+            if victim in cluster.hosts:
+                self._images[image.state.node_id] = image
+                self._rng.choice((self.wipe_disk, self.roll_back_disk))(victim)
+
+        cluster.network.filters.append(drop_write)
+        self._undo_later(lose_disk)
 
     def replace_host(self) -> None:
         host = self._rng.choice(self._cluster.hosts)
@@ -288,6 +312,7 @@ FAULT_KINDS = (
     "corrupt_fragment",
     "wipe_disk",
     "roll_back_disk",
+    "hide_commit",
     "replace_host",
     "stop_job",
     "drain_host",

@@ -6,7 +6,8 @@ from types import FunctionType, ModuleType
 import pytest
 
 from stepmark.protocol.control import Command
-from tests.simulation.cluster import FAILURE_TIMEOUT
+from stepmark.quorum.messages import WriteRecord
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     find_agent,
@@ -65,6 +66,31 @@ def test_drain_that_the_job_cannot_afford_stops_it_only_if_forced(is_forced):
     cluster.send_command(Command("drain", machine=machine, is_forced=is_forced))
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert cluster.checker.newest.outcome.state == ("stopped" if is_forced else "finished")
+
+
+def test_draining_coordinator_still_creates_the_job():
+    cluster = Cluster(Settings(step_count=4))
+    creator, late = cluster.list_hosts("coordinator")[0], cluster.list_hosts("storage")[0]
+    cluster.cut_power(late)
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.send_command(Command("drain", machine=creator.name))
+    cluster.start(late)
+    cluster.run_to_end()
+    assert cluster.find_leader().host is not creator
+
+
+def test_record_reaches_the_nodes_behind_relays_that_lose_it():
+    cluster = start_cluster(storage_nodes=40, coordinators=1, step_count=10)
+    lost_writes = []
+
+    def drop_relayed_write(source, _, message) -> bool:
+        is_relayed = source.role == "storage" and isinstance(message, WriteRecord)
+        lost_writes.append(is_relayed)
+        return is_relayed
+
+    cluster.network.filters.append(drop_relayed_write)
+    cluster.run_to_end()
+    assert any(lost_writes)
 
 
 def test_stopped_job_resumes_at_the_step_where_it_stopped():

@@ -91,9 +91,8 @@ class CoordinatorMachine:
         context.leases = {step: end for step, end in context.leases.items() if end > now}
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
-        draining = self._operations.list_draining_processes()
-        is_leaving = context.info.process_id in draining and registry.coordinators.keys() - draining
-        self._campaign.advance(now, may_stand=not is_leaving and not self._is_outnumbered(now))
+        may_stand = not self._is_leaving() and not self._is_outnumbered(now)
+        self._campaign.advance(now, may_stand)
         proposer.advance(now, registry.storage)
         if proposer.phase is Phase.LEADING:
             self._lead(now)
@@ -160,6 +159,12 @@ class CoordinatorMachine:
             self._announcement_time = now + self.context.config.failure_timeout / 2
             for info in registry.list_processes():
                 self.context.send(info.process_id, message)
+
+    def _is_leaving(self) -> bool:
+        """Whether it is draining and another coordinator can take over. No other creates a job."""
+        registry, draining = self.registry, self._operations.list_draining_processes()
+        has_successor = bool(registry.job_id and registry.coordinators.keys() - draining)
+        return self.context.info.process_id in draining and has_successor
 
     def _is_outnumbered(self, now: float) -> bool:
         """Whether another coordinator has long reached enough agents while this one has not."""
