@@ -27,7 +27,7 @@ def train(worker):
     sampler = DistributedSampler(dataset, seed=7)
     loader = StatefulDataLoader(dataset, batch_size=16, sampler=sampler)
 
-    layers = [nn.Linear(32, 96), nn.BatchNorm1d(96), nn.ReLU(), nn.Dropout(0.1)]
+    layers = [nn.Linear(32, 96), nn.LayerNorm(96), nn.ReLU(), nn.Dropout(0.1)]
     layers += [nn.Linear(96, 96), nn.ReLU(), nn.Linear(96, 4)]
     model = DistributedDataParallel(nn.Sequential(*layers), bucket_cap_mb=0.01)
     optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)

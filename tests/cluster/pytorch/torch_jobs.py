@@ -27,6 +27,13 @@ def check_collectives(rank, size):
     assert value == rank * size
     dist.all_reduce(value, dist.ReduceOp.MAX)
     assert value == (size - 1) * size
+    pieces = list(torch.zeros(size, 1))
+    dist.all_to_all(pieces, [torch.tensor([float(rank)])] * size)
+    dist.scatter(value, pieces if rank == 0 else None)
+    assert value == rank
+    dist.gather(2 * value, pieces if rank == 0 else None)
+    dist.reduce(value, 0)
+    assert rank != 0 or (torch.equal(torch.cat(pieces), 2 * ranks) and value == ranks.sum())
     objects = [None] * size
     dist.all_gather_object(objects, rank)
     assert objects == list(range(size))
