@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stepmark.divergence.faults import PLAN_VARIABLE, Fault, FaultPlan
 from stepmark.divergence.traces import count_steps, terminate_torn_lines
+from stepmark.errors import StepmarkError
 from stepmark.launch.launcher import Observer, run_launch
 from stepmark.launch.plan import plan_local_cluster
 from stepmark.protocol.config import JobConfig
@@ -39,6 +40,7 @@ class CheckedRun:
         self._job = replace(job, target=FAULTY_TARGET) if faults else job
         self._step_limit = step_limit
         self._observer = observer
+        self._has_requested_stop = False
         self._pending_job_faults = [fault for fault in faults if fault.kind == "job"]
 
     def run_job(self) -> JobStatus:
@@ -48,7 +50,10 @@ class CheckedRun:
                 resources.callback(os.environ.pop, PLAN_VARIABLE)
                 spare_count = 1 if self.plan.faults else 0
                 launch = plan_local_cluster(resources, self.run_dir, self._job, spare_count, 1)
-                return run_launch(launch, self)
+                status = run_launch(launch, self)
+                if status.state == "stopped" and not self._has_requested_stop:
+                    raise StepmarkError("the check was stopped before its end")
+                return status
             terminate_torn_lines(self.run_dir)
 
     def show_status(self, status: JobStatus) -> None:
@@ -62,6 +67,7 @@ class CheckedRun:
         # The rank of the last fault traces its kill_step only after the restore.
         rank = self.plan.faults[-1].rank if self.plan.faults else 0
         if count_steps(self.run_dir, rank) >= self._step_limit:
+            self._has_requested_stop = True
             with closing(Job.open_directory(self.run_dir)) as job:
                 job.get_status([Command("stop")])
 

@@ -10,7 +10,7 @@ from typing import TypeVar
 from rich.console import Console
 from rich.progress import track
 
-from stepmark.errors import StepmarkError
+from stepmark.errors import StepmarkError, UsageError
 from stepmark.protocol.control import Command
 from stepmark.reader.job import CommittedView, Job
 
@@ -28,6 +28,8 @@ class CheckpointReader:
         self.record = view.record
         self.checkpoint = view.find_checkpoint(step)
         self._job = job
+        if not all(stored.holders for stored in view.record.iterate_objects()):
+            raise UsageError(f"the job has not finished importing {view.record.archive_url}")
 
     def list_ranks(self, rank: int | None = None) -> Sequence[int]:
         if rank is None:

@@ -2,9 +2,12 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
 import stepmark
 from stepmark.parts.archive import get_object_name, read_archive_record
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.record import Outcome
 from tests.cluster.harness import COMMAND, TIMEOUT_SECONDS, run_command, wait_until
 from tests.cluster.tools import counting_job
 from tests.cluster.tools.support import (
@@ -119,6 +122,8 @@ def test_corrupt_object_fails_the_import_until_it_is_restored(archive, cluster, 
     cluster.run(TARGET, *ARGUMENTS, **options, exit_code=1)
     assert path.name in cluster.read_log() and "does not match its digest" in cluster.read_log()
     assert not cluster.read_events("running")
+    refusal = run_command("export", tmp_path / "export", "--dir", cluster.run_dir, check=False)
+    assert refusal.returncode == 2 and b"has not finished importing" in refusal.stderr
 
     flip_byte(damaged, path)
     cluster.run(TARGET, *ARGUMENTS, **options)
@@ -132,3 +137,12 @@ def test_corrupt_object_fails_the_import_until_it_is_restored(archive, cluster, 
 def test_archive_refuses_another_worker_count(archive, cluster):
     cluster.run(TARGET, *ARGUMENTS, **OPTIONS | {"workers": 2}, from_archive=archive, exit_code=1)
     assert f"a worker count of {WORKERS}" in cluster.read_log()
+
+
+def test_replay_mismatch_still_blocks_after_an_import(archive, cluster, tmp_path):
+    blocked = copy_directory(archive, tmp_path / "blocked")
+    outcome = Outcome("failed", "step 7 did not repeat", blocking=True)
+    record = replace(read_archive_record(str(blocked)), outcome=outcome)
+    (blocked / "record").write_bytes(encode_envelope(record))
+    cluster.run(TARGET, *ARGUMENTS, **OPTIONS, from_archive=blocked, exit_code=1)
+    assert outcome.message in cluster.read_log() and not cluster.read_events("running")

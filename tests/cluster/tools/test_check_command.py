@@ -1,6 +1,8 @@
+import subprocess
+
 from stepmark.divergence.faults import choose_faults
 from stepmark.monitoring.events import read_events
-from tests.cluster.harness import run_command
+from tests.cluster.harness import COMMAND, TIMEOUT_SECONDS, run_command, wait_until
 from tests.cluster.tools import checked_jobs
 
 TARGET = f"{checked_jobs.__file__}:train"
@@ -51,3 +53,15 @@ def test_nondeterministic_job_is_told_apart():
 def test_job_that_fails_by_itself_is_an_error():
     text = run_check("exception")
     assert "the job fails without faults" in text and "ValueError: a defect in the job" in text
+
+
+def test_terminated_check_gives_no_verdict(tmp_path):
+    options = ("--workers", "1", "--dir", tmp_path, "--", str(10**9), "none")
+    with subprocess.Popen([*COMMAND, "check", TARGET, *options], stderr=subprocess.PIPE) as check:
+        try:
+            wait_until((tmp_path / "reference" / "trace").exists)
+            check.terminate()
+            _, errors = check.communicate(timeout=TIMEOUT_SECONDS)
+        finally:
+            check.kill()
+    assert check.returncode == 1 and b"stopped before its end" in errors
