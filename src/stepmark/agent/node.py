@@ -12,15 +12,15 @@ from typing import TypeVar
 
 import msgspec
 
-from stepmark.agent.machine import (
+from stepmark.agent.actions import (
     AgentAction,
-    AgentMachine,
     Cancel,
     KillWorker,
     StartRestore,
     StartRewrite,
     StartUpload,
 )
+from stepmark.agent.machine import AgentMachine
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_process import WorkerProcess

@@ -6,7 +6,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from stepmark.agent.machine import StartRestore, StartRewrite, StartUpload
+from stepmark.agent.actions import StartRestore, StartRewrite, StartUpload
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
 from stepmark.parts.blocks import BlockView, combine_digests, encode_bitmap, find_changed_blocks

@@ -35,15 +35,21 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     restart_limit: int = 3
     allowed_changes: tuple[str, ...] = ()
     accept_bare_majority: bool = False
+    """Starts a job after disks were lost while it was down. It is off because one old disk image
+    could then hide a commit: turn it on only if none was restored. See journal/control-record.md.
+    """
     replay_check: bool = True
     data_fragments: int = 8
+    """1 replicates, which needs no decoding but nearly doubles C; see journal/coding.md."""
     upload_bytes_per_second: float | None = None
+    """None derives it from the measured cost; see journal/upload-pacing.md."""
     background_niceness: int = 10
     delta_uploads: bool = True
     preload_spares: bool = True
     relay_record: bool = True
     scrub_seconds: float = 600.0
     trace_state: bool = False
+    """Digests the whole state at every step, so only `stepmark check` turns it on."""
 
     def get_best_interval(self, cost_seconds: float) -> float:
         """Return the checkpoint interval that loses the least time."""
