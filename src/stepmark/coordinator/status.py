@@ -29,7 +29,7 @@ def add_leader_status(status: JobStatus, now: float, context: Context, leader: L
         step_count=group.step_count if group else None,
         seconds_left=group.get_seconds_left(now) if group else None,
         checkpoint_interval_seconds=group.checkpoints.get_interval_seconds() if group else None,
-        redundancy=leader.rewrites.redundancy,
+        redundancy=None if leader.rewrites.import_count else leader.rewrites.redundancy,
         waiting_for_ranks=group.detector.lagging_ranks if group else (),
         draining=tuple(sorted(busy_machines)),
         drained=tuple(sorted(machines - busy_machines)),

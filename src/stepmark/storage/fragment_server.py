@@ -132,6 +132,8 @@ class FragmentServer:
         except (ConnectionError, TimeoutError):
             raise
         except (OSError, CorruptionError) as error:
+            if not self._store.has_directories():  # Not a faulty disk, which writers would avoid.
+                return Refusal("catching_up", "node was wiped and is about to restart")
             self._warnings.log("cannot store %s: %s", request.fragment, error)
             return Refusal("write_failed", str(error))
         with self._lock:
