@@ -174,6 +174,32 @@ def test_majority_of_a_stale_member_list_elects_nobody():
     assert len(cluster.list_events("generation")) == 1
 
 
+def test_stale_member_list_is_no_proof_that_the_data_is_lost():
+    cluster = start_cluster(storage_nodes=4, step_count=100, options={"data_fragments": 1})
+    stale, first, second, _ = cluster.list_hosts("storage")
+    standby = cluster.list_hosts("coordinator")[1]
+    cluster.add_hosts([("storage",)] * 2)
+    drop_writes_to(cluster, [stale])
+    cluster.run_for(FAILURE_TIMEOUT)
+    for host in (first, second):
+        cluster.replace_disk(host)
+    cluster.partition([stale, first, second, standby])
+    cluster.start(first, second)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert standby.processes["coordinator"].get_status().state == "waiting"
+
+
+def test_leader_that_was_paused_briefly_proves_its_lead_without_a_rollback():
+    cluster = start_cluster(coordinators=1)
+    leader = cluster.find_leader()
+    leader.pause()
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    leader.resume()
+    cluster.run_until(lambda: leader.get_status().is_leader, FAILURE_TIMEOUT)
+    cluster.run_to_end()
+    assert cluster.checker.start_steps == {1: 0}
+
+
 def test_restarted_coordinator_does_not_win_the_same_generation_twice():
     cluster = start_cluster(coordinators=1)
     (host,), disks = cluster.list_hosts("coordinator"), cluster.list_hosts("storage")
@@ -219,6 +245,9 @@ def test_old_leader_that_returns_with_a_pending_commit_changes_nothing(fault):
         cluster.partition([old_leader.host], one_way=fault == "one_way_partition")
     cluster.run_until_step(12)
     old_leader.resume()
+    if fault == "pause":  # Before it has handled any message.
+        assert not old_leader.get_status().is_leader
+        assert not old_leader.machine.get_record(old_leader.read_clock()).encoded_record
     heal_network(cluster)
     cluster.run_to_end()
     assert proposer.phase is Phase.STANDBY

@@ -171,6 +171,9 @@ class Campaign:
             for node, name in record.node_names.items()
             if node not in nodes and name in live_names
         }
+        voters = {*record.voters, *record.next_voters}
+        if voters - lost.keys() - nodes.keys():
+            return None  # An unreachable voter may hold a newer record, with other voters.
         vote = self._config.accept_bare_majority
         if has_quorum(record, {node: vote for node in record.node_names if node not in lost}):
             return None

@@ -111,14 +111,17 @@ class CoordinatorMachine:
     def get_coordinator_list(self) -> CoordinatorList:
         return CoordinatorList(self.proposer.coordinators)
 
-    def get_record(self) -> RecordReply:
+    def get_record(self, now: float = 0.0) -> RecordReply:
+        if now:
+            self._observe_clock(now)
         record, leader = self.proposer.committed, self.leader
-        if record is None or leader is None:
+        if record is None or leader is None or not self.proposer.is_proven():
             return RecordReply(b"", ())
         holders = leader.storage.resolve_holders(record, record.node_names)
         return RecordReply(encode_envelope(record), holders)
 
     def get_status(self, now: float, include_nodes: bool) -> JobStatus:
+        self._observe_clock(now)
         context, record, campaign = self.context, self.proposer.committed, self._campaign
         checkpoint = record.get_newest_checkpoint() if record else None
         missing_quorum = campaign.describe_missing_quorum()
@@ -135,12 +138,12 @@ class CoordinatorMachine:
                 now + context.unix_time_offset - checkpoint.unix_time if checkpoint else None
             ),
             record_sequence=record.version.sequence if record else 0,
-            is_leader=self.proposer.is_incumbent,
+            is_leader=self.proposer.is_proven(),
             coordinators=self.proposer.coordinators,
             counters=counters | context.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
         )
-        if self.leader is None:
+        if self.leader is None or not status.is_leader:
             return status
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
 
@@ -150,6 +153,8 @@ class CoordinatorMachine:
             self._start_time = now
         elif now - self._clock > tolerance:
             self.registry.extend_deadlines(now - self._clock)
+            if now - self._clock > self.context.config.failure_timeout / 2:
+                self.proposer.require_proof()
         self._clock = now
 
     def _announce_coordinators(self, now: float) -> None:

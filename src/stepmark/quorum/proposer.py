@@ -56,6 +56,7 @@ class Proposer:
         self.accept_bare_majority = False
         self.coordinators: tuple[Address, ...] = ()
         self._id = coordinator_id
+        self._proof_sequence = 0
         self._retry_seconds = retry_seconds
         self._send = send
         self._relay = relay
@@ -127,8 +128,19 @@ class Proposer:
         version = Version(self.generation, self.committed.version.sequence + 1)
         self._start_write(replace(record, version=version), nodes)
 
+    def require_proof(self) -> None:
+        """Another coordinator may have taken over. Only a write that starts now rules that out."""
+        if self.is_incumbent and self.known:
+            self._proof_sequence = self.known.version.sequence + 1
+
+    def is_proven(self) -> bool:
+        sequence = self.committed.version.sequence if self.committed else 0
+        return self.is_incumbent and sequence >= self._proof_sequence
+
     def needs_confirming_write(self, nodes: LiveNodes) -> bool:
-        return not self._get_unconfirmed_processes(nodes) <= self._confirmable
+        return not (
+            self.is_proven() and self._get_unconfirmed_processes(nodes) <= self._confirmable
+        )
 
     def advance(self, now: float, nodes: LiveNodes) -> None:
         """Act on the latest reports of the live nodes."""
