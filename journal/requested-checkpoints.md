@@ -14,9 +14,10 @@ the tool on a toy job first.
 |---|---|---|
 | Skip (first version) | Commits at unpredictable multiples | The job goes on |
 | Always wait for the previous commit | Every multiple | Every rank stalls; not built |
-| Wait until the previous snapshot is 1 s old, then skip (chosen) | Every multiple | At most 1 s for each attempt, and no wait if the interval exceeds 1 s |
+| Wait until the previous snapshot is 1 s old, then skip | Every multiple | 1 s for each attempt. The slow-upload fault test (20 ms steps, 1.2 s uploads) ran at about 15% of its speed. |
+| The same, but no wait after a late commit until one is fast again (chosen) | Every multiple | 1 s once |
 
-Measured once with the chosen option (3 workers, 5 storage nodes, 300 steps of 1 ms, a loaded 32-core
+Measured once with the wait (3 workers, 5 storage nodes, 300 steps of 1 ms, a loaded 32-core
 machine, startup included): `--checkpoint-steps 1` made 300 commits in 12.9 s, and `--checkpoint-steps 10`
 made 30 commits in 2.2 s.
 

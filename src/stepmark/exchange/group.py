@@ -78,6 +78,7 @@ class ExchangeGroup:
 
     def close(self) -> None:
         self._connector.close()
+        self._failure = None  # Its traceback holds the caller's frames, and so the user's state.
         self._scratch = ScratchBuffer()
 
     def all_reduce(self, value: Any, step: int, control: int) -> tuple[Any, int]:

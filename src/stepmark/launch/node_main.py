@@ -67,7 +67,8 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
             node = _import_node_class(config.role)(config, info, tasks)
             tasks.create_task(node.run(socket.socket(fileno=config.listener_descriptor)))
             launcher.setblocking(False)
-            await asyncio.get_running_loop().sock_recv(launcher, 1)
+            with suppress(ConnectionResetError):  # The launcher left a SIGTERM report unread.
+                await asyncio.get_running_loop().sock_recv(launcher, 1)
             raise _Shutdown
     except* _Shutdown:
         await asyncio.to_thread(node.close)

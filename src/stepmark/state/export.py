@@ -2,6 +2,7 @@
 
 import base64
 import collections
+import functools
 import json
 import math
 import sys
@@ -83,11 +84,17 @@ def _extract_bytes(array: Any) -> tuple[str, Any]:
         flat = array.detach().clone(memory_format=torch.contiguous_format)
         flat = flat.as_strided((flat.numel(),), (1,))
         return str(array.dtype).removeprefix("torch."), flat.view(torch.uint8).numpy()
-    if array.dtype.name in _SAFETENSORS_DTYPES:
-        name, array = array.dtype.name, array.astype(array.dtype.newbyteorder("<"), copy=False)
-    else:
-        name = encode_dtype(array.dtype)
+    name, dtype = _choose_stored_dtype(array.dtype)
+    array = array.astype(dtype, copy=False)
     return name, np.ndarray(array.nbytes, np.uint8, np.ascontiguousarray(array))
+
+
+@functools.lru_cache(maxsize=1024)
+def _choose_stored_dtype(dtype: np.dtype[Any]) -> tuple[str, np.dtype[Any]]:
+    """Cached because NumPy takes 6 us to compute `dtype.name`."""
+    if dtype.name in _SAFETENSORS_DTYPES:
+        return dtype.name, dtype.newbyteorder("<")
+    return encode_dtype(dtype), dtype
 
 
 def _convert_to_json(value: Any, path: str) -> Any:

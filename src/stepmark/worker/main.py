@@ -92,8 +92,8 @@ def _run_generation(
     session = Session(resources, generation, directive.assignment)
     try:
         run_function(function, session)
-    except Rollback:
-        pass
+    except Rollback as rollback:
+        traceback.clear_frames(rollback.__traceback__)  # A thread may still refer to one of them.
     except BaseException as error:
         if isinstance(error, StepReplayError) or not session.is_fenced():
             link.send(_create_failure(session, error))

@@ -24,7 +24,8 @@ NOTICE_SECONDS = 0.2
 PERMIT_WAIT_SECONDS = 1.0
 """A requested checkpoint waits for the previous one until that one's snapshot is this old.
 
-Short steps then miss no multiple of --checkpoint-steps, and slow storage does not stall the job.
+Short steps then miss no multiple of --checkpoint-steps. After a commit that took longer there is no
+wait until one is fast again, so slow storage does not stall the job.
 """
 
 
@@ -39,6 +40,7 @@ class StepLoop(Generic[BatchT]):
         self._state = state
         self._source = source
         self._notice_time = self._snapshot_time = 0.0
+        self._was_commit_late = self._is_commit_late = False
         self._unread_batch: weakref.ref[Batch] | None = None
         self.snapshots = Snapshots(session, state, self._open_source())
 
@@ -171,11 +173,13 @@ class StepLoop(Generic[BatchT]):
         session, schedule = self._session, self._session.schedule
         if schedule.is_blocked(session.step):
             limit = min(PERMIT_WAIT_SECONDS, self._resources.config.job.failure_timeout / 2)
-            timeout = max(0.0, self._snapshot_time + limit - time.monotonic())
+            deadline = self._snapshot_time + limit
+            timeout = 0.0 if self._was_commit_late else max(0.0, deadline - time.monotonic())
             session.set_activity("holding")
             session.wait_until(lambda directive: schedule.is_unused(directive.permit), timeout)
             session.set_activity("stepping")
             session.run_barrier()
+            self._is_commit_late = time.monotonic() >= deadline
         return schedule.decide(session.step)
 
     def _take_snapshot(self, attempt: int, hold: bool) -> None:
@@ -183,6 +187,7 @@ class StepLoop(Generic[BatchT]):
             self._hold_until_committed(final=False, attempt=attempt)
             self._session.wait_until(lambda _: False)  # The job stops, or a generation starts.
         self.snapshots.take(attempt, self._source.get_cursor(), held=False, final=False)
+        self._was_commit_late, self._is_commit_late = self._is_commit_late, False
         self._snapshot_time = time.monotonic()
 
     def _hold_until_committed(self, final: bool, attempt: int | None = None) -> None:

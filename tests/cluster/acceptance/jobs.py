@@ -8,6 +8,7 @@ import json
 import os
 import random
 import time
+import weakref
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +20,7 @@ CONTROL = Path(os.environ["CONTROL_DIRECTORY"])
 SETTINGS = json.loads((CONTROL / "settings.json").read_text())
 MODEL = {"weights": np.zeros(64, np.float32)}
 unregistered_count = 0
+earlier_tables = []
 
 
 def append_line(name, *fields):
@@ -29,6 +31,10 @@ def append_line(name, *fields):
 def pass_gate(worker, name):
     gate = CONTROL / f"gate-{name}"
     if gate.exists():
+        if name.startswith("step-") and not (CONTROL / "upload-is-stalled").exists():
+            # With the permit at hand, the next multiple of --checkpoint-steps is never skipped.
+            session = worker._session
+            session.wait_until(lambda directive: session.schedule.is_unused(directive.permit))
         append_line("arrivals", name, worker.rank, worker.generation, os.getpid())
         while gate.exists():
             time.sleep(0.01)
@@ -129,9 +135,13 @@ def forget_state(worker):
 
 def update_sparsely(worker):
     """Each step changes one byte of 8 MB, and emits 300 kB on rank 0 and nothing on rank 1."""
+    append_line("earlier-tables", [table() is None for table in earlier_tables])
     state = {"table": np.random.default_rng(worker.rank).integers(0, 256, 8 << 20, np.uint8)}
+    earlier_tables.append(weakref.ref(state["table"]))
     for batch in worker.steps(state, create_counting_loader(worker, 12)):
-        pass_gate(worker, f"step-{batch.step}")
+        if worker.rank == 0:  # Rank 1 waits in the exchange.
+            pass_gate(worker, f"step-{batch.step}")
+        worker.all_reduce(state["table"][:4])
         state["table"][batch.step * 100_000] = batch.step
         worker.emit(np.random.default_rng(batch.step).bytes(0 if worker.rank else 300_000))
 

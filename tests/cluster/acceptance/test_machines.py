@@ -1,6 +1,8 @@
 """`stepmark node`: one job on several machines."""
 
 import json
+import os
+import signal
 
 import pytest
 
@@ -32,6 +34,13 @@ def test_job_with_tls_is_created_read_resumed_and_served(machines, tmp_path, exp
     assert {node["machine"] for node in status["nodes"]} == {
         f"{h}:7450" for h in machines.hosts[:3]
     }
+    leader = next(node for node in status["nodes"] if node["leader"])
+    os.kill(leader["pid"], signal.SIGSTOP)  # Until the failure timeout, only standbys answer.
+    answers = []
+    machines.wait_for_status(lambda s: answers.append(s) or s["generation"] > status["generation"])
+    assert {answer["committed_step"] for answer in answers} == {5}
+    os.kill(leader["pid"], signal.SIGCONT)
+    machines.wait_for_arrivals(generation=status["generation"] + 1, describe=machines.read_logs)
     lines = expected_output.splitlines(True)
     assert machines.call("output", "--rank", 0).stdout == b"".join(lines[:5])
     by_directory = run_command("status", "--dir", tmp_path / machines.hosts[1])
@@ -51,7 +60,7 @@ def test_job_with_tls_is_created_read_resumed_and_served(machines, tmp_path, exp
     machines.hold_at(None)
     machines.start(range(3), "--create")
     machines.wait(0)
-    assert machines.list_executed_steps() == [*range(7), *range(5, STEP_COUNT)]
+    assert machines.list_executed_steps() == [*range(7), 5, 6, *range(5, STEP_COUNT)]
 
     machines.start(range(3), has_target=False)
     machines.wait_for_status(lambda status: status["state"] == "finished")

@@ -12,6 +12,7 @@ from tests.cluster.harness import wait_until
 def test_checkpoint_with_one_part_missing_is_not_committed(job, expected_output):
     job.configure(grow_at=[1, 6])
     job.run_until("step-6", 5, checkpoint_steps=5, upload_mb_per_second=0.01)
+    job.set_flag("upload-is-stalled")
     job.hold_at("step-14")
 
     def list_stored_ranks():

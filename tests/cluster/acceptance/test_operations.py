@@ -42,6 +42,7 @@ def test_stop_and_sigterm_repeat_no_step(job):
         cluster = start_slow_job(job)
         stop()
         status = cluster.wait(75).get_status()
+        assert "Traceback" not in cluster.read_log()
         assert (status.state, status.committed_step) == ("stopped", len(job.list_executed_steps()))
     assert b"not running" in job.call("checkpoint", check=False).stderr
     finish_with_no_repeated_step(job)

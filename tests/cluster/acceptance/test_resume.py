@@ -82,6 +82,10 @@ def test_kills_of_everything_at_random_moments(job, expected_output):
                 ),
                 job.cluster.read_log,
             )
+        if round_index % 3 == 2:
+            job.cluster.wait_for_status(
+                lambda status: status.committed_step >= min(progress[-1][1] + 1, STEP_COUNT)
+            )
         time.sleep(rng.uniform(0, 0.2) if round_index % 3 else rng.uniform(0.3, 1.2))
         assert job.cluster.process.poll() is None
         job.cluster.kill()
@@ -112,16 +116,20 @@ def test_each_jsonl_record_is_applied_once(job, tmp_path, shard_sizes):
 
 def test_deltas_and_large_output_survive_a_restore(job):
     options = {"target": "jobs.py:update_sparsely", "workers": 2, "checkpoint_steps": 2}
-    job.run_until("step-3", 2, **options)
+    job.hold_at("step-3")
+    job.start(**options)
+    job.wait_at_gate(2, count=1)
     for step in (4, 6):
         job.hold_at(f"step-{step + 1}")
-        job.wait_at_gate(step, count=2)
+        job.wait_at_gate(step, count=1)
     commit = wait_until(lambda: job.cluster.read_events("commit")[2:])[0]
     assert commit["stored_bytes"] < commit["part_bytes"]
     job.cluster.kill_node(rank=0)
-    job.wait_at_gate(6, count=2, generation=2)
+    job.wait_at_gate(6, count=1, generation=2)
     job.hold_at(None)
     job.cluster.wait()
+    # The survivor has freed its unwound state before it allocates the new one.
+    assert [freed for (freed,) in job.read_lines("earlier-tables") if freed] == [[True]]
     for rank in range(2):
         expected = np.random.default_rng(rank).integers(0, 256, 8 << 20, np.uint8)
         expected[np.arange(12) * 100_000] = np.arange(12)
