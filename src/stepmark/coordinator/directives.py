@@ -7,7 +7,14 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
-from stepmark.protocol.agent import AgentDirective, Assignment, Permit, Restore, Rewrite
+from stepmark.protocol.agent import (
+    AgentDirective,
+    AgentReport,
+    Assignment,
+    Permit,
+    Restore,
+    Rewrite,
+)
 from stepmark.quorum.record import Record
 from stepmark.transport.sockets import Address
 
@@ -32,29 +39,41 @@ class Directives:
         self._context = context
         self._inputs: DirectiveInputs | None = None
         self._sequence = 0
-        self._sent: dict[int, tuple[AgentDirective, float]] = {}
+        self._directives: dict[int, AgentDirective] = {}
+        self._send_times: dict[int, float] = {}
+        """Of the directives that their agents have not reported yet."""
 
     def send(self, now: float, inputs: DirectiveInputs) -> None:
-        context, is_changed = self._context, inputs != self._inputs
+        context, agents = self._context, self._context.registry.agents
+        if inputs != self._inputs or agents.keys() != self._directives.keys():
+            self._rebuild(inputs)
+        retry_seconds = 2 * context.config.heartbeat_seconds
+        for process_id, send_time in list(self._send_times.items()):
+            report, directive = agents.get(process_id), self._directives.get(process_id)
+            if report is None or directive is None or _is_reported(directive, report):
+                del self._send_times[process_id]
+            elif now - send_time >= retry_seconds:
+                context.send(process_id, directive)
+                self._send_times[process_id] = now
+
+    def _rebuild(self, inputs: DirectiveInputs) -> None:
         self._inputs = inputs
         self._sequence += 1
         checkpoint = inputs.record.get_newest_checkpoint()
         buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
-        previously_sent, self._sent = self._sent, {}
-        for process_id, report in context.registry.agents.items():
-            directive, send_time = previously_sent.get(process_id, (None, float("-inf")))
-            if directive is None or is_changed:
-                built = _build_directive(inputs, process_id, report.info.machine, buffer_size)
-                if directive is None or replace(built, sequence=directive.sequence) != directive:
-                    directive, send_time = replace(built, sequence=self._sequence), float("-inf")
-            is_known = (report.generation, report.directive_sequence) >= (
-                directive.generation,
-                directive.sequence,
-            )
-            if not is_known and now - send_time >= 2 * context.config.heartbeat_seconds:
-                context.send(process_id, directive)
-                send_time = now
-            self._sent[process_id] = (directive, send_time)
+        previous, self._directives = self._directives, {}
+        for process_id, report in self._context.registry.agents.items():
+            built = _build_directive(inputs, process_id, report.info.machine, buffer_size)
+            directive = previous.get(process_id)
+            if directive is None or replace(built, sequence=directive.sequence) != directive:
+                directive = replace(built, sequence=self._sequence)
+                self._send_times[process_id] = float("-inf")
+            self._directives[process_id] = directive
+
+
+def _is_reported(directive: AgentDirective, report: AgentReport) -> bool:
+    reported = (report.generation, report.directive_sequence)
+    return reported >= (directive.generation, directive.sequence)
 
 
 def _build_directive(
