@@ -36,6 +36,16 @@ def find_committed_record(run_dir: Path) -> Record | None:
     return max(proven, key=lambda record: record.version, default=None)
 
 
+def find_accepted_step(run_dir: Path) -> int:
+    """Return the newest checkpoint's step in the highest record, committed or not."""
+    states = filter(None, map(read_state, list_storage_directories(run_dir)))
+    highest = max(states, key=lambda state: state.accepted, default=None)
+    if highest is None or not highest.encoded_record:
+        return 0
+    checkpoint = decode_envelope(highest.encoded_record, Record).get_newest_checkpoint()
+    return checkpoint.step if checkpoint else 0
+
+
 class DiskFragmentSource:
     def __init__(self, run_dir: Path, record: Record) -> None:
         self._run_dir = run_dir

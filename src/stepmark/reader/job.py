@@ -20,7 +20,7 @@ from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import NO_VERSION, Checkpoint, Record, StoredObject
 from stepmark.reader.client import ControlClient
-from stepmark.reader.disk import DiskFragmentSource, find_committed_record
+from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, find_committed_record
 from stepmark.reader.run_directory import CREATED_NAME, read_launch_info
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
@@ -194,12 +194,16 @@ class Job:
             state = "recovering" if checkpoint else "starting"
         elif record.finished:
             state = "finished"
+        step = checkpoint.step if checkpoint else 0
+        message = outcome.message if outcome and state == outcome.state else ""
+        if state == "interrupted" and (accepted_step := find_accepted_step(run_dir)) > step:
+            message = f"step {accepted_step} may also be committed; resume the job to find out"
         return JobStatus(
             state=state,
-            message=outcome.message if outcome and state == outcome.state else "",
+            message=message,
             generation=record.version.generation,
-            step=checkpoint.step if checkpoint else 0,
-            committed_step=checkpoint.step if checkpoint else 0,
+            step=step,
+            committed_step=step,
             workers=record.world_size,
             last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
             record_sequence=record.version.sequence,

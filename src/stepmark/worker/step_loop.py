@@ -12,6 +12,7 @@ from stepmark.data.batch import Batch
 from stepmark.data.index import load_changes
 from stepmark.data.source import BatchSource, InputContext
 from stepmark.errors import MismatchError, UsageError
+from stepmark.protocol.agent import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import Notice
 from stepmark.state import compute_state_digests
@@ -175,9 +176,8 @@ class StepLoop(Generic[BatchT]):
             limit = min(PERMIT_WAIT_SECONDS, self._resources.config.job.failure_timeout / 2)
             deadline = self._snapshot_time + limit
             timeout = 0.0 if self._was_commit_late else max(0.0, deadline - time.monotonic())
-            session.set_activity("holding")
+            self._resources.page.set_waiting_for(WAITING_FOR_UNKNOWN_RANK)
             session.wait_until(lambda directive: schedule.is_unused(directive.permit), timeout)
-            session.set_activity("stepping")
             session.run_barrier()
             self._is_commit_late = time.monotonic() >= deadline
         return schedule.decide(session.step)
