@@ -56,8 +56,8 @@ def test_slow_upload_neither_stalls_steps_nor_loses_its_buffer(scenario):
     scenario.configure_job(state_bytes=4 << 20)
     scenario.launch(storage_nodes=3, checkpoint_steps=1, upload_mb_per_second=5)
     wait_until(lambda: len(scenario.read_events("commit")) >= 3, scenario.read_log)
-    # The first upload may delay a requested checkpoint, because storage is not yet known as slow.
-    _, second, third = scenario.read_events("commit")[:3]
+    first, second, third = scenario.read_events("commit")[:3]
+    assert second["step"] - first["step"] > 3
     assert third["step"] - second["step"] > 3
     assert scenario.measure_redundancy() == 1
     assert not scenario.read_events("failure")
