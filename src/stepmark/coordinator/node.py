@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import random
 import socket
 import time
@@ -84,6 +85,8 @@ class CoordinatorNode:
         try:
             with (Path(self._config.run_dir) / EVENT_LOG_NAME).open("ab") as log:
                 log.write(msgspec.json.encode(entry) + b"\n")
+                log.flush()
+                os.fsync(log.fileno())
         except OSError as error:
             logger.warning("cannot write the event log: %s", error)
 
