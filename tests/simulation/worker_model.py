@@ -9,7 +9,14 @@ from functools import reduce
 from operator import or_
 
 from stepmark.errors import Rollback
-from stepmark.protocol.agent import NOT_WAITING, Assignment, Failure, Progress, Snapshot
+from stepmark.protocol.agent import (
+    NOT_WAITING,
+    WAITING_FOR_UNKNOWN_RANK,
+    Assignment,
+    Failure,
+    Progress,
+    Snapshot,
+)
 from stepmark.protocol.worker import (
     GenerationEntered,
     Notice,
@@ -108,7 +115,7 @@ class Session:
         self._send(Notice())
         while self._step < step_count:
             yield from self._run_step()
-            if self._step < step_count and (decision := self._schedule.decide(self._step)):
+            if self._step < step_count and (decision := (yield from self._decide_checkpoint())):
                 attempt, hold = decision
                 if hold:
                     yield from self._hold_until_committed(False, attempt)
@@ -159,6 +166,19 @@ class Session:
         self._observe_directive()
         self._step += 1
         self._set_activity("stepping")
+
+    def _decide_checkpoint(self) -> Iterator[None]:
+        """A requested checkpoint waits briefly for a permit, and then asks the ranks again."""
+        schedule, worker = self._schedule, self.worker
+        if schedule.is_blocked(self._step):
+            seconds = self._cluster.rng.choice((0.0, self._cluster.config.failure_timeout / 2))
+            end_time, worker.waiting_for = worker.loop.now + seconds, WAITING_FOR_UNKNOWN_RANK
+            worker.call_later(seconds, worker.wake)
+            yield from self._wait_until(
+                lambda d: schedule.is_unused(d.permit) or worker.loop.now >= end_time
+            )
+            yield from self._run_collective(0)
+        return schedule.decide(self._step)
 
     def _run_collective(self, value: int) -> Iterator[None]:
         """Return the sum of the ranks' values. A dead peer fails it, and a partition blocks it."""

@@ -2,14 +2,7 @@
 
 import signal
 
-from stepmark.agent.actions import (
-    AgentAction,
-    Cancel,
-    KillWorker,
-    StartRestore,
-    StartRewrite,
-    StartUpload,
-)
+from stepmark.agent.actions import AgentAction, Cancel, KillWorker, StartRewrite
 from stepmark.agent.buffer_state import BufferState, is_permitted
 from stepmark.agent.worker_state import WorkerState, describe_exit
 from stepmark.protocol.actions import Publish
@@ -33,16 +26,6 @@ from stepmark.protocol.worker import (
     WorkerMessage,
 )
 from stepmark.quorum.messages import NodeInfo
-
-__all__ = [
-    "AgentAction",
-    "AgentMachine",
-    "Cancel",
-    "KillWorker",
-    "StartRestore",
-    "StartRewrite",
-    "StartUpload",
-]
 
 
 class AgentMachine:
