@@ -16,8 +16,8 @@ from stepmark.reader.job import CommittedView, Job
 
 LEASE_RENEWAL_SECONDS = 1.0
 MAX_THREADS = 8
-COPIES_PER_RANK = 3
-"""A rank in progress holds its part, the decoded state and the encoded file."""
+COPIES_PER_RANK = 4
+"""A rank in progress holds its part, the decoded state and two copies of the encoded file."""
 MAX_MEMORY_BYTES = 4 << 30
 ResultT = TypeVar("ResultT")
 
