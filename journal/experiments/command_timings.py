@@ -130,7 +130,7 @@ def list_commands(run_dir, destination):
 
 
 def time_command(arguments):
-    """Return the wall seconds, the CPU seconds, and the peak memory of the largest process in MB."""
+    """Return wall seconds, CPU seconds, and the peak memory of the largest process in MB."""
     start_time = time.perf_counter()
     process = subprocess.Popen([sys.executable, *arguments], stdout=subprocess.DEVNULL)
     _, status, usage = os.wait4(process.pid, 0)
