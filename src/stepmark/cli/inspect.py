@@ -32,7 +32,9 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
     lines = [format_status_line(status)]
     if status.last_commit_age_seconds is not None:
         lines.append(f"last commit: {format_duration(status.last_commit_age_seconds)} ago")
-    if status.redundancy is not None:
+    if status.redundancy is not None and status.redundancy < 0:
+        lines.append("redundancy: some data is unreadable; `stepmark verify` names it")
+    elif status.redundancy is not None:
         lines.append(f"redundancy: {status.redundancy} more storage nodes may be lost")
     if status.waiting_for_ranks:
         lines.append(f"others wait for rank: {join_names(status.waiting_for_ranks)}")
