@@ -234,6 +234,18 @@ def check_readable(scenario, history, model):
 
 
 @register_check
+def check_commands_complete(scenario, history, model):
+    """A command may be refused, but not left pending while the job still has step boundaries."""
+    held_step = scenario.workload.step_count - 2
+    hold_times = [e["time"] for e in select_events(history, "apply") if e["step"] == held_step]
+    for event in select_events(history, "checkpoint", "stop", "drain", "pin"):
+        needs_boundary = event["kind"] != "pin"
+        is_excused = needs_boundary and any(t < event["start"] + 30 for t in hold_times)
+        if "is pending after" in (event["error"] or "") and not is_excused:
+            yield f"a command timed out: {event}"
+
+
+@register_check
 def check_unattended(scenario, history, model):
     """The job ends, each launcher exits only when told to, and no process outlives it."""
     for event in select_events(history, "timeout"):

@@ -29,6 +29,14 @@ def send_signal(processes, number):
             process.send_signal(number)
 
 
+def get_exit_code(launcher):
+    """Like launcher.poll(), but the process is not reaped and its pid stays reserved."""
+    result = os.waitid(os.P_PID, launcher.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    if result is None:
+        return None
+    return result.si_status if result.si_code == os.CLD_EXITED else -result.si_status
+
+
 def list_children(process):
     try:
         return process.children()
@@ -47,7 +55,7 @@ class Deployment:
         self._scenario = scenario
         self._directory = directory
         self._log = log
-        self._session_ids = set()
+        self._unreaped = []
         # A loopback address of this process alone keeps the fixed ports free across restarts.
         pid = os.getpid()
         self._host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
@@ -94,30 +102,31 @@ class Deployment:
                     env=os.environ | {"PYTHONPATH": python_path},
                     start_new_session=True,
                 )
-            self._session_ids.add(launcher.pid)
+            self._unreaped.append(launcher)
             self._log.append("launch", machine=machine)
 
     def kill(self, machines):
         """Suspend every process first, so that none reacts to the death of another."""
-        launchers = [self.launchers.pop(machine) for machine in machines]
-        session_ids = {launcher.pid for launcher in launchers}
+        self._kill_sessions({self.launchers.pop(machine).pid for machine in machines})
+
+    def close(self):
+        """Launchers are reaped only here, so that no other process can get their session ids."""
+        self._kill_sessions({launcher.pid for launcher in self._unreaped})
+        while self._unreaped:
+            self._unreaped.pop().wait()
+
+    def _kill_sessions(self, session_ids):
         send_signal(self.list_processes(session_ids), signal.SIGSTOP)
         while processes := self.list_processes(session_ids):
             send_signal(processes, signal.SIGKILL)
             time.sleep(0.01)
-        for launcher in launchers:
-            launcher.wait()
 
-    def close(self):
-        self.kill(list(self.launchers))
-        send_signal(self.list_processes(), signal.SIGKILL)
-
-    def list_processes(self, session_ids=None):
-        """Return the live processes that the launchers started, also those of ended launchers."""
+    def list_processes(self, session_ids):
+        """Return the live processes of the launchers whose pids are session_ids."""
         processes = []
         for pid in psutil.pids():
             with suppress(ProcessLookupError, psutil.NoSuchProcess):
-                if os.getsid(pid) in (self._session_ids if session_ids is None else session_ids):
+                if os.getsid(pid) in session_ids:
                     process = psutil.Process(pid)
                     # The main thread is a zombie before the other threads release the files.
                     if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:

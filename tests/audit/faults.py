@@ -15,6 +15,8 @@ FAULTS = {}
 FAULT_WEIGHTS = {}
 LIFECYCLE_WEIGHTS = {}
 FOREVER_SECONDS = 100_000
+SUCCESSOR_TIMEOUT_SECONDS = 8
+TARGET_TIMEOUT_SECONDS = 30
 COMMAND_TIMEOUT = ("--timeout", 60)
 
 
@@ -27,18 +29,25 @@ def register_fault(weights, weight, name=None):
     return register
 
 
-def choose_processes(run, rng, role):
-    """Return processes by name. The worker of a suspended agent may keep running."""
+def find_targets(run, role):
     nodes = run.deployment.find_nodes({"worker": "agent", "leader": "coordinator"}.get(role, role))
+    if role == "worker":
+        return {name: child for name, agent in nodes.items() for child in list_children(agent)}
     if role == "leader":
         status = run.clients.last_status
         leaders = {node.name for node in status.nodes if node.leader} if status else set()
-        nodes = {name: process for name, process in nodes.items() if name in leaders}
-    names = rng.sample(list(nodes), min(len(nodes), rng.choice([1, 1, 1, 2, 2, 3, 5])))
-    if role == "worker":
-        return {name: children for name in names if (children := list_children(nodes[name]))}
+        return {name: process for name, process in nodes.items() if name in leaders}
+    return nodes
+
+
+def choose_processes(run, rng, role):
+    """Return processes by name. The worker of a suspended agent may keep running."""
+    deadline = time.monotonic() + TARGET_TIMEOUT_SECONDS * (not run.may_finish)
+    while not (targets := find_targets(run, role)) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    names = rng.sample(list(targets), min(len(targets), rng.choice([1, 1, 1, 2, 2, 3, 5])))
     include_children = rng.random() < 0.6
-    return {name: [nodes[name], *list_children(nodes[name]) * include_children] for name in names}
+    return {n: [targets[n], *list_children(targets[n]) * include_children] for n in names}
 
 
 def kill_processes(role, run, rng):
@@ -75,6 +84,32 @@ def pause_machine(run, rng):
     if not launchers:
         return None
     return suspend_processes(run.deployment.list_processes({rng.choice(launchers).pid}), rng)
+
+
+@register_fault(FAULT_WEIGHTS, 1.5)
+def revive_old_leader(run, rng):
+    """After its successor has committed, the old leader is the only coordinator to answer."""
+    old_leaders = choose_processes(run, rng, "leader")
+    coordinators = run.deployment.find_nodes("coordinator")
+    others = [process for name, process in coordinators.items() if name not in old_leaders]
+    if not old_leaders or not others or run.is_at_last_step():
+        return None
+    (processes,) = old_leaders.values()
+    old_status, deadline = run.clients.last_status, time.monotonic() + SUCCESSOR_TIMEOUT_SECONDS
+
+    def has_successor():
+        status = run.clients.last_status
+        is_newer = status.generation > old_status.generation
+        has_committed = is_newer and status.committed_step > old_status.step
+        return has_committed or time.monotonic() > deadline
+
+    send_signal(processes, signal.SIGSTOP)
+    run.wait_until(has_successor, "a commit of the next leader")
+    send_signal(others, signal.SIGSTOP)
+    send_signal(processes, signal.SIGCONT)
+    run.clients.get_status()
+    send_signal(others, signal.SIGCONT)
+    return list(old_leaders)
 
 
 @register_fault(FAULT_WEIGHTS, 0.5)

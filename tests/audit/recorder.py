@@ -12,12 +12,13 @@ import msgspec
 from tests.audit.clients import Clients
 from tests.audit.computation import write_dataset
 from tests.audit.damage import DAMAGE_WEIGHTS
-from tests.audit.deployment import Deployment, send_signal
+from tests.audit.deployment import Deployment, get_exit_code, send_signal
 from tests.audit.faults import FAULT_WEIGHTS, FAULTS, LIFECYCLE_WEIGHTS
 from tests.audit.history import EventLog, parse_events, select_events
 from tests.audit.scenario import PARITY_COUNT, STORAGE_NODE_COUNT, create_scenario
 
 PROGRESS_TIMEOUT_SECONDS = 90
+STORAGE_WRITE_TIMEOUT_SECONDS = 1.5
 TAIL_BYTES = 4096
 
 
@@ -53,10 +54,11 @@ class Run:
         self.deployment = Deployment(scenario, directory, self.log)
         self.clients = Clients(self.deployment, self.log, scenario.workload.world_size)
         self.launcher_lock = threading.RLock()
+        self.may_finish = False
         self.lost_vote_count = 0
         """Storage nodes that have lost their vote since the last full repair."""
         self._step_count = scenario.workload.step_count
-        self._is_damaged = self._is_aborted = self._may_finish = False
+        self._is_damaged = self._is_aborted = False
         self._other_faults = []
 
     def execute(self):
@@ -143,19 +145,25 @@ class Run:
         return all(f"{n}/storage" in storage and f"{n}/agent-0" not in agents for n in names)
 
     def _collect_exit(self, machine, launcher, expected_code):
-        self.wait_until(lambda: launcher.poll() is not None, f"the exit of launcher {machine}")
-        self.log.append("exit", machine=machine, code=launcher.poll(), expected=expected_code)
+        self.wait_until(
+            lambda: get_exit_code(launcher) is not None, f"the exit of launcher {machine}"
+        )
+        self.log.append(
+            "exit", machine=machine, code=get_exit_code(launcher), expected=expected_code
+        )
         self.wait_until(
             lambda: not self.deployment.list_processes({launcher.pid}),
             f"the end of every process of launcher {machine}",
         )
 
     def _check_launchers(self):
-        if self._may_finish or not self.launcher_lock.acquire(blocking=False):
+        if self.may_finish or not self.launcher_lock.acquire(blocking=False):
             return
         for machine, launcher in self.deployment.launchers.items():
-            if launcher.poll() is not None and not self._is_aborted:
-                self.log.append("exit", machine=machine, code=launcher.poll(), expected=None)
+            if get_exit_code(launcher) is not None and not self._is_aborted:
+                self.log.append(
+                    "exit", machine=machine, code=get_exit_code(launcher), expected=None
+                )
                 self._is_aborted = True
         self.launcher_lock.release()
 
@@ -203,8 +211,19 @@ class Run:
     def _inject_fault(self, name, label, spread_seconds):
         rng = random.Random(f"fault {self.scenario.seed} {label}")
         time.sleep(rng.choice([0, rng.uniform(0, spread_seconds)]))
+        if random.Random(f"timing {self.scenario.seed} {label}").random() < 0.4:
+            self._wait_for_storage_write()
         start_time = self.log.append("fault_start", name=name)["time"]
         self.log.append("fault", name=name, target=FAULTS[name](self, rng), start=start_time)
+
+    def _wait_for_storage_write(self):
+        """Aim a fault at an upload or a commit, if one begins soon."""
+        path = self.deployment.get_storage_directory(0) / "fragments"
+        deadline = time.monotonic() + STORAGE_WRITE_TIMEOUT_SECONDS
+        with suppress(FileNotFoundError):
+            change_time = path.stat().st_mtime_ns
+            while path.stat().st_mtime_ns == change_time and time.monotonic() < deadline:
+                time.sleep(0.002)
 
     def _wait_for_all_nodes(self):
         def is_complete():
@@ -232,7 +251,7 @@ class Run:
         self._advance_job(1.0)
         if not deployment.is_local:
             self._wait_for_all_nodes()
-        self._may_finish = True
+        self.may_finish = True
         self.write_control_file("step_limit", str(self._step_count))
         # Without --keep-serving, a machine that misses the end has nobody left to learn it from.
         if deployment.is_local or deployment.keeps_serving:

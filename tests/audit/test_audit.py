@@ -110,6 +110,10 @@ def fail_verification(history):
     find_last(history, "verify")["error"] = "1 cannot be read"
 
 
+def time_out_command(history):
+    find_last(history, "pin")["error"] = "error: pin is pending after 60 s"
+
+
 def stop_job(history):
     find_last(history, "exit")["code"] = 75
 
@@ -131,6 +135,7 @@ EXPECTED_CHECKS = {
     lose_final_checkpoint: "final_result",
     lose_pin: "retention",
     fail_verification: "readable",
+    time_out_command: "commands_complete",
     stop_job: "unattended",
     leave_process: "unattended",
 }
