@@ -61,6 +61,7 @@ def print_variants(directory, variants, worker_count):
         cycles[variants[cycle.commit["attempt"] % len(variants)]].append(cycle)
     for commit in select_measured_commits(log):
         commits[variants[commit["attempt"] % len(variants)]].append(commit)
+    print(f" period={median(period.seconds for period in log.compute_periods()):.3f}")
     for variant, group in sorted(commits.items()):
         latency = median(commit["commit_latency_seconds"] for commit in group)
         line = f" {variant} L={latency:.2f} cpu=" + "+".join(
@@ -110,8 +111,10 @@ def main():
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--python", default=sys.executable, help="of another checkout")
     parser.add_argument("--plain", action="store_true", help="patch nothing, and log no CPU time")
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--timeout-seconds", type=float, help="then summarize the logs so far")
     arguments, bench_flags = parser.parse_known_args()
-    with tempfile.TemporaryDirectory(dir=".") as name:
+    with tempfile.TemporaryDirectory(dir=".", ignore_cleanup_errors=True) as name:
         directory = Path(name).resolve()
         (directory / "cpu").touch()
         environment = dict(os.environ)
@@ -122,12 +125,18 @@ def main():
         if arguments.tls:
             environment["UPLOAD_TLS_FILES"] = json.dumps(astuple(create_tls_files(directory)))
         command = [arguments.python, "-m", "stepmark", "bench", "--keep-files", "--dir", directory]
-        result = subprocess.run([*command, *bench_flags], env=environment, capture_output=True)
-        if not result.stdout:
-            sys.exit(f"stepmark bench failed: {result.stderr[-800:].decode(errors='replace')}")
-        report = json.loads(result.stdout)
-        print_report(report)
-        print_variants(directory, arguments.variants.split(","), report["workers"])
+        command += ["--workers", str(arguments.workers), *bench_flags]
+        try:
+            result = subprocess.run(
+                command, env=environment, capture_output=True, timeout=arguments.timeout_seconds
+            )
+        except subprocess.TimeoutExpired:
+            print("stopped at the timeout, so the output is unchecked")
+        else:
+            if not result.stdout:
+                sys.exit(f"stepmark bench failed: {result.stderr[-800:].decode(errors='replace')}")
+            print_report(json.loads(result.stdout))
+        print_variants(directory, arguments.variants.split(","), arguments.workers)
 
 
 if __name__ == "__main__":
