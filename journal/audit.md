@@ -55,6 +55,20 @@ or slow disks, failure-domain labels, TLS, `rollback`, `export`, archives, refus
 settings, and large clusters. On many machines, `stop` waits for the other faults of its episode, and
 faults strike at the end of the job only with `--keep-serving`.
 
+## Results
+
+Measured in three complete runs, while fixes were still being committed:
+
+| Commit | Schedules | Passed | Faults and commands that fired | Failure |
+|---|---|---|---|---|
+| `daab115` | 100 | 99 | 849 | Seed 232: the lower bound described below |
+| `b907181` | 130 | 129 | 1,075 | Seed 474: an error in the recorder |
+| `90e315a` | 27 | 27 | 234 | |
+
+They checked 107,415 steps, 4,404 restores, 36,913 status replies, 3,776 reads of output, 3,742 reads
+of saved state and 804 runs of `verify`. About 190 more schedules ran in exploratory or interrupted
+runs, and their failures are in the tables below. Eight cores run about 15 schedules a minute.
+
 ## What it found
 
 No schedule lost committed data, restored a wrong state or gave wrong bytes. The bugs were in what is
@@ -64,7 +78,7 @@ reported, and in one decision to stop.
 |---|---|---|
 | After `stepmark drain`, a brief loss of any agent stopped the job with exit code 75. | Reading, then 2 schedules | Fixed: only a drain by SIGTERM may stop a job. |
 | During a failover, `status --join` printed a standby's `committed_step` of 0. | 10 of the first 14 schedules | Fixed: the command waits for a leader. `Job.get_status` still returns the reply with `is_leader=False`, which the checker skips. |
-| A paused leader woke and answered as leader: step 22 after step 40. | Reading, then a directed schedule, now the fault `revive_old_leader` | Fixed: after a pause it must commit a write first. |
+| A paused leader woke and answered as leader: step 22 after step 40. | Reading, then a directed schedule, now the fault `revive_old_leader` | Fixed for `status`: after a pause it must commit a write first. A record request is covered only once the coordinator's node passes it the time. |
 | `load_state` before the job existed said "rank=1 is outside 0 to -1". | 2 schedules | Fixed. |
 | With the job down, `status --dir` went from step 38 back to 35. | 1 schedule | Flagged in the message; see below. |
 
@@ -88,6 +102,7 @@ Seen by reading, and not reproduced:
   and hundreds of new processes and threads each second, an id can be reused within one schedule.
   One launcher died of a SIGKILL that its own schedule had not sent, and this is the likely cause.
   Launchers are now reaped last.
+- A wipe began when a storage node's main thread had stopped, while another thread still wrote.
 - `restores_newest` took the highest step among a generation's ranks. A doctored history showed it.
 - The first workload (120 steps, up to 6 MB, 3 to 5 episodes) cost 40 to 70 core-seconds for each
   schedule. It was reduced for throughput to about 35. Seeds below 100 then named other schedules, and

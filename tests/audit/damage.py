@@ -20,12 +20,21 @@ from tests.audit.scenario import PARITY_COUNT, STORAGE_NODE_COUNT
 DAMAGE_WEIGHTS = {}
 
 
+def is_fully_stopped(process):
+    """A thread finishes its file operation before it stops, perhaps after the main thread."""
+    try:
+        threads = [psutil.Process(thread.id) for thread in process.threads()]
+        return all(thread.status() == psutil.STATUS_STOPPED for thread in threads)
+    except psutil.NoSuchProcess:
+        return False
+
+
 @contextmanager
 def suspend_storage(run, indexes, next_signal):
     names = [run.deployment.get_storage_name(index) for index in indexes]
     processes = [run.deployment.find_nodes("storage")[name] for name in names]
     send_signal(processes, signal.SIGSTOP)
-    run.wait_until(lambda: all(p.status() == psutil.STATUS_STOPPED for p in processes), "SIGSTOP")
+    run.wait_until(lambda: all(map(is_fully_stopped, processes)), "SIGSTOP")
     yield
     send_signal(processes, next_signal)
 
