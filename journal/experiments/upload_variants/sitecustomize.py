@@ -1,7 +1,7 @@
 """Changes how each checkpoint of one run is uploaded, and logs the CPU time of the transfers.
 
 single_machine.py puts this directory on PYTHONPATH. Attempt i uses variant i modulo their count.
-A variant joins settings with "+": niceN, idle, batch, rateMB, unpaced, roundKIB and nodigest.
+A variant joins settings with "+": niceN, idle, batch, rateMB, unpaced, roundKIB, nodigest, nodelta.
 Raising a thread's priority again needs root. nodigest is a bound: its parts cannot be restored.
 """
 
@@ -41,6 +41,7 @@ def patch_agent():
     from stepmark.parts import blocks, upload
 
     upload_part, round_bytes = transfers.Transfers.upload, upload.ROUND_BYTES
+    delta_fraction = transfers.MAX_DELTA_FRACTION
     compute_digests = blocks.BlockView.compute_block_digests
 
     def skip_large_digests(view):
@@ -55,6 +56,7 @@ def patch_agent():
             transfer.bytes_per_second = rate * 1e6
         if "unpaced" in settings:
             transfer.bytes_per_second = None
+        transfers.MAX_DELTA_FRACTION = 0 if "nodelta" in settings else delta_fraction
         upload.ROUND_BYTES = get_number(settings, "round", round_bytes >> 10) << 10
         blocks.BlockView.compute_block_digests = (
             skip_large_digests if "nodigest" in settings else compute_digests
