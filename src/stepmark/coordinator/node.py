@@ -102,7 +102,7 @@ class CoordinatorNode:
             if isinstance(message, StatusRequest):
                 channel.send(machine.get_status(now, message.include_nodes))
             elif isinstance(message, RecordRequest):
-                channel.send(machine.get_record())
+                channel.send(machine.get_record(now))
             else:
                 if process_id is None and isinstance(message, Report):
                     process_id = message.info.process_id
