@@ -200,6 +200,20 @@ def test_leader_that_was_paused_briefly_proves_its_lead_without_a_rollback():
     assert cluster.checker.start_steps == {1: 0}
 
 
+@pytest.mark.parametrize("one_way", [False, True])
+def test_partitioned_leader_reports_no_quorum_before_a_successor_is_elected(one_way):
+    cluster = start_cluster(step_count=100)
+    old_leader = cluster.find_leader()
+    assert old_leader.get_status().has_quorum
+    assert old_leader.machine.get_record(old_leader.read_clock()).has_quorum
+    cluster.partition([old_leader.host], one_way=one_way)
+    cluster.run_until(lambda: not old_leader.get_status().has_quorum, LONG_WAIT_SECONDS)
+    assert not old_leader.machine.get_record(old_leader.read_clock()).has_quorum
+    assert cluster.checker.newest.version.generation == 1
+    cluster.run_until_step(12)
+    assert [s.generation for s in cluster.list_statuses() if s.has_quorum] == [2]
+
+
 def test_restarted_coordinator_does_not_win_the_same_generation_twice():
     cluster = start_cluster(coordinators=1)
     (host,), disks = cluster.list_hosts("coordinator"), cluster.list_hosts("storage")

@@ -111,14 +111,15 @@ class CoordinatorMachine:
     def get_coordinator_list(self) -> CoordinatorList:
         return CoordinatorList(self.proposer.coordinators)
 
-    def get_record(self, now: float = 0.0) -> RecordReply:
-        if now:
-            self._observe_clock(now)
+    def get_record(self, now: float) -> RecordReply:
+        self._observe_clock(now)
         record, leader = self.proposer.committed, self.leader
         if record is None or leader is None or not self.proposer.is_proven():
-            return RecordReply(b"", ())
+            return RecordReply(b"", (), False, self.proposer.coordinators)
         holders = leader.storage.resolve_holders(record, record.node_names)
-        return RecordReply(encode_envelope(record), holders)
+        return RecordReply(
+            encode_envelope(record), holders, self._has_quorum(now), self.proposer.coordinators
+        )
 
     def get_status(self, now: float, include_nodes: bool) -> JobStatus:
         self._observe_clock(now)
@@ -139,6 +140,7 @@ class CoordinatorMachine:
             ),
             record_sequence=record.version.sequence if record else 0,
             is_leader=self.proposer.is_proven(),
+            has_quorum=self._has_quorum(now),
             coordinators=self.proposer.coordinators,
             counters=counters | context.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
@@ -146,6 +148,22 @@ class CoordinatorMachine:
         if self.leader is None or not status.is_leader:
             return status
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
+
+    def _has_quorum(self, now: float) -> bool:
+        """Whether it leads a quorum that reported too recently to have elected a successor.
+
+        This only tells clients whether to wait for other replies; no commit depends on it.
+        """
+        proposer, registry, context = self.proposer, self.registry, self.context
+        max_silence_seconds = context.config.failure_timeout / 2
+        followers = {
+            node: report
+            for node, report in registry.storage.items()
+            if report.promised_to == context.info.process_id
+            and registry.get_silence_seconds(now, report.info.process_id) < max_silence_seconds
+        }
+        record = proposer.committed
+        return bool(record and proposer.is_proven() and proposer.has_quorum(record, followers))
 
     def _observe_clock(self, now: float) -> None:
         tolerance = 2 * self.context.config.heartbeat_seconds

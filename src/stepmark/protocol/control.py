@@ -54,6 +54,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     waiting_for_ranks: tuple[int, ...] = ()
     record_sequence: int = 0
     is_leader: bool = False
+    has_quorum: bool = False
     draining: tuple[str, ...] = ()
     drained: tuple[str, ...] = ()
     coordinators: tuple[Address, ...] = ()
@@ -91,6 +92,5 @@ class RecordReply(Struct, frozen=True, tag=True):
 
     encoded_record: bytes
     holders: tuple[Holder, ...]
-
-
-ControlRequest = StatusRequest | Command | RecordRequest
+    has_quorum: bool = False
+    coordinators: tuple[Address, ...] = ()

@@ -4,7 +4,10 @@ from collections.abc import Collection, Mapping
 
 
 def describe_differences(
-    expected: Mapping[str, str], actual: Mapping[str, str], allowed_changes: Collection[str] = (), is_overridable: bool = True
+    expected: Mapping[str, str],
+    actual: Mapping[str, str],
+    allowed_changes: Collection[str] = (),
+    is_overridable: bool = True,
 ) -> str:
     """Return each difference by name, or an empty string if there is none."""
     return "; ".join(

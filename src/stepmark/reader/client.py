@@ -3,7 +3,8 @@
 import queue
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -14,24 +15,30 @@ from stepmark.protocol.control import (
     RecordRequest,
     StatusRequest,
 )
-from stepmark.transport.framing import MessageT
 from stepmark.transport.handshake import AuthenticationError, Credentials
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import Address, receive_message, send_message
 
 GRACE_SECONDS = 0.05
-"""After a leader has answered, the wait for a newer leader's answer."""
+"""After a leader with a quorum has answered, the wait for a newer leader's answer."""
 LEADER_WAIT_SECONDS = 1.0
-"""After a standby has answered, the wait for the leader's answer."""
+"""After any other answer, the wait for the leader's, if the caller can detect a stale one."""
+TIMEOUT_SECONDS = 3.0
+ReplyT = TypeVar("ReplyT", JobStatus, RecordReply)
 
 
 class ControlClient:
     def __init__(
-        self, seeds: Iterable[Address], credentials: Credentials, timeout_seconds: float = 3.0
+        self,
+        seeds: Iterable[Address],
+        credentials: Credentials,
+        timeout_seconds: float = TIMEOUT_SECONDS,
+        leader_wait_seconds: float = LEADER_WAIT_SECONDS,
     ) -> None:
         self.authentication_error: str | None = None
         self._seeds = self._addresses = set(seeds)
         self._timeout_seconds = timeout_seconds
+        self._leader_wait_seconds = leader_wait_seconds
         self._pool = ConnectionPool(credentials)
         self._busy: set[Address] = set()
 
@@ -40,30 +47,33 @@ class ControlClient:
     ) -> JobStatus | None:
         """Send commands to every coordinator. Return the leader's status, else any, else None."""
         messages = [*commands, StatusRequest(include_nodes)]
-        replies = self._ask_all(messages, JobStatus, lambda status: status.is_leader)
-        status = max(
-            replies,
+        return max(
+            self._find_leader(messages, JobStatus),
             key=lambda s: (s.is_leader, s.generation, s.state == "failed", len(s.nodes)),
             default=None,
         )
-        if status:
-            self._addresses = self._seeds.union(status.coordinators)
-        return status
 
     def get_records(self) -> list[RecordReply]:
-        replies = self._ask_all([RecordRequest()], RecordReply, lambda r: bool(r.encoded_record))
+        replies = self._find_leader([RecordRequest()], RecordReply)
         return [reply for reply in replies if reply.encoded_record]
 
     def close(self) -> None:
         self._pool.close()
 
+    def _find_leader(self, messages: Sequence[object], reply_type: type[ReplyT]) -> list[ReplyT]:
+        """Ask the known coordinators; if none has a quorum, also those that their replies name."""
+        asked = self._addresses
+        replies = self._ask_all(asked, messages, reply_type)
+        if replies:
+            self._addresses = self._seeds.union(*(reply.coordinators for reply in replies))
+        if not any(reply.has_quorum for reply in replies):
+            replies += self._ask_all(self._addresses - asked, messages, reply_type)
+        return replies
+
     def _ask_all(
-        self,
-        messages: Sequence[object],
-        reply_type: type[MessageT],
-        is_from_leader: Callable[[MessageT], bool],
-    ) -> list[MessageT]:
-        results: queue.SimpleQueue[MessageT | None] = queue.SimpleQueue()
+        self, addresses: set[Address], messages: Sequence[object], reply_type: type[ReplyT]
+    ) -> list[ReplyT]:
+        results: queue.SimpleQueue[ReplyT | None] = queue.SimpleQueue()
 
         def ask(address: Address) -> None:
             reply = None
@@ -80,11 +90,11 @@ class ControlClient:
                 self._busy.discard(address)
                 results.put(reply)
 
-        addresses = self._addresses - self._busy
+        addresses = addresses - self._busy
         self._busy.update(addresses)
         for address in addresses:
             threading.Thread(target=ask, args=(address,), daemon=True).start()
-        replies: list[MessageT] = []
+        replies: list[ReplyT] = []
         deadline = time.monotonic() + self._timeout_seconds
         for _ in addresses:
             try:
@@ -93,6 +103,6 @@ class ControlClient:
                 break
             if reply is not None:
                 replies.append(reply)
-                wait = GRACE_SECONDS if is_from_leader(reply) else LEADER_WAIT_SECONDS
+                wait = GRACE_SECONDS if reply.has_quorum else self._leader_wait_seconds
                 deadline = min(deadline, time.monotonic() + wait)
         return replies

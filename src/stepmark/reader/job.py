@@ -19,7 +19,7 @@ from stepmark.protocol.control import Command, JobState, JobStatus
 from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import NO_VERSION, Checkpoint, Record, StoredObject
-from stepmark.reader.client import ControlClient
+from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, find_committed_record
 from stepmark.reader.run_directory import CREATED_NAME, read_launch_info
 from stepmark.transport.handshake import Credentials
@@ -96,7 +96,10 @@ class Job:
         """local_dir is set if it holds every storage node. The methods are thread-safe."""
         self.local_dir = local_dir
         self._coordinators = coordinators
-        self._client = ControlClient(coordinators, credentials)
+        # Without the files, only the leader's reply shows that another reply is stale.
+        wait_seconds = LEADER_WAIT_SECONDS if local_dir else TIMEOUT_SECONDS
+        self._client = ControlClient(coordinators, credentials, leader_wait_seconds=wait_seconds)
+        self._leader_status: JobStatus | None = None
         self._remote_source = RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)
         self._view: CommittedView | None = None
         self._lock = threading.RLock()
@@ -118,8 +121,8 @@ class Job:
     def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
         with self._lock:
             status = self._client.get_status(commands=commands)
-        if self.local_dir is None:
-            return status or self._raise_unreachable()
+            if self.local_dir is None:
+                return self._keep_progress(status or self._raise_unreachable())
         return merge_status(status, self._get_stored_status(self.local_dir))
 
     def get_leader_status(self) -> JobStatus:
@@ -162,6 +165,16 @@ class Job:
             offset += len(data)
             yield data
 
+    def _keep_progress(self, status: JobStatus) -> JobStatus:
+        """A standby, or a leader without a quorum, may know less than an earlier reply showed."""
+        previous = self._leader_status
+        if previous and not status.has_quorum:
+            known = replace(previous, state="recovering", is_leader=False, has_quorum=False)
+            status = merge_status(status, known)
+        if status.is_leader:
+            self._leader_status = status
+        return status
+
     def _read_local_view(self, run_dir: Path) -> CommittedView:
         record = find_committed_record(run_dir)
         if record is None:
@@ -174,10 +187,12 @@ class Job:
         deadline = time.monotonic() + READ_TIMEOUT_SECONDS
         while not (replies := self._client.get_records()):
             self._wait_for_leader(self.get_status(), deadline)
-        decoded = [(decode_envelope(r.encoded_record, Record), r.holders) for r in replies]
-        record, holders = max(decoded, key=lambda pair: pair[0].version)
+        decoded = [(decode_envelope(reply.encoded_record, Record), reply) for reply in replies]
+        record, reply = max(decoded, key=lambda pair: pair[0].version)
+        if self._view and not reply.has_quorum and record.version < self._view.record.version:
+            return self._view
         self._remote_source.job_id = record.job_id
-        self._remote_source.update_holders(holders)
+        self._remote_source.update_holders(reply.holders)
         return CommittedView(record, self._remote_source)
 
     def _wait_for_leader(self, status: JobStatus, deadline: float) -> None:

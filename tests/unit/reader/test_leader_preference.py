@@ -1,0 +1,108 @@
+"""Which reply a client shows when a standby or a deposed leader answers first."""
+
+import socketserver
+import threading
+import time
+from contextlib import ExitStack, closing, suppress
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from stepmark.protocol.control import JobStatus, RecordReply, RecordRequest, StatusRequest
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.record import Record, Version
+from stepmark.reader import client
+from stepmark.reader import job as job_module
+from stepmark.reader.job import Job
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.sockets import authenticate_client, receive_message, send_message
+
+CREDENTIALS = Credentials("a token of the unit tests")
+STANDBY = JobStatus(state="starting", message="standing by")
+DEPOSED = JobStatus(state="waiting", generation=1, committed_step=20, is_leader=True)
+LEADER = replace(DEPOSED, state="running", generation=2, committed_step=40, has_quorum=True)
+
+
+class Coordinator(socketserver.ThreadingTCPServer):
+    """Answers with `status`, or with a record of its generation."""
+
+    daemon_threads = True
+
+    def __init__(self, status, delay_seconds):
+        super().__init__(("127.0.0.1", 0), None)
+        self.status, self._delay_seconds = status, delay_seconds
+
+    def finish_request(self, request, client_address):
+        decoder = msgspec.msgpack.Decoder(StatusRequest | RecordRequest)
+        with suppress(OSError):
+            connection = authenticate_client(request, CREDENTIALS)
+            while True:
+                is_status = isinstance(receive_message(connection, decoder), StatusRequest)
+                time.sleep(self._delay_seconds)
+                send_message(connection, self.status if is_status else self._create_record_reply())
+
+    def _create_record_reply(self):
+        status = self.status
+        record = Record(7, Version(status.generation, status.committed_step), 1, ())
+        encoded = encode_envelope(record) if status.is_leader else b""
+        return RecordReply(encoded, (), status.has_quorum, status.coordinators)
+
+
+@pytest.fixture
+def start_coordinator(monkeypatch):
+    monkeypatch.setattr(job_module, "LEADER_WAIT_SECONDS", client.GRACE_SECONDS)
+    with ExitStack() as stack:
+
+        def start(status, delay_seconds=0.0):
+            server = stack.enter_context(Coordinator(status, delay_seconds))
+            threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+            stack.callback(server.shutdown)
+            return server
+
+        yield start
+
+
+def open_job(*coordinators):
+    return closing(Job([server.server_address for server in coordinators], CREDENTIALS, None))
+
+
+def read_committed_steps(job):
+    """Return the step in the status and the step in the record."""
+    return job.get_status().committed_step, job.get_view(refresh=True).record.version.sequence
+
+
+@pytest.mark.parametrize("stale", [STANDBY, DEPOSED])
+def test_client_waits_for_a_slower_leader(start_coordinator, stale):
+    leader = start_coordinator(LEADER, delay_seconds=4 * client.GRACE_SECONDS)
+    with open_job(start_coordinator(stale), leader) as job:
+        assert read_committed_steps(job) == (40, 40)
+
+
+@pytest.mark.parametrize("stale", [STANDBY, DEPOSED])
+def test_first_request_reaches_a_leader_that_is_no_seed(start_coordinator, stale):
+    seed = start_coordinator(
+        replace(stale, coordinators=(start_coordinator(LEADER).server_address,))
+    )
+    with open_job(seed) as job:
+        assert job.get_status().committed_step == 40
+    with open_job(seed) as job:
+        assert job.get_view().record.version.sequence == 40
+
+
+def test_commit_does_not_go_backwards_once_only_stale_coordinators_answer(start_coordinator):
+    coordinator = start_coordinator(LEADER)
+    with open_job(coordinator) as job:
+        assert read_committed_steps(job) == (40, 40)
+        for coordinator.status in (STANDBY, DEPOSED):
+            status = job.get_status()
+            assert (status.committed_step, status.is_leader) == (40, False)
+        assert read_committed_steps(job) == (40, 40)
+
+
+def test_rollback_by_the_leader_is_shown(start_coordinator):
+    coordinator = start_coordinator(LEADER)
+    with open_job(coordinator) as job:
+        assert job.get_status().committed_step == 40
+        coordinator.status = replace(LEADER, record_sequence=1, committed_step=30)
+        assert job.get_status().committed_step == 30
