@@ -1,13 +1,24 @@
 """Tests each promise against a history. To add one, register a generator of violations."""
 
 import bisect
-import re
+import functools
+import math
 from collections import Counter, defaultdict
 
 import xxhash
 
 from tests.audit.history import select_events
 from tests.audit.scenario import EPOCH_COUNT
+from tests.audit.timeline import (
+    compute_lineage,
+    find_start_steps,
+    list_commit_reports,
+    list_final_reads,
+    list_rewinds,
+    overlaps_rewind,
+    select_replies,
+    split_periods,
+)
 
 CHECKS = {}
 READS = ("status", "output", "checkpoints", "verify", "state")
@@ -19,59 +30,21 @@ def register_check(function):
     return function
 
 
+def register_period_check(function):
+    """The function checks each period between rewinds by itself."""
+
+    @functools.wraps(function)
+    def check_periods(scenario, history, model):
+        for rewind, events in split_periods(history):
+            yield from function(scenario, events, model, rewind)
+
+    return register_check(check_periods)
+
+
 def find_violations(scenario, history, model):
     """Return the messages of each check that fails."""
     results = {name: list(check(scenario, history, model)) for name, check in CHECKS.items()}
     return {name: messages for name, messages in results.items() if messages}
-
-
-def select_replies(history, *kinds):
-    return [event for event in select_events(history, *kinds) if event["error"] is None]
-
-
-def list_final_reads(history, kind):
-    markers = select_events(history, "final_reads")
-    return [e for m in markers for e in select_events(history, kind) if e["start"] > m["time"]]
-
-
-def list_commit_reports(scenario, history, model):
-    """Return (event, lowest, highest): the committed steps that the reply is consistent with."""
-    reports = []
-    final_time = min((e["time"] for e in select_events(history, "final_reads")), default=None)
-    for event in select_replies(history, "status", "checkpoints", "checkpoint", "output", "state"):
-        reply = event.get("reply")
-        if event["kind"] == "output":
-            sizes = model.ranks[event["rank"]].output_sizes
-            size = event["size"]
-            steps = bisect.bisect_left(sizes, size), bisect.bisect_right(sizes, size) - 1
-        elif event["kind"] == "state":
-            if final_time and event["start"] > final_time:  # These name older checkpoints too.
-                continue
-            steps = (reply["step"],) * 2
-        elif event["kind"] == "checkpoints":
-            steps = (max((row["step"] for row in reply), default=0),) * 2
-        elif event["kind"] == "checkpoint":
-            steps = (int(re.search(r"\d+", reply)[0]),) * 2
-        elif not (scenario.is_local or reply["is_leader"] or "arguments" in event):
-            continue  # The library call, unlike the command, passes on a standby's marked reply.
-        else:
-            steps = (reply["committed_step"],) * 2
-        reports.append((event, *steps))
-    return reports
-
-
-def find_start_steps(history):
-    """Return the lowest restored step by generation, in ascending order of generation."""
-    restores = sorted((e["generation"], -e["step"]) for e in select_events(history, "restore"))
-    return {generation: -negated_step for generation, negated_step in restores}
-
-
-def compute_lineage(start_steps, step_count, before_generation=float("inf")):
-    """Return for each step the newest generation that started at or before it."""
-    return [
-        max((g for g, s in start_steps.items() if s <= step and g < before_generation), default=0)
-        for step in range(step_count)
-    ]
 
 
 @register_check
@@ -85,10 +58,10 @@ def check_output_prefix(scenario, history, model):
             yield f"the output ends inside a step: {event}"
 
 
-@register_check
-def check_commits_monotonic(scenario, history, model):
+@register_period_check
+def check_commits_monotonic(scenario, history, model, rewind):
     reports = list_commit_reports(scenario, history, model)
-    end_times, newest = [], [(0, None)]
+    end_times, newest = [], [(rewind["step"] if rewind else 0, rewind)]
     for event, lowest, highest in reports:
         step, earlier = newest[bisect.bisect_left(end_times, event["start"])]
         if highest < step:
@@ -109,8 +82,8 @@ def check_commits_complete(scenario, history, model):
             yield f"step {step} was reported before every rank had applied it: {event}"
 
 
-@register_check
-def check_restores_newest(scenario, history, model):
+@register_period_check
+def check_restores_newest(scenario, history, model, rewind):
     reports = list_commit_reports(scenario, history, model)
     entry_times = {}
     for event in select_events(history, "enter"):
@@ -121,6 +94,42 @@ def check_restores_newest(scenario, history, model):
         if step < (newest := max([previous_step, *reported])):
             yield f"generation {generation} restored step {step} after a commit of step {newest}"
         previous_step = step
+
+
+@register_period_check
+def check_rewinds_exact(scenario, history, model, rewind):
+    """The job resumes at the step of the rollback or the archive, and shows nothing newer."""
+    if rewind is None:
+        return
+    apply_time = min((e["time"] for e in select_events(history, "apply")), default=math.inf)
+    reports = list_commit_reports(scenario, history, model)
+    restores = [(event, event["step"], None) for event in select_events(history, "restore")]
+    for event, step, _ in reports + restores:
+        if event["time"] < apply_time and step > rewind["step"]:
+            yield f"{event} is newer than {rewind}"
+    if restores and restores[0][1] < rewind["step"]:
+        yield f"{restores[0][0]} is older than {rewind}"
+
+
+@register_check
+def check_exports_match_model(scenario, history, model):
+    for event in select_events(history, "exported"):
+        step = event["reply"]["step"]
+        expected = [
+            {
+                "step": step,
+                "array_digest": rank.state_digests[step].partition("-")[0],
+                "output_digest": xxhash.xxh3_64_hexdigest(rank.output[: rank.output_sizes[step]]),
+                "has_valid_checksums": True,
+            }
+            for rank in model.ranks
+        ]
+        if [{key: r[key] for key in expected[0]} for r in event["reply"]["ranks"]] != expected:
+            yield f"expected {expected}: {event}"
+    start_times = {event["start"] for event in select_events(history, "exported")}
+    for event in select_events(history, "export"):
+        if (event["error"] is None) != (event["start"] in start_times):
+            yield f"the manifest and the exit code disagree: {event}"
 
 
 @register_check
@@ -172,12 +181,18 @@ def check_exactly_once(scenario, history, model):
 def check_fencing(scenario, history, model):
     """Each saved step comes from the newest generation that could have computed it."""
     start_steps = find_start_steps(history)
-    for event in select_events(history, "restore") + select_replies(history, "state"):
-        state = event.get("reply", event)
-        before_generation = event.get("generation", float("inf"))
-        expected = compute_lineage(start_steps, state["step"], before_generation)
-        if state["generations"] != expected:
-            yield f"expected steps of generations {expected}: {event}"
+    for _, events in split_periods(history):
+        restores = select_events(events, "restore")
+        end_time = events[-1]["time"] if events else 0
+        later = [e["generation"] for e in select_events(history, "restore") if e["time"] > end_time]
+        states = [(e, e) for e in restores]
+        states += [(e, e["reply"]) for e in select_replies(events, "state")]
+        states += [(e, r) for e in select_events(events, "exported") for r in e["reply"]["ranks"]]
+        for event, state in states:
+            before_generation = event.get("generation", min(later, default=math.inf))
+            expected = compute_lineage(start_steps, state["step"], before_generation)
+            if state["generations"] != expected:
+                yield f"expected steps of generations {expected}: {event}"
 
 
 @register_check
@@ -207,16 +222,25 @@ def check_final_result(scenario, history, model):
 
 @register_check
 def check_retention(scenario, history, model):
-    pins = select_replies(history, "pin")
+    rewinds = list_rewinds(history)
+    pins = [
+        pin
+        for pin in select_replies(history, "pin")
+        if not any(
+            r["time"] > pin["time"] and (r["is_new_job"] or r["step"] < pin["step"])
+            for r in rewinds
+        )
+    ]
     for event in list_final_reads(history, "checkpoints"):
         pinned_steps = {row["step"] for row in event["reply"] or () if row["pinned"]}
         if missing := {pin["step"] for pin in pins} - pinned_steps:
             yield f"the pinned steps {missing} are missing: {event}"
-    had_two = False
-    for event in select_replies(history, "checkpoints"):
-        if had_two and len(event["reply"]) < 2:
-            yield f"fewer than two checkpoints are retained: {event}"
-        had_two = had_two or len(event["reply"]) >= 2
+    for _, events in split_periods(history):
+        had_two = False
+        for event in select_replies(events, "checkpoints"):
+            if had_two and len(event["reply"]) < 2:
+                yield f"fewer than two checkpoints are retained: {event}"
+            had_two = had_two or len(event["reply"]) >= 2
 
 
 @register_check
@@ -224,11 +248,15 @@ def check_readable(scenario, history, model):
     """Local readers use the disks and always succeed. Others may fail while nodes are down."""
     final_reads = [event for kind in READS for event in list_final_reads(history, kind)]
     first_reply_time = min((e["time"] for e in select_replies(history, "status")), default=0)
+    imports = [rewind for rewind in list_rewinds(history) if rewind["is_new_job"]]
     for event in history:
         error = event.get("error")
         if error is None or NO_CHECKPOINT in error or event["time"] < first_reply_time:
             continue
-        must_succeed = event in final_reads or (scenario.is_local and event["kind"] in READS)
+        if overlaps_rewind(event, imports):  # The recorder has deleted the run directories.
+            continue
+        is_local_read = scenario.is_local and event["kind"] in READS
+        must_succeed = event in final_reads or is_local_read or event["kind"] == "rollback"
         if must_succeed or "Traceback" in error or "CorruptionError" in error:
             yield f"a request failed: {event}"
 

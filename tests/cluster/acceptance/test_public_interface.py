@@ -142,6 +142,8 @@ def test_short_steps_commit_every_multiple_even_with_a_closed_pipe(job):
     assert process.wait(TIMEOUT_SECONDS) == 0
     multiples, commits = range(15, 3 * STEP_COUNT + 1, 15), job.cluster.read_events("commit")
     steps = [commit["step"] for commit in commits]
-    assert set(steps) <= set(multiples)
-    # Only a commit that takes about a second, as on an overloaded machine, may skip one.
-    assert steps == list(multiples) or max(c["commit_latency_seconds"] for c in commits) > 0.5
+    assert steps == [step for step in multiples if step in steps] and steps[-1] == multiples[-1]
+    # The job waits 1 s for the previous commit, unless the commit before that one was slow.
+    for skipped in set(multiples) - set(steps):
+        latencies = [c["commit_latency_seconds"] for c in commits if c["step"] < skipped]
+        assert max(latencies[-2:], default=0) > 0.5, f"step {skipped} is missing from {commits}"

@@ -83,9 +83,10 @@ def test_kills_of_everything_at_random_moments(job, expected_output):
                 job.cluster.read_log,
             )
         if round_index % 3 == 2:
-            job.cluster.wait_for_status(
+            status = job.cluster.wait_for_status(
                 lambda status: status.committed_step >= min(progress[-1][1] + 1, STEP_COUNT)
             )
+            progress.append((status.generation, status.committed_step))
         time.sleep(rng.uniform(0, 0.2) if round_index % 3 else rng.uniform(0.3, 1.2))
         assert job.cluster.process.poll() is None
         job.cluster.kill()
