@@ -138,6 +138,8 @@ class FaultProxy(ThreadingHTTPServer):
 
 class _ProxyHandler(BaseHTTPRequestHandler):
     def forward_request(self):
+        if "Expect" in self.headers:  # An upload sends its body only after this interim response.
+            self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = None
         with suppress(IndexError):

@@ -26,23 +26,10 @@ from tests.s3_server import s3_server as s3_server
 FAULTS = (500, None, None, "disconnect", None, 503, None, 500, None)
 
 
-def create_upload_handler(base):
-    class UploadHandler(base):
-        def parse_request(self):
-            """An upload sends its body only after the answer to "Expect: 100-continue"."""
-            is_valid = super().parse_request()
-            if is_valid and "Expect" in self.headers:
-                self.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-            return is_valid
-
-    return UploadHandler
-
-
 @pytest.fixture
 def proxy(s3_server, monkeypatch):
     """Points this process and its children at the server, through the proxy."""
     with FaultProxy(s3_server.port) as proxy:
-        proxy.RequestHandlerClass = create_upload_handler(proxy.RequestHandlerClass)
         options = s3_server.get_storage_options(proxy.server_port)
         monkeypatch.setenv("FSSPEC_S3", json.dumps(options))
         monkeypatch.setitem(fsspec.config.conf, "s3", options)
