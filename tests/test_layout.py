@@ -1,0 +1,52 @@
+"""Imports point one way, also those inside functions."""
+
+import ast
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
+LAYERS = [
+    {"errors"},
+    {"retries", "storage.files", "transport"},
+    {"quorum", "state", "exchange", "data"},
+    {"protocol"},
+    {"parts"},
+    {"worker", "agent", "coordinator", "storage"},
+    {"reader", "integrations", "monitoring"},
+    {"__init__", "launch", "export"},
+    {"bench", "divergence"},
+    {"cli"},
+    {"__main__"},
+]
+"""A package imports only from itself and from earlier layers."""
+LAYER_INDEXES = {name: index for index, layer in enumerate(LAYERS) for name in layer}
+
+
+def get_package(parts):
+    module = ".".join(parts[:2])
+    return module if module in LAYER_INDEXES else parts[0] if parts else "__init__"
+
+
+def list_imported_packages(path):
+    modules = []
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            modules += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            assert node.level == 0, f"{path}:{node.lineno} has a relative import"
+            modules.append(node.module)
+    names = (module.split(".") for module in modules)
+    return {get_package(parts) for top, *parts in names if top == "stepmark"}
+
+
+def test_packages_import_only_from_earlier_layers():
+    packages, violations = set(), []
+    for path in SOURCE_DIRECTORY.rglob("*.py"):
+        package = get_package(path.relative_to(SOURCE_DIRECTORY).with_suffix("").parts)
+        packages.add(package)
+        violations += [
+            f"{path} imports {imported}"
+            for imported in list_imported_packages(path) - {package}
+            if LAYER_INDEXES[imported] >= LAYER_INDEXES[package]
+        ]
+    assert not violations
+    assert packages == LAYER_INDEXES.keys()
