@@ -40,7 +40,10 @@ def signal_node(node, number):
 
 
 class Cluster:
-    """One run directory. Options are keyword arguments: checkpoint_steps=5, some_flag=True."""
+    """One run directory. Options are keyword arguments: checkpoint_steps=5, some_flag=True.
+
+    A list repeats its option.
+    """
 
     def __init__(self, run_dir):
         self.run_dir = Path(run_dir)
@@ -50,8 +53,9 @@ class Cluster:
     def start(self, target, *args, environment=None, **options):
         command = [*COMMAND, "run", str(target), "--dir", str(self.run_dir)]
         for name, value in options.items():
-            command.append("--" + name.replace("_", "-"))
-            command += [] if value is True else [str(value)]
+            flag = "--" + name.replace("_", "-")
+            for element in value if isinstance(value, list) else [value]:
+                command += [flag] if element is True else [flag, str(element)]
         with self.log_path.open("wb") as log:
             self.process = subprocess.Popen(
                 [*command, "--", *map(str, args)],
