@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
+from stepmark.launch.access import check_plaintext_host, check_token_file, claim_run_directory
 from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
 from stepmark.reader.run_directory import (
     CREATED_NAME,
@@ -89,6 +90,7 @@ class MachineOptions:
     has_storage: bool = True
     failure_domain: str | None = None
     bind_host: str = "0.0.0.0"
+    is_network_trusted: bool = False
 
 
 def plan_local_cluster(
@@ -125,6 +127,9 @@ def plan_machine(
     resources: ExitStack, run_dir: Path, job: JobConfig, options: MachineOptions
 ) -> LaunchPlan:
     """The coordinator listens on `port`, the storage node on the next, then one per agent."""
+    check_token_file(options.token_file)
+    if options.credentials.tls is None and not options.is_network_trusted:
+        check_plaintext_host(options.host)
     run_dir = _prepare_directory(resources, run_dir, job)
     job = replace(job, create=job.create and not (run_dir / CREATED_NAME).exists())
     host, port = options.host, options.port
@@ -165,5 +170,6 @@ def _prepare_directory(resources: ExitStack, run_dir: Path, job: JobConfig) -> P
     run_dir = run_dir.resolve()
     create_directory(run_dir)
     resources.callback(os.close, lock_directory(run_dir))
+    claim_run_directory(run_dir)
     create_directory(run_dir / "logs")
     return run_dir

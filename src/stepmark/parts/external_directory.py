@@ -8,7 +8,7 @@ from typing import Protocol, TypeVar
 
 from stepmark.errors import UsageError
 from stepmark.retries import call_with_retries, is_permanent
-from stepmark.storage.files import sync_directory
+from stepmark.storage.files import create_directory, create_file, sync_directory
 
 PARTIAL_SUFFIX = ".partial"
 _REMOTE_READ_BYTES = 32 << 20
@@ -67,9 +67,9 @@ class _LocalDirectory:
 
     def write_chunks(self, name: str, iterate_chunks: Callable[[], Iterable[Chunk]]) -> None:
         path, partial_path = self._root / name, self._root / (name + PARTIAL_SUFFIX)
-        path.parent.mkdir(parents=True, exist_ok=True)
+        create_directory(path.parent)
         try:
-            with partial_path.open("wb") as file:
+            with create_file(partial_path) as file:
                 file.writelines(iterate_chunks())
                 file.flush()
                 os.fsync(file.fileno())

@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import BinaryIO
 
 from stepmark.errors import CorruptionError, UsageError
 
@@ -39,11 +40,16 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
+def create_file(path: Path) -> BinaryIO:
+    """Open a new file, private to this user. An existing file or symbolic link is removed."""
+    path.unlink(missing_ok=True)
+    return open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb")
+
+
 def replace_file(path: Path, content: bytes, sync: bool = True) -> None:
     """Replace path atomically. Each call writes a new file, so a failed fsync may be retried."""
     temporary_path = path.with_name(path.name + ".new")
-    temporary_path.unlink(missing_ok=True)
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+    with create_file(temporary_path) as file:
         file.write(content)
         file.flush()
         if sync:

@@ -66,6 +66,7 @@ class FragmentStore:
         shutil.rmtree(self._incoming_dir, ignore_errors=True)
         create_directory(self._incoming_dir)
         create_directory(self._fragments_dir)
+        sync_directory(self._fragments_dir)  # The previous process may have died after a rename.
         self._file_numbers = itertools.count()
         self._lock = threading.Lock()
         self._free_files: list[tuple[int, Path]] = []
@@ -103,6 +104,8 @@ class FragmentStore:
                 if digest != receive_digest():
                     raise CorruptionError(f"{fragment} does not match the sender's digest")
                 os.fsync(descriptor)
+                # A reader of a reused file's previous fragment may have cached stale pages.
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             finally:
                 os.close(descriptor)
             path = path.replace(final_path)

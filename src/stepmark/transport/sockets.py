@@ -1,5 +1,6 @@
 """Authenticated blocking sockets, for threads that move bulk data."""
 
+import ipaddress
 import socket
 from typing import Annotated
 
@@ -32,6 +33,11 @@ def check_host(host: str) -> None:
             raise ValueError("it contains a null character")
     except ValueError as error:
         raise socket.gaierror(f"host {host!r} is not a valid name: {error}") from error
+
+
+def is_public_address(address: str) -> bool:
+    """Whether the IP address is routable on the internet."""
+    return ipaddress.ip_address(address).is_global
 
 
 def connect(address: Address, credentials: Credentials, timeout_seconds: float) -> socket.socket:

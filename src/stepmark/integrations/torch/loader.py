@@ -13,6 +13,7 @@ from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError, UsageError
+from stepmark.integrations.torch.process_seeds import create_seeded_iterator
 from stepmark.state.generators import get_global_states, set_global_states
 
 _END = object()
@@ -138,7 +139,10 @@ class TorchLoader:
             if hasattr(component, "set_epoch"):
                 component.set_epoch(epoch)
         self._loader.load_state_dict(loader_state)
-        self._iterator = iter(self._loader)
+        if self._loader.num_workers and not self._is_iterable:
+            self._iterator = create_seeded_iterator(self._loader, loader_state)
+        else:
+            self._iterator = iter(self._loader)
         self._saved_state = copy.deepcopy(loader_state) or None
 
     def _read_records(self, may_end: bool) -> Any:

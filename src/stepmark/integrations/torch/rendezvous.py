@@ -12,7 +12,7 @@ from torch._C._distributed_c10d import PrefixStore, Store, TCPStore
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.gloo import GlooConnection, wait_for_peers
 from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
-from stepmark.transport.sockets import create_listener
+from stepmark.transport.sockets import create_listener, is_public_address
 from stepmark.worker.session import Session
 from stepmark.worker.worker import Worker
 
@@ -20,7 +20,9 @@ TIMEOUT = timedelta(days=7)
 """The coordinator detects stalls. A short timeout here would end steps that are just slow."""
 
 
-def init_process_group(worker: Worker, *, ordered_sums: bool = True) -> None:
+def init_process_group(
+    worker: Worker, *, ordered_sums: bool = True, trusted_network: bool = False
+) -> None:
     """Replace `torch.distributed.init_process_group`. Every rank calls it in the job's function.
 
     The group runs on Gloo, listens only on the address that this node advertises, and is destroyed
@@ -31,6 +33,8 @@ def init_process_group(worker: Worker, *, ordered_sums: bool = True) -> None:
             them, in an order that depends on an element's offset in its bucket. Pass False only
             with two ranks, or with `find_unused_parameters=True`, which fixes the buckets.
             journal/pytorch.md compares the speed.
+        trusted_network: Run although the job uses TLS or this node's address is public. Gloo has
+            no authentication or encryption, so pass True only if a firewall protects its ports.
     """
     session = worker._session
     with session.enter_library():
@@ -41,6 +45,8 @@ def init_process_group(worker: Worker, *, ordered_sums: bool = True) -> None:
                 "torch.distributed.init_process_group"
             )
         host = socket.gethostbyname(session.resources.config.address[0])
+        if not trusted_network:
+            check_gloo_address(host, has_tls=session.resources.config.credentials.tls is not None)
         factory = _GroupFactory(session, _connect_store(worker, host), host, ordered_sums)
         session.cleanup.callback(factory.destroy_groups)
         dist.Backend.register_backend(
@@ -52,6 +58,16 @@ def init_process_group(worker: Worker, *, ordered_sums: bool = True) -> None:
             rank=worker.rank,
             world_size=worker.world_size,
             timeout=TIMEOUT,
+        )
+
+
+def check_gloo_address(address: str, has_tls: bool) -> None:
+    """Refuse an address on a network that is public, or that the job's TLS marks as untrusted."""
+    if is_public_address(address) or (has_tls and not address.startswith("127.")):
+        reason = "the job's TLS does not cover it" if has_tls else "that address is public"
+        raise UsageError(
+            f"Gloo would listen on {address} without authentication, and {reason}; use "
+            "worker.all_reduce, or pass trusted_network=True if a firewall protects its ports"
         )
 
 

@@ -1,0 +1,75 @@
+"""Refuses a launch that would overwrite the user's files or give others access to the job."""
+
+import os
+import re
+import socket
+import stat
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from stepmark.errors import UsageError
+from stepmark.protocol.config import EVENT_LOG_NAME
+from stepmark.protocol.text import join_names
+from stepmark.reader.run_directory import CREATED_NAME, LAUNCH_NAME, TOKEN_NAME, read_launch_info
+from stepmark.transport.sockets import is_public_address
+
+_FILE_NAMES = "|".join(map(re.escape, (CREATED_NAME, EVENT_LOG_NAME, LAUNCH_NAME, TOKEN_NAME)))
+_RESERVED_NAME = re.compile(
+    rf"(storage|agent|coordinator)(-\d+)?|logs|cache|trace|({_FILE_NAMES})(\.new)?"
+)
+
+
+def claim_run_directory(run_dir: Path) -> None:
+    """Make run_dir private. It must be this user's, and hold no other files unless it is a run."""
+    names = set(os.listdir(run_dir)) - {"lost+found"}
+    reserved_names = set(filter(_RESERVED_NAME.fullmatch, names))
+    if names != reserved_names and not _has_launch_info(run_dir):
+        raise UsageError(
+            f"{run_dir} is not a run directory and is not empty (it has "
+            f"{join_names(names - reserved_names)}); pass a new directory as --dir"
+        )
+    with tempfile.TemporaryFile(dir=run_dir) as file:  # A network file system may map the uid.
+        user_id = os.fstat(file.fileno()).st_uid
+    _check_owner(run_dir, user_id)
+    run_dir.chmod(0o700)
+    for name in filter(_RESERVED_NAME.fullmatch, os.listdir(run_dir)):
+        _check_owner(run_dir / name, user_id)
+
+
+def check_token_file(token_file: Path) -> None:
+    mode = stat.S_IMODE(token_file.stat().st_mode)
+    if mode & (stat.S_IROTH | stat.S_IWOTH) and all(
+        parent.stat().st_mode & stat.S_IXOTH for parent in token_file.resolve().parents
+    ):
+        raise UsageError(
+            f"every user can access the token in {token_file}, which has mode {mode:04o}; "
+            "write a new token to a file with mode 0600"
+        )
+
+
+def check_plaintext_host(host: str) -> None:
+    with suppress(socket.gaierror):  # A pod's name may resolve only after it has started.
+        if is_public_address(address := socket.gethostbyname(host)):
+            raise UsageError(
+                f"--host {host} is the public address {address}, and traffic without TLS can be "
+                "read and changed; pass the TLS options, a private --host, or --trusted-network"
+            )
+
+
+def _has_launch_info(run_dir: Path) -> bool:
+    try:
+        read_launch_info(run_dir)
+    except (UsageError, msgspec.DecodeError):
+        return False
+    return True
+
+
+def _check_owner(path: Path, user_id: int) -> None:
+    if (owner_id := path.lstat().st_uid) != user_id:
+        raise UsageError(
+            f"{path} belongs to uid {owner_id}, expected uid {user_id}; "
+            "pass a new directory as --dir"
+        )
