@@ -70,6 +70,7 @@ def keep_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
         state=status.state if is_informative else "recovering",
         message=status.message if is_informative else "electing a leader",
         is_leader=False,
+        has_quorum=False,
     )
 
 
