@@ -4,6 +4,8 @@ from typing import Any
 
 import torch
 
+_SCALAR_TYPES = frozenset({bool, int, float, str})
+
 
 def split_object(value: Any) -> tuple[str, list[Any]] | None:
     """Return the kind, and the state_dict and runtime fields, of a module or optimizer."""
@@ -21,6 +23,7 @@ def _split_module(module: torch.nn.Module) -> list[Any]:
         "parameters": {},
         "buffers": {},
         "non_persistent_buffers": {},
+        "attributes": {},
     }
     for name, submodule in module.named_modules():
         prefix = f"{name}." if name else ""
@@ -29,6 +32,10 @@ def _split_module(module: torch.nn.Module) -> list[Any]:
             runtime["parameters"][prefix + key] = parameter
         for key, buffer in submodule._buffers.items():
             runtime["buffers"][prefix + key] = buffer
+        # Private attributes, such as those of DistributedDataParallel, describe this process.
+        for key, value in vars(submodule).items():
+            if type(value) in _SCALAR_TYPES and key[:1] != "_" and key != "training":
+                runtime["attributes"][prefix + key] = value
         if submodule._non_persistent_buffers_set:
             runtime["non_persistent_buffers"][name] = set(submodule._non_persistent_buffers_set)
     # An override of state_dict may not accept keep_vars. Its tensors become views of the same data.
@@ -54,6 +61,9 @@ def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any
         for qualified_name, tensor in runtime[field].items():
             name, _, key = qualified_name.rpartition(".")
             getattr(submodules[name], f"_{field}")[key] = tensor
+    for qualified_name, value in runtime.get("attributes", {}).items():
+        name, _, key = qualified_name.rpartition(".")
+        vars(submodules[name])[key] = value
     # The tensors are already restored, and load_state_dict takes quadratic time in the number of
     # children. It is needed only to deliver extra state and to run the user's load code.
     tensors = runtime["parameters"] | runtime["buffers"]
