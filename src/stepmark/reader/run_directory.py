@@ -87,4 +87,6 @@ def read_token(token_file: Path) -> str:
 
 
 def list_storage_directories(run_dir: Path) -> list[Path]:
-    return sorted(run_dir.glob("storage-*/"), key=lambda path: get_natural_order(path.name))
+    """A user's copy, such as storage-0.backup, is not a node."""
+    paths = (p for p in run_dir.glob("storage-*/") if p.name.removeprefix("storage-").isdecimal())
+    return sorted(paths, key=lambda path: get_natural_order(path.name))

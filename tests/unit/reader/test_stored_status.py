@@ -6,7 +6,7 @@ from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import Checkpoint, Record, Version
 from stepmark.reader.job import Job
-from stepmark.reader.run_directory import LAUNCH_NAME
+from stepmark.reader.run_directory import LAUNCH_NAME, list_storage_directories
 from stepmark.storage.control_files import write_state
 
 ENDED_LAUNCH = """{"pid": 0, "start_ticks": "0", "coordinators": [], "is_local": true,
@@ -36,3 +36,9 @@ def test_files_show_only_a_proven_commit(tmp_path, steps, committed_step, messag
         status = job.get_status()
     assert (status.state, status.committed_step) == ("interrupted", committed_step)
     assert status.message == message
+
+
+def test_copy_of_a_storage_directory_is_not_a_node(tmp_path):
+    for name in ("storage-10", "storage-2", "storage-2.backup", "storage-old"):
+        (tmp_path / name).mkdir()
+    assert [path.name for path in list_storage_directories(tmp_path)] == ["storage-2", "storage-10"]
