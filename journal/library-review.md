@@ -1,0 +1,80 @@
+# Review of library use and defaults
+
+The code was read against the installed sources of pyeclib, fsspec, s3fs, torchdata and PyTorch, and
+against pyeclib's repository. Statements about the kernel and the standard library rest on their
+documented behaviour and were not tested by experiment, unless a test is named. Then each caveat in
+`docs/` was asked one question: can the default give a wrong result, lose data or admit a stranger?
+
+## Defaults that changed
+
+| Problem | Change |
+|---|---|
+| `run --dir .` used any directory. It took each `storage-*/` for a node and deleted its `incoming/`, and replaced `launch.json` | A directory with other files is refused, unless it holds an earlier run |
+| An existing directory kept its mode, so others could read the event log. A `token` that another user had put there was trusted | Each launch sets mode 0700, and checks the owner of the directory and of Stepmark's entries |
+| `node` took a token file with mode 0644 | Refused if every user can reach it. Group access stays, for Kubernetes secrets |
+| Exports and archives had mode 0644, and `NAME.partial` followed a symbolic link | Modes 0600 and 0700, and `O_EXCL` |
+| `node` sent plaintext between public addresses | Refused without `--trusted-network` |
+| Gloo bypassed the job's TLS without a word | Refused with TLS or on a public address, without `trusted_network=True` |
+| A resume changed random augmentation in loader processes | They seed the global generators before each batch |
+| A module's `self.count += 1` was lost by a restore | Public scalar attributes are saved |
+| A restore overwrote a constant that was a rebound key's initial value | Fixed where the state shows the intent; see below |
+
+### Seeds in loader processes
+
+Three designs were considered. A wrapper around the dataset hides its type from `worker_init_fn` and
+from torchdata's `Stateful` check. Saving the generators needs a patch of torchdata's private worker
+loop, whose state has three fixed keys. The chosen one uses two public hooks: `worker_init_fn` seeds
+the first batch, and `collate_fn` the next. It relies on process `i` reading every `num_workers`-th
+batch, also after a resume, which the test checks. An `IterableDataset` breaks that rule once one
+process has run out, so it must still save its own generator.
+
+### The initial array of a rebound key
+
+Two loops start from the same objects and need opposite restores:
+
+```python
+state["w"] = state["w"] + initial  # initial must keep its values
+state["w"] = w = w + 1  # w must receive the restored values
+```
+
+`stepmark check` reported the first as diverged. Never overwriting would break the second, and
+refusing a rebound key whose initial array is alive would refuse many correct jobs. A snapshot now
+lists the keys whose initial array is alive and whose current array has no reference from outside the
+state. No variable follows such a key, so the restore gives it a new array. Any other reference keeps
+the old behaviour, so the rule turns no correct job into a wrong one.
+
+The first version passed its unit test and still diverged under `stepmark check`: a reference cycle in
+`compute_state_digests` held the current array. This shows the limit of the rule. A loop that reads the
+initial array and also keeps the current one in a variable is ambiguous, and **still gives a wrong
+result** unless the state gets a copy. `stepmark check` finds it.
+
+## Libraries and the kernel
+
+| Subject | Finding |
+|---|---|
+| `fsync` and rename | The order is right, and a failed `fsync` is never retried on the same file. Two directory syncs were missing: the parents of a new export directory, and `fragments/` at start-up. Both were added |
+| `O_DIRECT` with `sendfile` | A slow reader of a deleted fragment can fill the page cache of a reused file, which the scrubber's direct reads never see. The writer now drops the cached pages. No test can force this race |
+| `O_DIRECT` alignment | Buffers, offsets and lengths are multiples of 4096. A file system without it gets buffered writes. One that accepts the flag but needs larger blocks fails the write with an error |
+| Kernel | `pidfd_open` needs Linux 5.3. `MADV_POPULATE_WRITE` needs 5.14 and only saves time |
+| `PR_SET_PDEATHSIG` | It follows the starting thread, and both parents start children in their main thread. A parent that dies before the call is noticed as the end of the child's socket |
+| asyncio | Cancellation closes each channel. A handler of `start_server` is outside the `TaskGroup`: its exception is logged and closes one connection, and does not restart the coordinator |
+| Signal handler | `Rollback` can arrive between a lock's acquisition and its `try`, as `KeyboardInterrupt` can. A worker that then hangs is replaced after a timeout |
+| TLS with `poll` | The exchange polls only after `SSLWantRead` or `SSLWantWrite`, so no decrypted byte waits unseen. The handshake consumes the session tickets that would make a pooled socket readable |
+| pyeclib | It never releases the GIL, so threads may share a driver. Headers are rebuilt at run time and have no data checksum. The parity is the Cauchy code over GF(2^8) with polynomial 0x11D; `test_parity_format.py` computes it independently |
+| fsspec, s3fs | A failed streamed write commits a prefix, which the manifest or record, written last, excludes. The 19 S3 tests pass |
+| msgspec | Frames are limited to 64 MiB before decoding, and deep nesting is a protocol error |
+| Python 3.12.1, 3.13.0 | With `requirements.lock`, every module imports and `stepmark demo` passes |
+
+## What stays, and why
+
+| Caveat | Reason |
+|---|---|
+| `node` binds 0.0.0.0 | A host name often resolves to 127.0.1.1, or not yet at all in a pod. Every connection must prove the token |
+| Plaintext on a private network | TLS needs certificates that only the operator can issue. Someone on the path can read and change traffic |
+| A weak token can be guessed offline | The server proves itself first. Generated tokens have 256 bits |
+| Gloo on loopback or a private network | It has no hook for authentication. Other users of the machine or network can reach its ports |
+| The metrics port has no authentication | It is read-only, and listens on loopback by default |
+| A shard edited with its size and mtime kept | Not a fault: the index compares ctime too, and each block is verified when read |
+| `--allow-change` | Explicit, for one named setting. Changing the data order within an epoch repeats or skips records, and any use drops the stored replay digests |
+| `--create` on wiped storage | The `created` marker refuses it while the run directory survives. If all directories are gone, nothing tells the job from a new one |
+| Private or non-scalar module attributes | They include handles and caches of the process, which must not be restored |
