@@ -10,6 +10,8 @@ from stepmark.protocol.text import join_names
 
 ATTRIBUTION_SECONDS = 0.3
 """An error may be the effect of a peer's death, which is reported a moment later."""
+LIVENESS_REPORT_COUNT = 2
+"""Reports that show an agent to be alive after an error. The first may have been in flight."""
 EXIT_LIMIT_FACTOR = 4
 MINORITY_WAIT_FACTOR = 10
 TRANSIENT_STALL_TIMEOUTS = 8
@@ -54,6 +56,7 @@ class FailureDetector:
         self._history = history
         self._generation = generation
         self._failure_times: dict[int, float] = {}
+        self._counters_at_failure: list[int] = []
         self._repeated_wait = 0.0
 
     def check(self, now: float, reports: list[AgentReport], redo_seconds: float) -> Verdict | None:
@@ -85,6 +88,7 @@ class FailureDetector:
     ) -> Verdict | None:
         for rank in failures:
             self._failure_times.setdefault(rank, now)
+        self._counters_at_failure = self._counters_at_failure or [r.counter for r in reports]
         order = ("replay", "fatal", "exit", "exception", "exchange")
         rank = min(
             failures,
@@ -102,6 +106,8 @@ class FailureDetector:
         if failure.cause in ("replay", "fatal"):
             return Verdict(failure.cause, (rank,), message, stops_job=True)
         if failure.cause == "exchange":
+            if self._may_be_dead(reports, failure.peer_rank):
+                return None  # Its next reports, its disconnection or its timeout decide.
             return self._blame_link(now, reports, rank, failure.peer_rank, message)
         self._history.counts[failure.cause, failure.step] += 1
         count = self._history.counts[failure.cause, failure.step]
@@ -109,6 +115,13 @@ class FailureDetector:
             message = f"{count} failures at the same step; the last on {message}"
             return Verdict(failure.cause, (rank,), message, stops_job=True)
         return Verdict(failure.cause, (rank,), message)
+
+    def _may_be_dead(self, reports: list[AgentReport], rank: int) -> bool:
+        """On a loaded machine, a killed agent's connection may close long after its worker's."""
+        return (
+            0 <= rank < len(reports)
+            and reports[rank].counter - self._counters_at_failure[rank] < LIVENESS_REPORT_COUNT
+        )
 
     def _check_stragglers(self, reports: list[AgentReport], redo_seconds: float) -> Verdict | None:
         config, history = self._config, self._history

@@ -156,6 +156,17 @@ def test_external_collective_gets_a_longer_timeout_each_time():
     assert not history.broken_links
 
 
+def test_exchange_error_blames_the_link_only_once_the_peer_has_reported_twice():
+    history = FailureHistory()
+    detector = create_detector(history)
+    first = create_report(0, failure=Failure(GENERATION, "exchange", STEP, "reset", 1))
+    for now, counter in enumerate((1, 1, 2, 2)):
+        assert detector.check(now, [first, replace(create_report(1), counter=counter)], 1) is None
+    assert not history.broken_links
+    verdict = detector.check(4, [first, replace(create_report(1), counter=3)], 1)
+    assert (verdict.cause, verdict.ranks) == ("link", (0, 1))
+
+
 def test_exit_of_a_peer_explains_an_exchange_error():
     history = FailureHistory()
     detector = create_detector(history)
