@@ -134,5 +134,8 @@ def capture_state(state: object, cursor: object = None, origins: Origins | None 
     root = graph.add_root("state", state)
     saved_cursor = graph.add_root("cursor", cursor)
     global_generators = graph.add_root("global generators", get_global_states())
-    paths = {} if origins is None else origins.find_paths(graph, root)
-    return Capture(graph, Structure(graph.nodes, [], root, saved_cursor, global_generators, paths))
+    structure = Structure(graph.nodes, [], root, saved_cursor, global_generators, {})
+    if origins is not None:
+        structure.origins = origins.find_paths(graph, root)
+        structure.constant_paths = origins.find_constant_paths(graph, root)
+    return Capture(graph, structure)

@@ -50,6 +50,7 @@ def compute_state_digests(state: object) -> dict[str, int]:
                 visit_value(child_path, child)
 
     visit_value("", graph.add_root("state", state))
+    graph.objects.clear()  # The closures form a cycle, which would keep referring to the arrays.
     return digests
 
 

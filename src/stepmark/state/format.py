@@ -70,6 +70,8 @@ class Structure(msgspec.Struct, array_like=True):
     global_generators: Value
     # For each node whose object was in the initial state, its key path at that time.
     origins: dict[Index, str]
+    # The key paths whose initial array a restore must not overwrite.
+    constant_paths: list[str] = []
 
 
 _DECODER = msgspec.msgpack.Decoder(Structure)

@@ -1,13 +1,15 @@
 """Decides which existing object each saved node is restored into."""
 
 import functools
+import sys
 import weakref
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
 from stepmark.errors import UsageError
-from stepmark.state.containers import CUSTOM_FACTORY
-from stepmark.state.format import Composite, Node, Structure, Value
+from stepmark.state.containers import COLLECTIONS, CUSTOM_FACTORY, MAPPINGS
+from stepmark.state.format import Array, Composite, Node, Structure, Value
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
 from stepmark.state.paths import index_paths
 
@@ -43,10 +45,13 @@ class Origins:
         target = Target(state)
         self._entries: dict[int, tuple[str, Callable[[], object]]] = {}
         self._signatures: dict[str, tuple[int, object]] = {}
+        self._arrays: dict[str, weakref.ref[Any]] = {}
         for path, index in target.paths.items():
             value, node = target.graph.objects[index], target.graph.nodes[index]
             self._entries.setdefault(id(value), (path, _create_reference(value)))
-            if requires_target(node):
+            if type(node) is Array and node.kind != "parameter":
+                self._arrays[path] = weakref.ref(value)
+            elif requires_target(node):
                 self._signatures[path] = (index, _get_signature(node))
 
     def find_paths(self, graph: Graph, root: Value) -> dict[int, str]:
@@ -65,6 +70,34 @@ class Origins:
             )
             check_required_targets(graph.nodes, root, matches)
         return paths
+
+    def find_constant_paths(self, graph: Graph, root: Value) -> list[str]:
+        """Return the rebound keys whose initial array the user's code may still read.
+
+        A key is left out if a variable refers to its current array too. That variable may have
+        started as the initial array, and then gets the restored values only through it.
+        """
+        rebound = [
+            path
+            for path, get_array in self._arrays.items()
+            if get_array() is not None and id(get_array()) not in graph.references
+        ]
+        if not rebound:
+            return []
+        paths = index_paths(graph.nodes, root)
+        container_counts = Counter(
+            item
+            for node in graph.nodes
+            if type(node) is Composite and (node.kind in MAPPINGS or node.kind in COLLECTIONS)
+            for item in node.items
+        )
+        # The other two references are graph.objects and the argument of getrefcount.
+        return [
+            path
+            for path in rebound
+            if path not in paths
+            or sys.getrefcount(graph.objects[paths[path]]) == container_counts[paths[path],] + 2
+        ]
 
 
 def _create_reference(value: object) -> Callable[[], object]:
@@ -92,6 +125,8 @@ def match_target(structure: Structure, target: Target) -> dict[int, int]:
         path: (index, _get_signature(target.graph.nodes[index]))
         for path, index in target.paths.items()
     }
+    for path in structure.constant_paths:
+        signatures.pop(path, None)
     paths = index_paths(structure.nodes, structure.state, open_objects=target.open_objects)
     matches = _match_nodes(structure.nodes, paths, structure.origins, signatures)
     check_required_targets(structure.nodes, structure.state, matches)
