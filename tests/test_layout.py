@@ -6,7 +6,7 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
 LAYERS = [
     {"errors"},
-    {"retries", "storage.files", "transport"},
+    {"retries", "files", "transport"},
     {"quorum", "state", "exchange", "data"},
     {"protocol"},
     {"parts"},
@@ -22,8 +22,7 @@ LAYER_INDEXES = {name: index for index, layer in enumerate(LAYERS) for name in l
 
 
 def get_package(parts):
-    module = ".".join(parts[:2])
-    return module if module in LAYER_INDEXES else parts[0] if parts else "__init__"
+    return parts[0] if parts else "__init__"
 
 
 def list_imported_packages(path):

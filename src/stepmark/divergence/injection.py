@@ -7,7 +7,7 @@ from typing import Any
 
 from stepmark.divergence.faults import Fault, FaultPlan
 from stepmark.worker.session import Session
-from stepmark.worker.worker import Worker
+from stepmark.worker.worker import Worker, get_session
 
 
 def add_faults(function: Callable[[Worker], object], plan: FaultPlan) -> Callable[[Worker], object]:
@@ -15,7 +15,7 @@ def add_faults(function: Callable[[Worker], object], plan: FaultPlan) -> Callabl
         start_steps = worker.steps
 
         def start_faulty_steps(state: object, loader: Any) -> Iterator[Any]:
-            return _iterate_with_faults(start_steps(state, loader), worker._session, plan)
+            return _iterate_with_faults(start_steps(state, loader), get_session(worker), plan)
 
         worker.steps = start_faulty_steps  # type: ignore[method-assign]
         return function(worker)

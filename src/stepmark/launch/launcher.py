@@ -11,12 +11,12 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
+from stepmark.files import replace_file
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.reader.client import ControlClient
 from stepmark.reader.run_directory import CREATED_NAME
-from stepmark.storage.files import replace_file
 
 POLL_SECONDS = 0.05
 MINIMUM_FAILURE_NOTICE_SECONDS = 3.0

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
+from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_plaintext_host, check_token_file, claim_run_directory
 from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
 from stepmark.reader.run_directory import (
@@ -20,7 +21,6 @@ from stepmark.reader.run_directory import (
     read_token,
     write_launch_info,
 )
-from stepmark.storage.files import create_directory, lock_directory, replace_file
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address, create_listener
 

@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from stepmark.errors import UsageError
+from stepmark.files import create_directory, create_file, sync_directory
 from stepmark.retries import call_with_retries, is_permanent
-from stepmark.storage.files import create_directory, create_file, sync_directory
 
 PARTIAL_SUFFIX = ".partial"
 _REMOTE_READ_BYTES = 32 << 20

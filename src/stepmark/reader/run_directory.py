@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 
 from stepmark.errors import UsageError
+from stepmark.files import replace_file
 from stepmark.protocol.text import get_natural_order
-from stepmark.storage.files import replace_file
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address
 

@@ -5,10 +5,10 @@ import secrets
 from pathlib import Path
 
 from stepmark.errors import CorruptionError
+from stepmark.files import convert_media_errors, replace_file, sync_directory
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import Record
-from stepmark.storage.files import convert_media_errors, replace_file, sync_directory
 
 STATE_FILE = "control"
 COMMITTED_FILE = "committed"

@@ -22,10 +22,10 @@ import msgspec
 import xxhash
 
 from stepmark.errors import CorruptionError
+from stepmark.files import convert_media_errors, create_directory, sync_directory
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import FragmentId
-from stepmark.storage.files import convert_media_errors, create_directory, sync_directory
 
 BLOCK_BYTES = 4096
 IO_BYTES = 1 << 20

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from stepmark.files import create_directory, lock_directory
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
@@ -27,7 +28,6 @@ from stepmark.quorum.messages import (
     WriteRecord,
 )
 from stepmark.storage import control_files
-from stepmark.storage.files import create_directory, lock_directory
 from stepmark.storage.fragment_server import FragmentServer
 from stepmark.storage.fragment_store import FragmentStore
 from stepmark.storage.machine import (

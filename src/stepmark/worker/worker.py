@@ -117,6 +117,11 @@ class Worker:
         return result
 
 
+def get_session(worker: Worker) -> Session:
+    """For Stepmark's own integrations and tools. It is not part of the user's interface."""
+    return worker._session
+
+
 def run_function(function: Callable[[Worker], object], session: Session) -> None:
     """Call the user's function, and return once it has returned on every rank."""
     worker, interrupter = Worker(session), session.resources.interrupter

@@ -15,6 +15,7 @@ import numpy as np
 import xxhash
 
 import stepmark
+from stepmark.worker.worker import get_session
 
 CONTROL = Path(os.environ["CONTROL_DIRECTORY"])
 SETTINGS = json.loads((CONTROL / "settings.json").read_text())
@@ -33,7 +34,7 @@ def pass_gate(worker, name):
     if gate.exists():
         if name.startswith("step-") and not (CONTROL / "upload-is-stalled").exists():
             # With the permit at hand, the next multiple of --checkpoint-steps is never skipped.
-            session = worker._session
+            session = get_session(worker)
             session.wait_until(lambda directive: session.schedule.is_unused(directive.permit))
         append_line("arrivals", name, worker.rank, worker.generation, os.getpid())
         while gate.exists():

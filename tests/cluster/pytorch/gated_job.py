@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 import stepmark
+from stepmark.worker.worker import get_session
 
 GATE_DELAY = 2
 SETTINGS = json.loads(os.environ["GATED_JOB"])
@@ -24,7 +25,7 @@ FUNCTION = runpy.run_path(LOCATION)[NAME]
 
 
 def iterate_with_gates(worker, batches):
-    session = worker._session
+    session = get_session(worker)
     for batch in batches:
         if batch.step + 1 in GATES:
             session.wait_until(lambda directive: session.schedule.is_unused(directive.permit))

@@ -6,12 +6,12 @@ from pathlib import Path
 import pytest
 
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
+from stepmark.files import lock_directory
 from stepmark.quorum import envelope
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import Record, Version
 from stepmark.storage.control_files import STATE_FILE, load_or_create_state, read_state, write_state
-from stepmark.storage.files import lock_directory
 from stepmark.storage.warning_log import WarningLog
 from tests.unit.transport.mutations import iterate_mutations
 

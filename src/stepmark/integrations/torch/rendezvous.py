@@ -14,7 +14,7 @@ from stepmark.integrations.torch.gloo import GlooConnection, wait_for_peers
 from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
 from stepmark.transport.sockets import create_listener, is_public_address
 from stepmark.worker.session import Session
-from stepmark.worker.worker import Worker
+from stepmark.worker.worker import Worker, get_session
 
 TIMEOUT = timedelta(days=7)
 """The coordinator detects stalls. A short timeout here would end steps that are just slow."""
@@ -36,7 +36,7 @@ def init_process_group(
         trusted_network: Run although the job uses TLS or this node's address is public. Gloo has
             no authentication or encryption, so pass True only if a firewall protects its ports.
     """
-    session = worker._session
+    session = get_session(worker)
     with session.enter_library():
         if dist.is_initialized():
             raise UsageError(
@@ -87,10 +87,10 @@ def _connect_store(worker: Worker, host: str) -> Store:
             wait_for_workers=False,
             master_listen_fd=listener.detach(),
         )
-    (server_host, port), _ = worker._session.run_collective(
+    (server_host, port), _ = get_session(worker).run_collective(
         lambda group, step, bits: group.broadcast(address, 0, step, bits)
     )
-    with wait_for_peers(worker._session):
+    with wait_for_peers(get_session(worker)):
         return store or TCPStore(server_host, port, timeout=TIMEOUT)
 
 
