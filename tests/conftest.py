@@ -3,6 +3,7 @@ import pytest
 pytest.register_assert_rewrite("tests.cluster.harness")
 
 from tests.cluster.harness import Cluster  # noqa: E402
+from tests.s3_server import s3_server as s3_server  # noqa: E402
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
 """A SeaweedFS S3 server on loopback, and a proxy that injects transient errors.
 
-A test module gets the server with `from tests.s3_server import s3_server as s3_server`.
+The `s3_server` fixture is shared by all modules, so each test uses its own key prefix.
 """
 
 import http.client
@@ -105,7 +105,7 @@ def wait_for_port(port, process, log_path):
     pytest.fail(f"SeaweedFS did not listen on port {port}:\n{log_path.read_text()[-4000:]}")
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def s3_server(tmp_path_factory):
     if shutil.which("weed") is None:
         report = pytest.fail if os.environ.get("CI") == "true" else pytest.skip

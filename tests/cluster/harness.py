@@ -27,9 +27,12 @@ def run_command(*arguments, check=True, **options):
 def wait_until(condition, describe=str, timeout=TIMEOUT_SECONDS):
     """Return the first true value of condition()."""
     deadline = time.monotonic() + timeout
+    cpu_time = time.thread_time()
     while not (value := condition()):
         assert time.monotonic() < deadline, f"condition not met in {timeout} s\n{describe()}"
-        time.sleep(0.02)
+        # An expensive condition may use a tenth of a core; the cluster needs the rest.
+        time.sleep(min(0.25, max(0.02, 9 * (time.thread_time() - cpu_time))))
+        cpu_time = time.thread_time()
     return value
 
 

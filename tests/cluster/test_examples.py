@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 from tests.cluster.pytorch.gates import REPOSITORY, GatedRun
-from tests.s3_server import s3_server as s3_server
 
 QUICKSTART = REPOSITORY / "examples/quickstart"
 JOBS = "tests/cluster/pytorch/shard_jobs.py"

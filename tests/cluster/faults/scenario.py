@@ -48,8 +48,9 @@ class Scenario(Cluster):
     def launch(self, **options):
         """Options last until a later launch replaces them. None removes one."""
         self.options = {k: v for k, v in (self.options | options).items() if v is not None}
+        search_path = [str(Path(__file__).with_name("injection")), os.environ.get("PYTHONPATH")]
         environment = {
-            "PYTHONPATH": str(Path(__file__).with_name("injection")),
+            "PYTHONPATH": os.pathsep.join(filter(None, search_path)),
             "DISK_FAULT_DIRECTORY": str(self.control_directory),
         }
         arguments = json.dumps(asdict(self.settings))

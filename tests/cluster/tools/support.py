@@ -12,7 +12,7 @@ import safetensors.numpy
 import xxhash
 
 from stepmark.state import flatten_state
-from tests.cluster.harness import Cluster, run_command
+from tests.cluster.harness import run_command
 from tests.cluster.tools import counting_job
 
 TARGET = f"{counting_job.__file__}:train"
@@ -20,20 +20,6 @@ WORKERS = 3
 STEP_COUNT = 40
 ARGUMENTS = (STEP_COUNT, 0)
 OPTIONS = {"workers": WORKERS, "storage_nodes": 3, "checkpoint_steps": 2}
-
-
-@pytest.fixture(scope="session")
-def finished_run_dir(tmp_path_factory):
-    """A finished counting job with all its checkpoints. Tests must not change it."""
-    run_dir = tmp_path_factory.getbasetemp() / "finished-counting-job"
-    if not (run_dir / "ready").exists():  # Each importing module defines the fixture anew.
-        cluster = Cluster(run_dir)
-        try:
-            cluster.run(TARGET, *ARGUMENTS, **OPTIONS | {"storage_nodes": 5}, keep_checkpoints=100)
-        finally:
-            cluster.kill()
-        (run_dir / "ready").touch()
-    return run_dir
 
 
 def list_steps(run_dir):

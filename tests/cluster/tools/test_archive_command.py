@@ -22,7 +22,6 @@ from tests.cluster.tools.support import (
     copy_directory,
     list_steps,
 )
-from tests.cluster.tools.support import finished_run_dir as finished_run_dir
 
 EXPECTED_OUTPUT = b"".join(counting_job.compute_output(r, STEP_COUNT) for r in range(WORKERS))
 

@@ -17,7 +17,6 @@ from tests.cluster.tools.support import (
     copy_directory,
     list_steps,
 )
-from tests.cluster.tools.support import finished_run_dir as finished_run_dir
 
 
 def test_export_writes_any_retained_step_and_overwrites_only_on_request(finished_run_dir, tmp_path):

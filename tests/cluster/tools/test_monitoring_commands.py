@@ -10,7 +10,6 @@ from stepmark.monitoring.events import read_events
 from stepmark.monitoring.timeline import build_timeline
 from tests.cluster.harness import COMMAND, run_command, signal_node, wait_until
 from tests.cluster.tools.support import OPTIONS, STEP_COUNT, TARGET, WORKERS
-from tests.cluster.tools.support import finished_run_dir as finished_run_dir
 
 FAILURE_TIMEOUT = 2
 

@@ -19,9 +19,7 @@ from tests.cluster.tools.support import (
     assert_expected_export,
     list_steps,
 )
-from tests.cluster.tools.support import finished_run_dir as finished_run_dir
 from tests.s3_server import FaultProxy
-from tests.s3_server import s3_server as s3_server
 
 FAULTS = (500, None, None, "disconnect", None, 503, None, 500, None)
 

@@ -9,7 +9,6 @@ from stepmark import retries
 from stepmark.data import JsonlDataset
 from stepmark.errors import DataError
 from tests.s3_server import FaultProxy
-from tests.s3_server import s3_server as s3_server
 from tests.unit.data.support import (
     FORMATS,
     open_loader,
