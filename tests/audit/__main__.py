@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -13,7 +14,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from tests.audit.object_store import share_s3_server
+
 PROJECT_ROOT = Path(__file__).parents[2]
+SUMMARY_TITLES = {
+    "features": "schedules by feature",
+    "faults": "faults that fired",
+    "events": "events checked",
+}
 
 
 def parse_arguments():
@@ -31,21 +39,23 @@ def freeze_source(revision, directory):
     archive = subprocess.check_output(["git", "archive", revision, "src"], cwd=PROJECT_ROOT)
     subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
     shutil.copytree(Path(__file__).parent, directory / "tests" / "audit")
+    for name in ("s3_server.py", "tls_files.py"):
+        shutil.copy(PROJECT_ROOT / "tests" / name, directory / "tests")
     subprocess.run([sys.executable, "-m", "compileall", "-q", directory], check=True)
 
 
-def run_seed(source_directory, output_directory, seed):
+def run_seed(source_directory, output_directory, environment, seed):
     directory, start_time = output_directory / f"seed-{seed}", time.monotonic()
     shutil.rmtree(directory, ignore_errors=True)
     python_path = f"{source_directory / 'src'}{os.pathsep}{source_directory}"
     process = subprocess.run(
         [sys.executable, "-m", "tests.audit.run_seed", directory, str(seed)],
         cwd=source_directory,
-        env=os.environ | {"PYTHONPATH": python_path, "OMP_NUM_THREADS": "1"},
+        env=os.environ | environment | {"PYTHONPATH": python_path, "OMP_NUM_THREADS": "1"},
         capture_output=True,
         text=True,
     )
-    result = {"violations": {"recorder": [process.stderr[-600:]]}, "faults": {}, "events": {}}
+    result = {"violations": {"recorder": [process.stderr[-690:]]}}
     if process.returncode == 0:
         result = json.loads((directory / "result.json").read_text())
     verdict = f"FAILED, see {directory}" if result["violations"] else "passed"
@@ -62,20 +72,23 @@ def format_counts(counts):
 
 
 def main():
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the files are deleted.
     arguments = parse_arguments()
     seeds = arguments.seeds or range(arguments.first_seed, arguments.first_seed + arguments.count)
     output_directory = arguments.output_directory or Path(tempfile.mkdtemp(prefix="audit-"))
     with (
         tempfile.TemporaryDirectory(prefix="audit-source-") as source_directory,
+        tempfile.TemporaryDirectory(prefix="audit-s3-") as s3_directory,
+        share_s3_server(Path(s3_directory)) as environment,
         ThreadPoolExecutor(arguments.parallel) as executor,
     ):
         freeze_source(arguments.revision, Path(source_directory))
-        run = partial(run_seed, Path(source_directory), output_directory.resolve())
+        run = partial(run_seed, Path(source_directory), output_directory.resolve(), environment)
         results = list(executor.map(run, seeds))
     failed_seeds = [s for s, result in zip(seeds, results, strict=True) if result["violations"]]
     print(f"{len(seeds) - len(failed_seeds)} of {len(seeds)} passed; failed seeds: {failed_seeds}")
-    for key, title in (("faults", "faults that fired"), ("events", "events checked")):
-        print(f"{title}: {format_counts(sum((Counter(r[key]) for r in results), Counter()))}")
+    for key, title in SUMMARY_TITLES.items():
+        print(f"{title}: {format_counts(sum((Counter(r.get(key)) for r in results), Counter()))}")
     violations = Counter(name for result in results for name in result["violations"])
     print(f"schedules with violations, by check: {format_counts(violations)}")
     return 1 if failed_seeds else 0

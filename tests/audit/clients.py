@@ -63,8 +63,12 @@ class Clients:
         return self._log.append("status", **self._call_library(read))
 
     def read_state(self, rank, step=None):
-        fields = self._call_library(lambda job: describe_state(read_rank_state(job, rank, step)))
-        return self._log.append("state", rank=rank, **fields)
+        def read(job):
+            reply = describe_state(read_rank_state(job, rank, step))
+            part = job.get_view().find_checkpoint(step).parts[rank]
+            return reply | {"is_delta": part.delta is not None}
+
+        return self._log.append("state", rank=rank, **self._call_library(read))
 
     def stream_output(self, rank):
         """Read as the output command does, without the cost of starting a process."""

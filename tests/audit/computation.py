@@ -66,8 +66,36 @@ def apply_total(workload, rank, state, total):
     )
 
 
+def shuffle_ids(workload, epoch):
+    return np.random.default_rng([workload.seed, epoch]).permutation(workload.record_count).tolist()
+
+
+def split_evenly(items, count):
+    shares = []
+    for remaining_count in range(count, 0, -1):
+        size = -(-len(items) // remaining_count)
+        shares.append(items[:size])
+        items = items[size:]
+    return shares
+
+
 def compute_state_digest(state):
-    hasher = xxhash.xxh3_64(f"{state['step']} {state['rng'].bit_generator.state['state']}".encode())
-    for name in ("frozen", "weights", "shared", "grown", "applied_counts"):
-        hasher.update(np.ascontiguousarray(state[name]))
-    return hasher.hexdigest()
+    """The text before the hyphen covers only arrays and tensors, for comparison with an export."""
+    arrays = _iterate_arrays({key: state[key] for key in state if key != "generations"})
+    scalars = f"{state['step']} {state['rng'].bit_generator.state['state']}"
+    return f"{compute_array_digest(arrays)}-{xxhash.xxh3_64_hexdigest(scalars.encode())}"
+
+
+def compute_array_digest(arrays):
+    digests = sorted(xxhash.xxh3_64_digest(np.ascontiguousarray(array)) for array in arrays)
+    return xxhash.xxh3_64_hexdigest(b"".join(digests))
+
+
+def _iterate_arrays(value):
+    if hasattr(value, "state_dict"):
+        value = value.state_dict()
+    if isinstance(value, dict):
+        for item in value.values():
+            yield from _iterate_arrays(item)
+    elif hasattr(value, "shape"):
+        yield value.detach().numpy() if hasattr(value, "detach") else value

@@ -14,10 +14,10 @@ import psutil
 from stepmark.reader.job import Job
 from stepmark.transport.handshake import Credentials
 from tests.audit.scenario import STORAGE_NODE_COUNT
+from tests.tls_files import create_tls_files
 
 COMMAND = [sys.executable, "-m", "stepmark"]
 PROJECT_ROOT = Path(__file__).parents[2]
-TARGET = "tests.audit.job:train"
 FIRST_PORT = 21340
 PORTS_PER_MACHINE = 4
 COORDINATOR_COUNT = 3
@@ -52,6 +52,7 @@ class Deployment:
         self.keeps_serving = "--keep-serving" in scenario.options
         self.machines = range(1 if self.is_local else STORAGE_NODE_COUNT)
         self.launchers = {}
+        self.archive_options = []
         self._scenario = scenario
         self._directory = directory
         self._log = log
@@ -60,7 +61,9 @@ class Deployment:
         pid = os.getpid()
         self._host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
         self._token = secrets.token_hex(16)
+        (directory / "token").touch(0o600)
         (directory / "token").write_text(self._token)
+        self._tls = create_tls_files(directory / "tls") if scenario.uses_tls else None
 
     def get_machine_name(self, machine):
         return "{}:{}".format(*self._get_address(machine))
@@ -80,13 +83,16 @@ class Deployment:
         if self.is_local:
             return ["--dir", str(self.get_run_directory())]
         join = ",".join(map(self.get_machine_name, range(COORDINATOR_COUNT)))
-        return ["--join", join, "--token-file", str(self._directory / "token")]
+        options = ["--join", join, "--token-file", str(self._directory / "token")]
+        for name in ("certificate", "key", "authority") if self._tls else ():
+            options += [f"--tls-{name}", getattr(self._tls, name)]
+        return options
 
     def open_job(self):
         if self.is_local:
             return closing(Job.open_directory(self.get_run_directory()))
         addresses = [self._get_address(machine) for machine in range(COORDINATOR_COUNT)]
-        return closing(Job(addresses, Credentials(self._token, "default"), None))
+        return closing(Job(addresses, Credentials(self._token, "default", self._tls), None))
 
     def start(self, machines, serve_only=False):
         python_path = os.pathsep.join(filter(None, [os.getenv("PYTHONPATH"), str(PROJECT_ROOT)]))
@@ -145,12 +151,18 @@ class Deployment:
                     nodes[arguments[-1]] = process
         return dict(sorted(nodes.items()))
 
+    def are_all_started(self):
+        """A launcher handles SIGTERM from before it starts its nodes."""
+        return all(list_children(launcher) for launcher in self.launchers.values())
+
     def _get_address(self, machine):
         return self._host, FIRST_PORT + PORTS_PER_MACHINE * machine
 
     def _create_command(self, machine, serve_only):
         workers = str(self._scenario.workload.world_size)
-        job = [] if serve_only else [TARGET, "--workers", workers, "--", str(self._directory)]
+        module = "job" if self._scenario.workload.framework == "numpy" else "torch_job"
+        job = [f"tests.audit.{module}:train", "--workers", workers, *self.archive_options]
+        job = [] if serve_only else [*job, "--", str(self._directory)]
         options = [*self.get_client_options(), *self._scenario.options]
         if self.is_local:
             return [*COMMAND, "run", *options, *job]

@@ -108,6 +108,8 @@ def revive_old_leader(run, rng):
     send_signal(others, signal.SIGSTOP)
     send_signal(processes, signal.SIGCONT)
     run.clients.get_status()
+    if rng.random() < 0.3:  # This waits for a leader until its timeout.
+        run.clients.read_state(0)
     send_signal(others, signal.SIGCONT)
     return list(old_leaders)
 
@@ -178,10 +180,7 @@ def kill_launcher(run, rng):
 
 @register_fault(LIFECYCLE_WEIGHTS, 3)
 def stop(run, rng):
-    """On many machines this waits for the other faults, so that each machine sees the stop."""
     run.wait_until_restart_is_tolerated()
-    if not run.deployment.is_local:
-        run.wait_for_other_faults()
     run.wait_until_running()
     if run.is_at_last_step():
         return None

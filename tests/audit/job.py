@@ -18,8 +18,11 @@ THROTTLE_SECONDS = 12.0
 """Divided by the remaining steps, the delay of each step past the recorder's step limit."""
 
 
-def create_loader(workload, directory, batch_size):
-    dataset = stepmark.JsonlDataset(str(directory / "data" / "*.jsonl"))
+def create_loader(workload, directory, batch_size, allow_s3=False):
+    pattern, options = str(directory / "data" / "*.jsonl"), None
+    if allow_s3 and workload.uses_s3:
+        pattern, options = json.loads((directory / "s3.json").read_text())
+    dataset = stepmark.JsonlDataset(pattern, storage_options=options)
     return stepmark.Loader(dataset, batch_size, workload.seed, EPOCH_COUNT, shuffle_blocks=2)
 
 
@@ -31,25 +34,35 @@ def describe_state(state):
     }
 
 
-def train(worker):
+def prepare_without_network(worker, workload, directory, state):
+    return create_loader(workload, directory, workload.batch_size, allow_s3=True), lambda _: b""
+
+
+def train(worker, prepare=prepare_without_network):
+    """prepare returns the loader, and a function that trains on records and returns output."""
     directory = Path(worker.args[0])
     workload = msgspec.json.decode((directory / "workload.json").read_bytes(), type=Workload)
-    log = EventLog(directory / "workers.jsonl", generation=worker.generation, rank=worker.rank)
+    # The offset keeps the generations of a job from an archive apart from those of its source.
+    generation = worker.generation + int((directory / "generation_offset").read_text())
+    log = EventLog(directory / "workers.jsonl", generation=generation, rank=worker.rank)
     log.append("enter")
     state = computation.create_state(workload, worker.rank)
     # The generation that computed each step. It affects neither the digest nor the output.
     state["generations"] = np.zeros(workload.step_count, np.int64)
-    batches = worker.steps(state, create_loader(workload, directory, workload.batch_size))
+    loader, train_network = prepare(worker, workload, directory, state)
+    batches = worker.steps(state, loader)
     log.append("restore", **describe_state(state))
     for batch in batches:
         _throttle_step(directory, batch.step, workload.step_count)
-        gradient = computation.compute_gradient(state, batch.records)
+        records = batch.records or []
+        gradient = computation.compute_gradient(state, records)
         _run_requested_fault(directory / f"request-{worker.rank}", log)
+        worker.emit(train_network(records))
         total = worker.all_reduce(gradient)
         worker.emit(computation.apply_total(workload, worker.rank, state, total))
-        state["generations"][batch.step] = worker.generation
+        state["generations"][batch.step] = generation
         digest = computation.compute_state_digest(state)
-        ids = [record["id"] for record in batch.records]
+        ids = [record["id"] for record in records]
         log.append("apply", step=batch.step, epoch=batch.epoch, ids=ids, digest=digest)
     log.append("return", **describe_state(state))
 

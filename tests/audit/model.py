@@ -30,17 +30,25 @@ class Model:
 
 def compute_model(workload, directory):
     states = [computation.create_state(workload, rank) for rank in range(workload.world_size)]
+    networks = None
+    if workload.framework != "numpy":
+        from tests.audit.network import ReferenceNetworks  # The import of torch takes seconds.
+
+        networks = ReferenceNetworks(workload, states)
     ranks = [RankModel([computation.compute_state_digest(s)], [0], bytearray(), []) for s in states]
     for order in _read_epoch_orders(workload, directory):
-        shares = _split_evenly(order, workload.world_size)
+        shares = computation.split_evenly(order, workload.world_size)
         for step in range(workload.steps_per_epoch):
-            gradients = []
+            gradients, batches = [], []
             for model, state, share in zip(ranks, states, shares, strict=True):
                 model.ids.append(share[step * workload.batch_size :][: workload.batch_size])
                 records = [computation.create_record(workload, i) for i in model.ids[-1]]
+                batches.append(records)
                 gradients.append(computation.compute_gradient(state, records))
             total = _sum_in_rank_order(gradients)
+            losses = networks.run_step(batches, _sum_in_rank_order) if networks else None
             for rank, (model, state) in enumerate(zip(ranks, states, strict=True)):
+                model.output += losses[rank] if losses else b""
                 model.output += computation.apply_total(workload, rank, state, total)
                 model.output_sizes.append(len(model.output))
                 model.state_digests.append(computation.compute_state_digest(state))
@@ -48,20 +56,13 @@ def compute_model(workload, directory):
 
 
 def _read_epoch_orders(workload, directory):
+    if workload.framework == "ddp":
+        return [computation.shuffle_ids(workload, epoch) for epoch in range(EPOCH_COUNT)]
     context = InputContext(0, 1, directory / "model-cache", lambda value: [value], lambda *_: None)
     with closing(create_loader(workload, directory, workload.record_count)) as loader:
         loader.open(context)
         loader.start(0, None)
         return [loader.fetch_batch().ids.tolist() for _ in range(EPOCH_COUNT)]
-
-
-def _split_evenly(items, count):
-    shares = []
-    for remaining_count in range(count, 0, -1):
-        size = -(-len(items) // remaining_count)
-        shares.append(items[:size])
-        items = items[size:]
-    return shares
 
 
 def _sum_in_rank_order(terms):

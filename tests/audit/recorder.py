@@ -5,10 +5,11 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import msgspec
 
+from tests.audit import operations  # noqa: F401 (registers its faults)
 from tests.audit.clients import Clients
 from tests.audit.computation import write_dataset
 from tests.audit.damage import DAMAGE_WEIGHTS
@@ -37,11 +38,13 @@ def record_scenario(scenario, directory):
     (directory / "workload.json").write_bytes(msgspec.json.encode(scenario.workload))
     (directory / "workers.jsonl").touch()
     run = Run(scenario, directory)
-    try:
-        with suppress(RunAborted):
-            run.execute()
-    finally:
-        run.deployment.close()
+    with ExitStack() as resources, suppress(RunAborted):
+        if scenario.workload.uses_s3:
+            from tests.audit.object_store import open_object_store  # Its imports are slow.
+
+            run.s3_url, run.s3_proxy = resources.enter_context(open_object_store(directory))
+        resources.callback(run.deployment.close)
+        run.execute()
 
 
 class Run:
@@ -55,6 +58,7 @@ class Run:
         self.clients = Clients(self.deployment, self.log, scenario.workload.world_size)
         self.launcher_lock = threading.RLock()
         self.may_finish = False
+        self.s3_url = self.s3_proxy = None
         self.lost_vote_count = 0
         """Storage nodes that have lost their vote since the last full repair."""
         self._step_count = scenario.workload.step_count
@@ -63,6 +67,7 @@ class Run:
 
     def execute(self):
         self.write_control_file("step_limit", "0")
+        self.write_control_file("generation_offset", "0")
         self.deployment.start(self.deployment.machines)
         self.wait_until(lambda: self.clients.get_status()["error"] is None, "the first status")
         with self._poll_in_background():
@@ -109,6 +114,16 @@ class Run:
 
         self.wait_until(is_running, "the running state", 0.1)
 
+    def wait_until_served(self, state):
+        def is_served():
+            reply = self.clients.get_status()["reply"]
+            if not reply or reply["state"] != state:
+                return False
+            nodes = self.clients.last_status.nodes
+            return sum(node.role == "storage" for node in nodes) == STORAGE_NODE_COUNT
+
+        self.wait_until(is_served, "the stored job to be served", 0.1)
+
     def wait_for_other_faults(self):
         wait(self._other_faults)
         self._wait_for_all_nodes()
@@ -124,12 +139,12 @@ class Run:
             yield
             self.deployment.start([m for m in machines if m not in self.deployment.launchers])
 
-    def collect_exits(self, machines, expected_code):
+    def collect_exits(self, machines, expected_code, is_terminating=False):
         """A launcher with --keep-serving gets SIGTERM once it has ended its agent."""
         deployment = self.deployment
         with self.launcher_lock:
             launchers = {machine: deployment.launchers[machine] for machine in machines}
-            if deployment.keeps_serving and expected_code >= 0:
+            if deployment.keeps_serving and expected_code >= 0 and not is_terminating:
                 for _ in range(2):  # An agent that restarts is absent for a moment too.
                     self.wait_until(lambda: self._are_only_serving(machines), "agents to end", 0.1)
                     time.sleep(0.3)
@@ -263,15 +278,7 @@ class Run:
         if not self.deployment.is_local:
             if not self.deployment.keeps_serving:
                 self.deployment.start(self.deployment.machines, serve_only=True)
-
-            def is_served():
-                reply = self.clients.get_status()["reply"]
-                if not reply or reply["state"] != "finished":
-                    return False
-                nodes = self.clients.last_status.nodes
-                return sum(node.role == "storage" for node in nodes) == STORAGE_NODE_COUNT
-
-            self.wait_until(is_served, "the stored job to be served", 0.1)
+            self.wait_until_served("finished")
         self.log.append("final_reads")
         self.clients.get_status()
         self.clients.run_command("verify", "--json")

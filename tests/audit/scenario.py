@@ -1,8 +1,10 @@
 """What one audit run does: the job, the cluster and the fault schedule, all derived from a seed."""
 
 import random
+from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 EPOCH_COUNT = 2
 STORAGE_NODE_COUNT = 5
@@ -17,6 +19,9 @@ class Workload(Struct, frozen=True):
     """By rank, as are the next two fields."""
     frozen_fractions: tuple[float, ...]
     output_bytes: tuple[int, ...]
+    framework: Literal["numpy", "torch", "ddp"] = "numpy"
+    uses_s3: bool = False
+    """For the dataset, unless the framework is ddp, and for archives."""
 
     @property
     def world_size(self):
@@ -53,6 +58,7 @@ class Scenario(Struct, frozen=True):
     episodes: tuple[Episode, ...]
     final_faults: tuple[str, ...] = ()
     """They strike around the final checkpoint."""
+    uses_tls: bool = False
 
 
 def create_workload(seed, world_size, steps_per_epoch=36):
@@ -81,13 +87,14 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     def draw(weights, count=1):
         return tuple(rng.choices(list(weights), list(weights.values()), k=count))
 
-    is_local = rng.random() < 0.65
+    is_local = rng.random() < 0.5
     options = ["--failure-timeout", str(rng.choice([1.0, 1.5, 2.0])), "--scrub-seconds", "1"]
     options += rng.choice(
         [["--checkpoint-steps", str(rng.choice([2, 5, 7, 12]))], ["--checkpoint-seconds", "0.4"]]
     )
     options += rng.choice([[], ["--step-timeout", "2.5"]])
-    options += rng.choice([[], [], ["--data-fragments", "1"], ["--upload-mb-per-second", "20"]])
+    options += rng.choice([[], [], [], ["--data-fragments", "1"]])
+    options += rng.choice([[], [], ["--upload-mb-per-second", str(rng.choice([5, 20]))]])
     options += rng.choice([[], ["--no-replay-check"]])
     if is_local:
         options += ["--spares", str(rng.randint(0, 2)), "--coordinators", str(rng.randint(1, 3))]
@@ -96,11 +103,16 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     episodes = []
     for _ in range(rng.randint(2, 4)):
         faults = draw(fault_weights, rng.choice([1, 1, 2, 3, 4]))
-        faults += draw(lifecycle_weights) if rng.random() < 0.25 else ()
+        faults += draw(lifecycle_weights) if rng.random() < 0.45 else ()
         damage = draw(damage_weights)[0] if rng.random() < 0.25 else None
         episodes.append(Episode(rng.choice([0.0, rng.uniform(0, 0.2), 0.1]), faults, damage))
     final_faults = draw({n: w for n, w in fault_weights.items() if n.startswith("kill")}, 2)
     if is_local and rng.random() < 0.3:
         final_faults = ("kill_everything",)
     workload = create_workload(seed, rng.randint(3, 5 if is_local else 4))
-    return Scenario(seed, workload, is_local, tuple(options), tuple(episodes), final_faults)
+    framework = rng.choices(["numpy", "torch", "ddp"], [8, 1, 1])[0]
+    workload = replace(workload, framework=framework, uses_s3=rng.random() < 0.15)
+    uses_tls = not is_local and rng.random() < 0.4
+    return Scenario(
+        seed, workload, is_local, tuple(options), tuple(episodes), final_faults, uses_tls
+    )

@@ -19,6 +19,7 @@ LOCAL_SCENARIO = Scenario(
     episodes=(
         Episode(0.15, ("pin",)),
         Episode(0.1, ("kill_leader", "kill_worker"), damage="flip_fragment_bits"),
+        Episode(0.2, ("export", "roll_back_job")),
         Episode(0.2, ("kill_everything",)),
     ),
 )
@@ -27,7 +28,11 @@ MACHINES_SCENARIO = Scenario(
     workload=create_workload(2, world_size=3),
     is_local=False,
     options=OPTIONS,
-    episodes=(Episode(0.2, ("kill_leader", "kill_agent"), damage="wipe_disks"),),
+    episodes=(
+        Episode(0.2, ("kill_leader", "kill_agent"), damage="wipe_disks"),
+        Episode(0.1, ("resume_from_archive",)),
+    ),
+    uses_tls=True,
 )
 
 
@@ -102,6 +107,18 @@ def lose_final_checkpoint(history):
     history.remove(find_last(history, "state"))
 
 
+def change_exported_array(history):
+    find_last(history, "exported")["reply"]["ranks"][0]["array_digest"] = "0" * 16
+
+
+def lose_export_manifest(history):
+    history.remove(find_last(history, "exported"))
+
+
+def ignore_rollback(history):
+    find_last(history, "rewind")["step"] -= 1
+
+
 def lose_pin(history):
     del find_last(history, "checkpoints")["reply"][0]
 
@@ -133,6 +150,9 @@ EXPECTED_CHECKS = {
     skip_record: "exactly_once",
     save_step_of_old_generation: "fencing",
     lose_final_checkpoint: "final_result",
+    change_exported_array: "exports_match_model",
+    lose_export_manifest: "exports_match_model",
+    ignore_rollback: "rewinds_exact",
     lose_pin: "retention",
     fail_verification: "readable",
     time_out_command: "commands_complete",

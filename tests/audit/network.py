@@ -1,0 +1,66 @@
+"""The PyTorch share of the audited job: a network with dropout, and Adam. No Stepmark here."""
+
+import torch
+from torch import nn
+
+FEATURE_COUNT = 24
+
+
+def add_network(workload, rank, state):
+    """Also seed the global generator, from which dropout draws."""
+    torch.set_num_threads(1)
+    torch.manual_seed(workload.seed)
+    layers = [nn.Linear(FEATURE_COUNT, 64), nn.LayerNorm(64), nn.ReLU(), nn.Dropout(0.3)]
+    state["network"] = nn.Sequential(*layers, nn.Linear(64, 64), nn.Tanh(), nn.Linear(64, 1))
+    state["optimizer"] = torch.optim.Adam(state["network"].parameters(), lr=0.01)
+    torch.manual_seed(workload.seed + 1 + rank)
+
+
+def backpropagate(network, records):
+    """Return the loss as bytes. One constant row keeps the batch from being empty."""
+    ids = torch.tensor([-1, *(record["id"] for record in records)], dtype=torch.float32)[:, None]
+    loss = nn.functional.mse_loss(network((ids * torch.arange(FEATURE_COUNT)).sin()), ids.cos())
+    loss.backward()
+    return loss.detach().numpy().tobytes()
+
+
+def flatten_gradients(state):
+    return torch.cat([parameter.grad.view(-1) for parameter in state["network"].parameters()])
+
+
+def assign_gradients(state, total):
+    parameters = list(state["network"].parameters())
+    slices = total.split([parameter.numel() for parameter in parameters])
+    for parameter, values in zip(parameters, slices, strict=True):
+        parameter.grad = values.view_as(parameter).clone()
+
+
+def update_parameters(state):
+    state["optimizer"].step()
+    state["optimizer"].zero_grad()
+
+
+class ReferenceNetworks:
+    """Every rank's network in one process, each with its own state of the global generator."""
+
+    def __init__(self, workload, states):
+        self._states = states
+        self._is_ddp = workload.framework == "ddp"
+        self._rng_states = []
+        for rank, state in enumerate(states):
+            add_network(workload, rank, state)
+            self._rng_states.append(torch.get_rng_state())
+
+    def run_step(self, batches, sum_terms):
+        """Return each rank's loss. sum_terms adds as worker.all_reduce does."""
+        losses = []
+        for rank, (state, records) in enumerate(zip(self._states, batches, strict=True)):
+            torch.set_rng_state(self._rng_states[rank])
+            losses.append(backpropagate(state["network"], records))
+            self._rng_states[rank] = torch.get_rng_state()
+        terms = [flatten_gradients(state) for state in self._states]
+        total = sum(t * (1 / len(terms)) for t in terms) if self._is_ddp else sum_terms(terms)
+        for state in self._states:
+            assign_gradients(state, total)
+            update_parameters(state)
+        return losses

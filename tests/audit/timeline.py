@@ -1,0 +1,88 @@
+"""What the checks derive from a history: commits, restores, and the operator's rewinds.
+
+A rewind is a `rollback`, or a new job from an archive. Only there may the commits go backwards.
+"""
+
+import bisect
+import math
+import re
+
+from tests.audit.history import select_events
+
+COMMIT_REPORTS = ("status", "checkpoints", "checkpoint", "output", "state", "exported", "archive")
+
+
+def list_rewinds(history):
+    """Return the rewinds with an `end`. An import lasts until a worker enters the function."""
+    entry_times = [event["time"] for event in select_events(history, "enter")]
+    return [
+        e | {"end": min((t for t in entry_times if t > e["time"]), default=math.inf)}
+        if e["is_new_job"]
+        else e | {"end": e["time"]}
+        for e in select_events(history, "rewind")
+    ]
+
+
+def overlaps_rewind(event, rewinds):
+    start_time = event.get("start", event["time"])
+    return any(start_time < r["end"] and event["time"] > r["start"] for r in rewinds)
+
+
+def split_periods(history):
+    """Return (the preceding rewind or None, events) for each period between rewinds."""
+    rewinds = list_rewinds(history)
+    periods = [(rewind, []) for rewind in (None, *rewinds)]
+    for event in history:
+        if not overlaps_rewind(event, rewinds):
+            periods[sum(r["end"] <= event["time"] for r in rewinds)][1].append(event)
+    return periods
+
+
+def select_replies(history, *kinds):
+    return [event for event in select_events(history, *kinds) if event["error"] is None]
+
+
+def list_final_reads(history, kind):
+    markers = select_events(history, "final_reads")
+    return [e for m in markers for e in select_events(history, kind) if e["start"] > m["time"]]
+
+
+def list_commit_reports(scenario, history, model):
+    """Return (event, lowest, highest): the committed steps that the reply is consistent with."""
+    reports = []
+    final_time = min((e["time"] for e in select_events(history, "final_reads")), default=None)
+    for event in select_replies(history, *COMMIT_REPORTS):
+        reply = event.get("reply")
+        if event["kind"] == "output":
+            sizes = model.ranks[event["rank"]].output_sizes
+            size = event["size"]
+            steps = bisect.bisect_left(sizes, size), bisect.bisect_right(sizes, size) - 1
+        elif event["kind"] in ("state", "exported"):
+            if final_time and event["start"] > final_time:  # These name older checkpoints too.
+                continue
+            steps = (reply["step"],) * 2
+        elif event["kind"] == "checkpoints":
+            steps = (max((row["step"] for row in reply), default=0),) * 2
+        elif event["kind"] in ("checkpoint", "archive"):
+            steps = (int(re.search(r"\d+", reply)[0]),) * 2
+        elif not (scenario.is_local or reply["is_leader"] or "arguments" in event):
+            # The internal call, unlike the command, passes on a standby's reply: a lower bound.
+            steps = reply["committed_step"], float("inf")
+        else:
+            steps = (reply["committed_step"],) * 2
+        reports.append((event, *steps))
+    return reports
+
+
+def find_start_steps(history):
+    """Return the lowest restored step by generation, in ascending order of generation."""
+    restores = sorted((e["generation"], -e["step"]) for e in select_events(history, "restore"))
+    return {generation: -negated_step for generation, negated_step in restores}
+
+
+def compute_lineage(start_steps, step_count, before_generation=float("inf")):
+    """Return for each step the newest generation that started at or before it."""
+    return [
+        max((g for g, s in start_steps.items() if s <= step and g < before_generation), default=0)
+        for step in range(step_count)
+    ]
