@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -28,6 +29,7 @@ SPEC = JobSpec(
 JOB = JobConfig(workers=3, storage_nodes=3, checkpoint_steps=5, failure_timeout=1.5)
 KILL_STEP, PAUSE_STEP, WAKE_STEP = 8, 18, 27
 KILL_RANK, PAUSE_RANK = 1, 2
+COMMIT_WAIT_SECONDS = 3.0
 
 
 def run_demo(directory: Path) -> bool:
@@ -91,9 +93,14 @@ def _inject_faults(run: LocalRun) -> None:
 
 
 def _wait_at_gate(run: LocalRun, step: int) -> JobStatus:
+    """The last multiple may have been skipped or aborted, and none follows at a closed gate."""
     assert JOB.checkpoint_steps
     checkpoint_step = step - step % JOB.checkpoint_steps
-    run.wait_until(lambda: run.status.committed_step >= checkpoint_step)
+    run.wait_for_step(step)
+    deadline = time.monotonic() + COMMIT_WAIT_SECONDS
+    run.wait_until(
+        lambda: run.status.committed_step >= checkpoint_step or time.monotonic() > deadline
+    )
     return run.wait_for_step(step)
 
 
