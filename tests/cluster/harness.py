@@ -24,6 +24,16 @@ def run_command(*arguments, check=True, **options):
     return result
 
 
+def start_command(arguments, log_path, environment=None, log_mode="wb", command_prefix=()):
+    with log_path.open(log_mode) as log:
+        return subprocess.Popen(
+            [*command_prefix, *COMMAND, *map(str, arguments)],
+            stdout=log,
+            stderr=log,
+            env=os.environ | (environment or {}),
+        )
+
+
 def wait_until(condition, describe=str, timeout=TIMEOUT_SECONDS):
     """Return the first true value of condition()."""
     deadline = time.monotonic() + timeout
@@ -54,18 +64,12 @@ class Cluster:
         self.process = None
 
     def start(self, target, *args, environment=None, **options):
-        command = [*COMMAND, "run", str(target), "--dir", str(self.run_dir)]
+        command = ["run", target, "--dir", self.run_dir]
         for name, value in options.items():
             flag = "--" + name.replace("_", "-")
             for element in value if isinstance(value, list) else [value]:
-                command += [flag] if element is True else [flag, str(element)]
-        with self.log_path.open("wb") as log:
-            self.process = subprocess.Popen(
-                [*command, "--", *map(str, args)],
-                stdout=log,
-                stderr=log,
-                env=os.environ | (environment or {}),
-            )
+                command += [flag] if element is True else [flag, element]
+        self.process = start_command([*command, "--", *args], self.log_path, environment)
         return self
 
     def run(self, target, *args, exit_code=0, **options):

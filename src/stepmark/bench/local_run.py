@@ -20,6 +20,7 @@ from stepmark.launch.launcher import run_launch
 from stepmark.launch.plan import LaunchPlan, plan_local_cluster
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import JobStatus, NodeStatus
+from stepmark.protocol.process import read_stat_fields
 from stepmark.reader.client import ControlClient
 from stepmark.reader.job import Job
 
@@ -162,5 +163,5 @@ class LocalRun:
 
 
 def _read_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+    fields = read_stat_fields(pid)
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")

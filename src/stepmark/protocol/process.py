@@ -18,9 +18,14 @@ def bind_to_parent() -> None:
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
 
 
+def read_stat_fields(pid: int) -> list[bytes]:
+    """Return the fields of /proc/PID/stat from the state on. The name before it may hold spaces."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+
+
 def is_suspended(pid: int) -> bool:
     """Whether a signal has stopped the process."""
     try:
-        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].startswith(b"T")
+        return read_stat_fields(pid)[0] == b"T"
     except (FileNotFoundError, ProcessLookupError):
         return False

@@ -8,6 +8,7 @@ import msgspec
 
 from stepmark.errors import UsageError
 from stepmark.files import replace_file
+from stepmark.protocol.process import read_stat_fields
 from stepmark.protocol.text import get_natural_order
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address
@@ -40,10 +41,10 @@ class LaunchInfo(msgspec.Struct, frozen=True):
 def read_start_ticks(pid: int) -> str | None:
     """Return what tells a live process from a later one with the same pid."""
     try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        fields = read_stat_fields(pid)
     except (FileNotFoundError, ProcessLookupError):
         return None
-    return None if fields[0] == "Z" else fields[19]
+    return None if fields[0] == b"Z" else fields[19].decode()
 
 
 def write_launch_info(

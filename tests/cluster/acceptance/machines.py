@@ -3,10 +3,9 @@
 import json
 import os
 import secrets
-import subprocess
 
 from tests.cluster.acceptance.support import JOB_DIRECTORY, WORKERS, Control
-from tests.cluster.harness import COMMAND, run_command, wait_until
+from tests.cluster.harness import run_command, start_command, wait_until
 
 
 class Machines(Control):
@@ -27,14 +26,9 @@ class Machines(Control):
         for index in indexes:
             host = self.hosts[index]
             own = ["--dir", self.root / "{host}", "--host", host, "--bind", host]
-            arguments = map(str, [*target, *own, *self.connection_options, *options])
-            with (self.root / f"machine-{index}.log").open("wb") as log:
-                self.processes[index] = subprocess.Popen(
-                    [*COMMAND, "node", *arguments],
-                    stdout=log,
-                    stderr=log,
-                    env=os.environ | self.environment,
-                )
+            arguments = ["node", *target, *own, *self.connection_options, *options]
+            log_path = self.root / f"machine-{index}.log"
+            self.processes[index] = start_command(arguments, log_path, self.environment)
 
     def wait(self, exit_code, indexes=None):
         processes = [self.processes.pop(index) for index in list(indexes or self.processes)]

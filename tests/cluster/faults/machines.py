@@ -1,11 +1,10 @@
 """Starts `stepmark node` once for each simulated machine."""
 
 import json
-import subprocess
 from dataclasses import asdict
 
 from tests.cluster.faults.scenario import TARGET
-from tests.cluster.harness import COMMAND
+from tests.cluster.harness import start_command
 
 
 def start_machine(scenario, host, hosts, resources, *options, command_prefix=()):
@@ -19,10 +18,9 @@ def start_machine(scenario, host, hosts, resources, *options, command_prefix=())
         *("--host", host, "--bind", host, "--join", hosts[0], "--storage-nodes", len(hosts)),
         *(*options, "--", json.dumps(asdict(scenario.settings))),
     ]
-    with scenario.log_path.open("ab") as log:
-        process = subprocess.Popen(
-            [*command_prefix, *COMMAND, *map(str, arguments)], stdout=log, stderr=log
-        )
+    process = start_command(
+        arguments, scenario.log_path, log_mode="ab", command_prefix=command_prefix
+    )
     resources.callback(process.wait)
     resources.callback(process.kill)
     scenario.process = process if host == hosts[0] else scenario.process
