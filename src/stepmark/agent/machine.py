@@ -1,5 +1,6 @@
 """Decisions of an agent. No I/O happens here."""
 
+import math
 import signal
 
 from stepmark.agent.actions import AgentAction, Cancel, KillWorker, StartRewrite
@@ -38,6 +39,7 @@ class AgentMachine:
         self._worker = WorkerState()
         self._environment: dict[str, str] | None = None
         self._load_error: str | None = None
+        self._load_seconds = math.inf
         self._last_rank: int | None = None
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
@@ -74,6 +76,7 @@ class AgentMachine:
             case WorkerLoaded():
                 self._worker.ready = message.error is None
                 self._environment, self._load_error = message.environment, message.error
+                self._load_seconds = message.load_seconds
             case GenerationEntered():
                 self._worker.entered_generation = message.generation
             case Notice():
@@ -218,6 +221,7 @@ class AgentMachine:
             restoring=buffers.running_restore is not None,
             progress=self._progress,
             stalled_seconds=now - self._progress_time,
+            load_seconds=self._load_seconds,
             notice=self._notice,
             failure=self._failure,
             upload=buffers.upload,

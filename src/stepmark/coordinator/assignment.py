@@ -1,7 +1,8 @@
 """Chooses the agent of each rank."""
 
+import itertools
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
@@ -9,6 +10,8 @@ from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.text import get_natural_order
 from stepmark.quorum.record import Checkpoint, Record
 
+DOWNLOAD_BYTES_PER_SECOND = 200e6
+"""What a restore achieves on small machines. See journal/recovery.md."""
 Link = frozenset[int]
 """The process ids of two agents."""
 
@@ -47,21 +50,25 @@ def assign_ranks(
     checkpoint: Checkpoint | None,
     evicted: Collection[int],
     broken_links: Collection[Link],
+    busy_machines: Sequence[str] = (),
 ) -> list[int]:
     """Return the process id for each rank. Needs at least world_size agents.
 
-    A rank stays with the agent that holds its part, unless that agent must start a new worker
-    and a spare is ready.
+    A rank stays with the agent that holds its part, unless a spare would start sooner or the
+    agent is on one of busy_machines. Of those, the first is avoided most.
     """
     ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
-    ordered = sorted(agents, key=lambda report: get_natural_order(report.info.name))
-    is_fit = {
-        r.info.process_id: r.worker_is_ready and r.info.process_id not in evicted for r in ordered
-    }
+
+    def get_penalty(report: AgentReport) -> int:
+        if report.info.machine in busy_machines:
+            return 2 if report.info.machine == busy_machines[0] else 1
+        is_prompt = report.worker_is_ready or _restarts_before_download(report, checkpoint)
+        return 0 if is_prompt and report.info.process_id not in evicted else 1
+
+    ordered = sorted(agents, key=lambda r: (get_penalty(r), get_natural_order(r.info.name)))
     chosen: dict[int, int] = {}
     spares: list[int] = []
-    for fit in (True, False):
-        group = [report for report in ordered if is_fit[report.info.process_id] == fit]
+    for _, group in itertools.groupby(ordered, get_penalty):
         unclaimed = []
         for report in sorted(group, key=lambda report: report.last_rank is None):
             held = (ranks_by_digest[d] for d in report.part_digests if d in ranks_by_digest)
@@ -76,6 +83,15 @@ def assign_ranks(
     return _avoid_links(
         [chosen[rank] for rank in range(world_size)] + spares, world_size, broken_links
     )
+
+
+def _restarts_before_download(report: AgentReport, checkpoint: Checkpoint | None) -> bool:
+    """Whether a new worker beside the agent's own snapshot beats a spare that must read it."""
+    if checkpoint is None or report.last_rank not in range(len(checkpoint.parts)):
+        return False
+    part = checkpoint.parts[report.last_rank or 0]
+    download_seconds = part.size / DOWNLOAD_BYTES_PER_SECOND
+    return part.digest in report.part_digests and report.load_seconds < download_seconds
 
 
 def _avoid_links(order: list[int], world_size: int, broken_links: Collection[Link]) -> list[int]:

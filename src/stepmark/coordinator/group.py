@@ -14,6 +14,7 @@ from stepmark.quorum.record import Record
 
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
+LARGE_JOB_RANKS = 64
 
 
 class GroupFormation:
@@ -22,6 +23,7 @@ class GroupFormation:
         self._context = context
         self._history = history
         self._refusal_time: float | None = None
+        self._loading_time: float | None = None
 
     def assign(
         self, now: float, record: Record, excluded: Collection[int]
@@ -39,9 +41,15 @@ class GroupFormation:
         if len(fit) < record.world_size:
             self._explain_shortage(now, record, agents, [r for r in refusals.values() if r])
             return {}
+        busy = self._list_busy_machines(record)
+        is_loading = len(fit) + sum(map(bool, refusals.values())) < len(agents)
+        if is_loading and sum(r.info.machine not in busy for r in fit) < record.world_size:
+            self._loading_time = self._loading_time or now
+            if now - self._loading_time < config.failure_timeout:
+                return {}
         checkpoint = record.get_newest_checkpoint()
         links = history.list_broken_links(now)
-        process_ids = assign_ranks(record.world_size, fit, checkpoint, history.evicted, links)
+        process_ids = assign_ranks(record.world_size, fit, checkpoint, history.evicted, links, busy)
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         evicted, history.evicted = history.evicted, set()
         return {
@@ -56,6 +64,13 @@ class GroupFormation:
             )
             for rank, process_id in enumerate(process_ids)
         }
+
+    def _list_busy_machines(self, record: Record) -> list[str]:
+        """A large job's coordinators slow a rank on their machine, and with it every step."""
+        if record.world_size < LARGE_JOB_RANKS:
+            return []
+        standbys = self._context.registry.coordinators.values()
+        return [self._context.info.machine, *(report.info.machine for report in standbys)]
 
     def _explain_shortage(
         self, now: float, record: Record, agents: list[AgentReport], refusals: list[str]

@@ -3,6 +3,7 @@
 Both directions carry complete state and are repeated, so loss and reordering do no harm.
 """
 
+import math
 from typing import Literal
 
 from msgspec import Struct
@@ -175,6 +176,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     restoring: bool
     progress: Progress
     stalled_seconds: float
+    load_seconds: float = math.inf
+    """How long the last worker took to start and import the job."""
     notice: str = ""
     failure: Failure | None = None
     upload: Upload | None = None

@@ -1,5 +1,7 @@
 """Messages between an agent and its worker process, over a socket pair."""
 
+import math
+
 from msgspec import Struct
 
 from stepmark.protocol.agent import Assignment, Failure, Permit, Snapshot
@@ -37,6 +39,7 @@ class WorkerLoaded(Struct, frozen=True, tag=True):
 
     environment: dict[str, str]
     error: str | None = None
+    load_seconds: float = math.inf
 
 
 class GenerationEntered(Struct, frozen=True, tag=True):

@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import sys
+import time
 import traceback
 from collections.abc import Callable
 
@@ -48,7 +49,9 @@ def main() -> None:
         link.send(WorkerLoaded({}, _describe_error(error)))
         link.wait_until(lambda _: False)
         return
-    link.send(WorkerLoaded(describe_environment(job.target, job.args, entry_file)))
+    environment = describe_environment(job.target, job.args, entry_file)
+    # CPU time, because the first start competes with every other node of the machine.
+    link.send(WorkerLoaded(environment, load_seconds=time.process_time()))
     gc.freeze()  # The collection after each rollback need not visit imported modules.
     while (directive := link.wait_until(lambda d: d.generation)) is not CLOSED:
         resources.page.set_activity(directive.generation, "idle")

@@ -85,3 +85,27 @@ def test_one_death_moves_one_rank_to_the_spare_that_preloaded_it(process_ids, lo
     spares = [create_report(8), create_report(9, part_digests=(bytes([lost_rank]),))]
     expected = [9 if rank == lost_rank else p for rank, p in enumerate(process_ids)]
     assert assign_ranks(8, survivors + spares, create_checkpoint(8), (), ()) == expected
+
+
+def test_ranks_leave_the_leaders_machine_first():
+    reports = [create_report(index, last_rank=index if index < 3 else None) for index in range(5)]
+    reports = [replace(r, info=replace(r.info, machine=r.info.name)) for r in reports]
+    busy = ["agent-1", "agent-0"]
+    assert assign_ranks(3, reports, None, (), (), busy) == [3, 4, 2]
+    assert 1 not in assign_ranks(3, reports[:4], None, (), (), busy)
+    assert assign_ranks(3, reports[:3], None, (), (), busy) == [0, 1, 2]
+
+
+def test_worker_restarts_in_place_only_if_that_beats_a_download():
+    checkpoint = create_checkpoint(1)
+    checkpoint = replace(checkpoint, parts=(replace(checkpoint.parts[0], size=400_000_000),))
+
+    def choose(load_seconds, part_digests=(b"\0",), evicted=()):
+        fields = {"load_seconds": load_seconds, "part_digests": part_digests}
+        restarting = create_report(0, worker_is_ready=False, last_rank=0, **fields)
+        return assign_ranks(1, [restarting, create_report(1)], checkpoint, evicted, ())
+
+    assert choose(0.5) == [0]
+    assert choose(5.0) == [1]
+    assert choose(0.5, part_digests=()) == [1]
+    assert choose(0.5, evicted={0}) == [1]
