@@ -2,6 +2,7 @@
 
 import pytest
 
+from stepmark.protocol.control import Command
 from stepmark.quorum.messages import StorageDirective
 from stepmark.quorum.proposer import Phase
 from tests.simulation.cluster import FAILURE_TIMEOUT
@@ -267,3 +268,21 @@ def test_old_leader_that_returns_with_a_pending_commit_changes_nothing(fault):
     assert proposer.phase is Phase.STANDBY
     assert not old_leader.get_status().is_leader
     assert cluster.checker.start_steps == {1: 0, 2: 4}
+
+
+def test_outcome_applies_to_a_launch_whose_coordinator_was_down_at_the_end():
+    cluster = start_cluster(step_count=100)
+    leader = cluster.find_leader()
+    (standby,) = (host for host in cluster.list_hosts("coordinator") if host is not leader.host)
+    cluster.cut_power(standby)
+    cluster.launch_id += 1  # Each machine of a real job is a launch of its own.
+    cluster.start(standby)
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.cut_power(standby)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.cut_power(leader.host)
+    cluster.start(standby)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert [(s.state, s.is_leader) for s in cluster.list_statuses()] == [("stopped", True)]

@@ -178,8 +178,7 @@ class Leader:
         message: str = "",
         blocking: bool = False,
     ) -> None:
-        others = (report.info for report in self._context.registry.coordinators.values())
-        launch_ids = {info.launch_id for info in (self._context.info, *others)}
+        launch_ids = {self._context.info.launch_id, *self._context.registry.launch_ids}
         self._outcome = self._outcome or Outcome(
             state, message, blocking, tuple(sorted(launch_ids))
         )

@@ -18,6 +18,8 @@ class Registry:
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
         self.job_id = 0
+        self.launch_ids: set[int] = set()
+        """Of every process that has reported, also if it is down now."""
         self.timed_out: dict[int, float] = {}
         """Seconds of silence of the processes that the last check removed."""
         self._failure_timeout = failure_timeout
@@ -32,6 +34,7 @@ class Registry:
             return False
         self._reports[process_id] = report
         self._report_times[process_id] = now
+        self.launch_ids.add(report.info.launch_id)
         if isinstance(report, StorageReport):
             return self._add_storage_report(report)
         if isinstance(report, CoordinatorReport):
