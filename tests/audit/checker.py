@@ -58,9 +58,7 @@ def check_output_prefix(scenario, history, model):
             yield f"the output ends inside a step: {event}"
 
 
-@register_period_check
-def check_commits_monotonic(scenario, history, model, rewind):
-    reports = list_commit_reports(scenario, history, model)
+def find_retractions(reports, rewind=None):
     end_times, newest = [], [(rewind["step"] if rewind else 0, rewind)]
     for event, lowest, highest in reports:
         step, earlier = newest[bisect.bisect_left(end_times, event["start"])]
@@ -68,6 +66,20 @@ def check_commits_monotonic(scenario, history, model, rewind):
             yield f"step {step} was reported by {earlier}, and then step {highest} by {event}"
         end_times.append(event["time"])
         newest.append((lowest, event) if lowest > newest[-1][0] else newest[-1])
+
+
+@register_period_check
+def check_commits_monotonic(scenario, history, model, rewind):
+    return find_retractions(list_commit_reports(scenario, history, model), rewind)
+
+
+@register_check
+def check_imports_monotonic(scenario, history, model):
+    """While an archive is imported, status may show step 0, but not after the archive's step."""
+    for rewind in (r for r in list_rewinds(history) if r["is_new_job"]):
+        events = select_replies(history, "status")
+        events = [e for e in events if rewind["time"] < e["start"] < rewind["end"]]
+        yield from find_retractions(list_commit_reports(scenario, events, model))
 
 
 @register_check

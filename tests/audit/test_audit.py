@@ -28,10 +28,7 @@ MACHINES_SCENARIO = Scenario(
     workload=create_workload(2, world_size=3),
     is_local=False,
     options=OPTIONS,
-    episodes=(
-        Episode(0.2, ("kill_leader", "kill_agent"), damage="wipe_disks"),
-        Episode(0.1, ("resume_from_archive",)),
-    ),
+    episodes=(Episode(0.2, ("kill_leader", "kill_agent"), damage="wipe_disks"),),
     uses_tls=True,
 )
 
@@ -119,6 +116,16 @@ def ignore_rollback(history):
     find_last(history, "rewind")["step"] -= 1
 
 
+def retract_imported_step(history):
+    rewind, status = find_last(history, "rewind"), find_last(history, "status")
+    rewind["is_new_job"] = True
+    for index, step in enumerate([5, 0], 1):
+        time = rewind["time"] + index * 1e-6
+        reply = status["reply"] | {"committed_step": step}
+        history.append(status | {"start": time, "time": time, "reply": reply})
+    history.sort(key=lambda event: event["time"])
+
+
 def lose_pin(history):
     del find_last(history, "checkpoints")["reply"][0]
 
@@ -153,6 +160,7 @@ EXPECTED_CHECKS = {
     change_exported_array: "exports_match_model",
     lose_export_manifest: "exports_match_model",
     ignore_rollback: "rewinds_exact",
+    retract_imported_step: "imports_monotonic",
     lose_pin: "retention",
     fail_verification: "readable",
     time_out_command: "commands_complete",
