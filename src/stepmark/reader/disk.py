@@ -1,5 +1,6 @@
 """Reads the directories of a local cluster's storage nodes, whether or not they are running."""
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -34,6 +35,17 @@ def find_committed_record(run_dir: Path) -> Record | None:
             break
     proven += filter(None, map(read_committed_record, directories))
     return max(proven, key=lambda record: record.version, default=None)
+
+
+def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> Record | None:
+    """During a write-back the nodes are split between two versions, and neither is proven."""
+    deadline = time.monotonic() + timeout_seconds
+    while (record := find_committed_record(run_dir)) and time.monotonic() < deadline:
+        states = filter(None, map(read_state, list_storage_directories(run_dir)))
+        if all(state.accepted.generation <= record.version.generation for state in states):
+            break
+        time.sleep(0.02)
+    return record
 
 
 def find_accepted_step(run_dir: Path) -> int:

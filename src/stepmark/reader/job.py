@@ -20,12 +20,13 @@ from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import NO_VERSION, Checkpoint, Record, StoredObject
 from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
-from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, find_committed_record
+from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, wait_for_committed_record
 from stepmark.reader.run_directory import CREATED_NAME, read_launch_info
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
 READ_TIMEOUT_SECONDS = 10.0
+WRITE_BACK_TIMEOUT_SECONDS = 2.0
 LAUNCH_TIMEOUT_SECONDS = 2.0
 """The wait for the files of a run command that was started just before this process."""
 ResultT = TypeVar("ResultT")
@@ -176,7 +177,8 @@ class Job:
         return status
 
     def _read_local_view(self, run_dir: Path) -> CommittedView:
-        record = find_committed_record(run_dir)
+        timeout_seconds = WRITE_BACK_TIMEOUT_SECONDS if self.is_running() else 0.0
+        record = wait_for_committed_record(run_dir, timeout_seconds)
         if record is None:
             if (run_dir / CREATED_NAME).exists():
                 raise CorruptionError(f"no storage node in {run_dir} holds the job any more")
@@ -213,12 +215,13 @@ class Job:
         message = outcome.message if outcome and state == outcome.state else ""
         if state == "interrupted" and (accepted_step := find_accepted_step(run_dir)) > step:
             message = f"step {accepted_step} may also be committed; resume the job to find out"
+        is_importing = not all(stored.holders for stored in record.iterate_objects())
         return JobStatus(
             state=state,
             message=message,
             generation=record.version.generation,
             step=step,
-            committed_step=step,
+            committed_step=0 if is_importing else step,
             workers=record.world_size,
             last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
             record_sequence=record.version.sequence,

@@ -4,7 +4,8 @@ import pytest
 
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import Checkpoint, Record, Version
+from stepmark.quorum.record import Checkpoint, ObjectKey, Part, Record, StoredObject, Version
+from stepmark.reader import disk
 from stepmark.reader.job import Job
 from stepmark.reader.run_directory import LAUNCH_NAME, list_storage_directories
 from stepmark.storage.control_files import write_state
@@ -23,15 +24,7 @@ ENDED_LAUNCH = """{"pid": 0, "start_ticks": "0", "coordinators": [], "is_local":
 def test_files_show_only_a_proven_commit(tmp_path, steps, committed_step, message):
     (tmp_path / LAUNCH_NAME).write_text(ENDED_LAUNCH)
     for node_id, step in enumerate(steps, 1):
-        checkpoints = (Checkpoint(step, 1, step, 0.0, ()),)
-        record = Record(7, Version(1, step), 1, voters=(1, 2, 3), checkpoints=checkpoints)
-        data_dir = tmp_path / f"storage-{node_id}"
-        data_dir.mkdir()
-        encoded = encode_envelope(record)
-        write_state(
-            data_dir,
-            AcceptorState(node_id, job_id=7, accepted=record.version, encoded_record=encoded),
-        )
+        write_record(tmp_path / f"storage-{node_id}", node_id, Version(1, step), step)
     with closing(Job.open_directory(tmp_path)) as job:
         status = job.get_status()
     assert (status.state, status.committed_step) == ("interrupted", committed_step)
@@ -42,3 +35,30 @@ def test_copy_of_a_storage_directory_is_not_a_node(tmp_path):
     for name in ("storage-10", "storage-2", "storage-2.backup", "storage-old"):
         (tmp_path / name).mkdir()
     assert [path.name for path in list_storage_directories(tmp_path)] == ["storage-2", "storage-10"]
+
+
+def write_record(data_dir, node_id, version, step, parts=()):
+    checkpoints = (Checkpoint(step, 1, step, 0.0, parts),)
+    record = Record(7, version, 1, voters=(1, 2, 3), checkpoints=checkpoints)
+    data_dir.mkdir(exist_ok=True)
+    state = AcceptorState(node_id, 7, accepted=version, encoded_record=encode_envelope(record))
+    write_state(data_dir, state)
+
+
+def test_reader_waits_for_the_end_of_a_write_back(tmp_path, monkeypatch):
+    for node_id, (version, step) in enumerate([((1, 1), 7), ((1, 2), 14), ((2, 2), 14)], 1):
+        write_record(tmp_path / f"storage-{node_id}", node_id, Version(*version), step)
+    assert disk.wait_for_committed_record(tmp_path, 0).checkpoints[-1].step == 7
+    monkeypatch.setattr(
+        disk.time, "sleep", lambda _: write_record(tmp_path / "storage-2", 2, Version(2, 2), 14)
+    )
+    assert disk.wait_for_committed_record(tmp_path, 60).checkpoints[-1].step == 14
+
+
+def test_checkpoint_that_is_still_in_an_archive_is_not_committed(tmp_path):
+    (tmp_path / LAUNCH_NAME).write_text(ENDED_LAUNCH)
+    part = Part(1, b"", StoredObject(ObjectKey(0, 0, 0, "part"), 1, b"", 1, holders=()))
+    for node_id in (1, 2, 3):
+        write_record(tmp_path / f"storage-{node_id}", node_id, Version(1, 0), 7, (part,))
+    with closing(Job.open_directory(tmp_path)) as job:
+        assert job.get_status().committed_step == 0
