@@ -41,6 +41,8 @@ def run_with_faults(cluster, job, listener_count):
     run.wait_for_gate(33)
     assert [run.read_pids(rank)[-1] for rank in (0, 1)] == pids_before_stop
     assert [ranks for _, ranks in run.read_failures()] == [[1], [0], [2]]
+    # The nodes die one by one, so a running coordinator could log that as one more failure.
+    signal_node(cluster.find_node(leader=True), signal.SIGSTOP)
     cluster.kill()
 
     # The last gate is a hung rank.
