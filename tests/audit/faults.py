@@ -209,4 +209,6 @@ def drain(run, rng):
         event = run.clients.run_command("drain", name, *COMMAND_TIMEOUT)
         if event["error"] is None:
             run.collect_exits([machine], os.EX_TEMPFAIL)
+        elif "is pending after" in event["error"]:  # Only a new launch ends the request.
+            deployment.kill([machine])
     return machine if event["error"] is None else None

@@ -65,6 +65,12 @@ def interrupt_object_store(run, rng):
     return [errors, FAULTS["kill_worker"](run, rng)]
 
 
+def log_rewind(run, start_time, step, is_new_job):
+    """The step limit goes back too. Otherwise the job reaches its last step during the faults."""
+    run.log.append("rewind", start=start_time, step=step, is_new_job=is_new_job)
+    run.write_control_file("step_limit", str(step))
+
+
 def kill_during_start(run, rng):
     time.sleep(rng.uniform(0, 1.5))
     return FAULTS[rng.choice(KILLS)](run, rng)
@@ -92,7 +98,7 @@ def resume_from_archive(run, rng):
         deployment.archive_options = ["--from-archive", url]
         offset = int((run.directory / "generation_offset").read_text()) + GENERATION_STRIDE
         run.write_control_file("generation_offset", str(offset))
-        run.log.append("rewind", start=start_time, step=step, is_new_job=True)
+        log_rewind(run, start_time, step, is_new_job=True)
     target = kill_during_start(run, rng)
     run.wait_until_running()
     return [step, target]
@@ -116,7 +122,7 @@ def roll_back_job(run, rng):
         step = checkpoints[0]["step"] if checkpoints else None
         if checkpoints:
             event = run.clients.run_command("rollback", "--step", step, *COMMAND_TIMEOUT)
-            run.log.append("rewind", start=event["start"], step=step, is_new_job=False)
+            log_rewind(run, event["start"], step, is_new_job=False)
         if deployment.keeps_serving and rng.random() < 0.5:
             run.collect_exits(machines, os.EX_TEMPFAIL)
         elif not deployment.is_local:
