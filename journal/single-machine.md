@@ -2,7 +2,7 @@
 
 The targets with 2 cores per worker are a C of at most 50 ms, half the C and R of PyTorch's `async_save` with
 `torchrun` (the peer), and a pause below one plain copy. **R meets its target in the median. C and the pause
-miss theirs, and no change tried here improved them**, so the defaults stay.
+miss theirs, and no change tried here improved them** beyond the noise.
 
 Figures are measured on otherwise idle 32-vCPU AMD EPYC VMs, a fresh one for each group of runs: 8 workers of
 400 MB and 8 storage nodes (a 6+2 code) that share the workers' cores and one disk. Steps are shorter than the
@@ -71,8 +71,8 @@ A plain copy takes 50 to 114 ms when all 8 ranks copy at once, so it alone excee
 
 A second thread and huge pages gain nothing, which points to the host's memory bandwidth as the limit. Two halves
 of 200 MB fall below the default threshold and are slower than one copy. The lower threshold removes that
-penalty here, and I expected it to cut the job's pause by a quarter. It did not (the first table), so it is not
-set. I did not find out why the job's pause lacks the penalty.
+penalty here, and I expected it to cut the job's pause by a quarter. It did not (the first table), and I did
+not find out why. Workers set the lower threshold on the evidence of this microbenchmark alone.
 
 ## Other figures
 

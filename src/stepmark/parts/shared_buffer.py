@@ -3,6 +3,7 @@
 import mmap
 import os
 import threading
+from contextlib import suppress
 
 _MADV_POPULATE_WRITE = 23  # Linux 5.14
 _PREFAULT_STEP_BYTES = 1 << 20
@@ -29,7 +30,8 @@ class SharedBuffer:
         for start in range(first, size, _PREFAULT_STEP_BYTES):
             length = min(_PREFAULT_STEP_BYTES, size - start)
             os.posix_fallocate(self.descriptor, start, length)  # Releases the GIL.
-            mapping.madvise(_MADV_POPULATE_WRITE, start, length)
+            with suppress(OSError):  # Before Linux 5.14, the first copy maps the pages.
+                mapping.madvise(_MADV_POPULATE_WRITE, start, length)
             self.prefaulted_size = start + length
 
     def _map(self, size: int) -> mmap.mmap:
