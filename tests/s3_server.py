@@ -13,12 +13,14 @@ import subprocess
 import threading
 import time
 from collections import deque
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
+
+from tests.ports import allocate_port_ranges
 
 HOST = "127.0.0.1"
 STARTUP_TIMEOUT_SECONDS = 90
@@ -47,18 +49,12 @@ class S3Server:
         return s3fs.S3FileSystem(**self.get_storage_options())
 
 
-def allocate_ports(count):
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server((HOST, 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
-
-
 @contextmanager
 def run_s3_server(directory):
     """Run `weed` with its data in `directory`, and yield an S3Server with one bucket."""
     services = ("master", "volume", "filer", "s3")
     flags = [f"-{service}.{name}" for service in services for name in ("port", "port.grpc")]
-    ports = dict(zip(flags, allocate_ports(len(flags)), strict=True))
+    ports = dict(zip(flags, allocate_port_ranges(len(flags), 1), strict=True))
     server = S3Server(ports["-s3.port"], "test", secrets.token_hex(16))
     identity = {
         "name": "test",

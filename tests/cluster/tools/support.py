@@ -1,12 +1,8 @@
 import json
-import os
 import shutil
-import socket
-from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
-import pytest
 import safetensors
 import safetensors.numpy
 import xxhash
@@ -55,13 +51,3 @@ def assert_expected_export(directory, ranks=range(WORKERS)):
 
 def copy_directory(source, destination):
     return Path(shutil.copytree(source, destination))
-
-
-def allocate_port_ranges(count, length):
-    """Return the first ports of free ranges, below those that the kernel hands out."""
-    for start in range(10_000 + os.getpid() % 200 * 100, 32_000, 100):
-        with suppress(OSError), ExitStack() as stack:
-            for port in range(start, start + count * length):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return range(start, start + count * length, length)
-    pytest.fail("no range of loopback ports is free")

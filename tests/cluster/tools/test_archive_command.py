@@ -16,12 +16,12 @@ from tests.cluster.tools.support import (
     STEP_COUNT,
     TARGET,
     WORKERS,
-    allocate_port_ranges,
     assert_expected_export,
     assert_expected_state,
     copy_directory,
     list_steps,
 )
+from tests.ports import allocate_port_ranges
 
 EXPECTED_OUTPUT = b"".join(counting_job.compute_output(r, STEP_COUNT) for r in range(WORKERS))
 
