@@ -201,7 +201,9 @@ def open_job(
     if run_dir and not join:
         return Job.open_directory(run_dir)
     if run_dir or not join:
-        raise UsageError("pass either --dir or --join")
+        raise UsageError(
+            "pass either --dir RUN_DIRECTORY, or --join HOSTS for a job on many machines"
+        )
     if credentials is None:
         raise UsageError("--join needs --token-file")
     return Job(parse_hosts(join), credentials, None)

@@ -32,7 +32,14 @@ EXIT_CODES = {"finished": 0, "failed": 1, "stopped": os.EX_TEMPFAIL}
 MAX_COORDINATORS = 9
 TARGET_HELP = "FILE.py:FUNCTION or MODULE:FUNCTION."
 Arguments = Annotated[list[str] | None, Argument(help="After --: the strings in worker.args.")]
-RunDirectory = Annotated[Path, Option("--dir", file_okay=False, help="Holds this machine's data.")]
+RunDirectory = Annotated[
+    Path,
+    Option(
+        "--dir",
+        file_okay=False,
+        help="The run directory: new, empty, or that of the job to resume.",
+    ),
+]
 
 
 @use_options(job=create_job_config)
@@ -43,12 +50,21 @@ def run_local_job(
     run_dir: RunDirectory,
     args: Arguments = None,
     spares: Annotated[int, Option(min=0, max=MAX_WORKERS, help="Agents without a rank.")] = 0,
-    storage_nodes: Annotated[int, Option(min=MINIMUM_VOTERS, max=MAX_WORKERS)] = 5,
+    storage_nodes: Annotated[
+        int,
+        Option(min=MINIMUM_VOTERS, max=MAX_WORKERS, help="Processes that store the checkpoints."),
+    ] = 5,
     coordinators: Annotated[
         int, Option(min=1, max=MAX_COORDINATORS, help="One leader; the others stand by.")
     ] = 1,
 ) -> None:
-    """Run a job on this machine, or resume the job in the run directory."""
+    """Run a job on this machine, or resume it.
+
+    The function's own options go after --, as in:
+
+    \b
+    stepmark run train.py:train --workers 4 --dir runs/a -- --learning-rate 0.1
+    """
     job = replace(
         job, target=target, args=tuple(args or ()), workers=workers, storage_nodes=storage_nodes
     )
@@ -76,10 +92,14 @@ def run_machine(
     storage_nodes: Annotated[
         int | None,
         Option(
-            min=MINIMUM_VOTERS, help="Storage nodes to wait for. Default: one for each machine."
+            min=MINIMUM_VOTERS,
+            help="Storage nodes to wait for. Default: --workers / --agents, at least 3.",
         ),
     ] = None,
-    coordinators: Annotated[int, Option(min=1, max=MAX_COORDINATORS)] = 3,
+    coordinators: Annotated[
+        int,
+        Option(min=1, max=MAX_COORDINATORS, help="How many entries of --join run a coordinator."),
+    ] = 3,
     agents: Annotated[int, Option(min=0, max=1024, help="Worker slots on this machine.")] = 1,
     storage: Annotated[bool, Option(help="Run a storage node on this machine.")] = True,
     host: Annotated[

@@ -45,7 +45,10 @@ class Worker:
             if not isinstance(state, dict | list):
                 raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
             if not hasattr(loader, "fetch_batch"):
-                raise UsageError(f"loader must be a stepmark.Loader, got {type(loader).__name__}")
+                raise UsageError(
+                    f"loader must be a stepmark.Loader, got {type(loader).__name__}; for PyTorch, "
+                    "wrap a StatefulDataLoader in stepmark.integrations.torch.TorchLoader"
+                )
             self._loop = loop = StepLoop(self._session, state, loader)
             loop.start()
             return loop.iterate()
