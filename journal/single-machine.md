@@ -72,7 +72,8 @@ A plain copy takes 50 to 114 ms when all 8 ranks copy at once, so it alone excee
 A second thread and huge pages gain nothing, which points to the host's memory bandwidth as the limit. Two halves
 of 200 MB fall below the default threshold and are slower than one copy. The lower threshold removes that
 penalty here, and I expected it to cut the job's pause by a quarter. It did not (the first table), and I did
-not find out why. Workers set the lower threshold on the evidence of this microbenchmark alone.
+not find out why. It was the default for one run on 512 machines (median pause 36.7 ms, against 35.9 and 36.4 ms
+without it) and was then removed.
 
 ## Other figures
 

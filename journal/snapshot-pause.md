@@ -49,7 +49,7 @@ runs** (`docs/state.md` has the ranges: up to 1.63x with one thread, and one run
 Lowering the threshold through `GLIBC_TUNABLES` gave 1.03-1.17x with one thread and 0.56-0.92x with two for 8 or
 100 arrays in four runs, and nothing for 1,000. 1 MiB is not the default, because it slows the user's own
 copies in every step (copy and read 4 MB: 151-168 µs becomes 266-302 µs) to save about 5 ms per checkpoint.
-Workers use 32 MiB, which leaves such copies alone; `single-machine.md` has its figures.
+32 MiB leaves such copies alone, but gained nothing end to end; `single-machine.md` has its figures.
 
 The threads take pieces from the two ends of one queue. That was 0 to 2 ms faster than fixed halves, and the
 caller finishes alone if the other thread gets no core.

@@ -23,9 +23,6 @@ EXIT_TIMEOUT_SECONDS = 5.0
 DEFAULT_ENVIRONMENT = {
     # The default thread count depends on the machine, and changes floating-point sums.
     "OMP_NUM_THREADS": "1",
-    # Copies above 32 MiB bypass the cache. Otherwise each thread's share of a snapshot is below
-    # glibc's threshold, and two threads are slower than one. See journal/single-machine.md.
-    "GLIBC_TUNABLES": "glibc.cpu.x86_non_temporal_threshold=0x2000000",
 }
 MAX_LINE_BYTES = 64 << 10
 _DECODER: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)

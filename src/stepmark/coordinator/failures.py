@@ -111,6 +111,8 @@ class FailureDetector:
             return self._blame_link(now, reports, rank, failure.peer_rank, message)
         self._history.counts[failure.cause, failure.step] += 1
         count = self._history.counts[failure.cause, failure.step]
+        if failure.cause == "exit" and count > 1:  # The machine may be at fault: try a spare.
+            self._history.evicted.add(reports[rank].info.process_id)
         if count >= (limit if failure.cause == "exception" else EXIT_LIMIT_FACTOR * limit):
             message = f"{count} failures at the same step; the last on {message}"
             return Verdict(failure.cause, (rank,), message, stops_job=True)

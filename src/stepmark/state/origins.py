@@ -9,6 +9,7 @@ from typing import Any
 
 from stepmark.errors import UsageError
 from stepmark.state.containers import COLLECTIONS, CUSTOM_FACTORY, MAPPINGS
+from stepmark.state.digests import compute_state_digests
 from stepmark.state.format import Array, Composite, Node, Structure, Value
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
 from stepmark.state.paths import index_paths
@@ -45,12 +46,12 @@ class Origins:
         target = Target(state)
         self._entries: dict[int, tuple[str, Callable[[], object]]] = {}
         self._signatures: dict[str, tuple[int, object]] = {}
-        self._arrays: dict[str, weakref.ref[Any]] = {}
+        self._arrays: dict[str, tuple[weakref.ref[Any], dict[str, int]]] = {}
         for path, index in target.paths.items():
             value, node = target.graph.objects[index], target.graph.nodes[index]
             self._entries.setdefault(id(value), (path, _create_reference(value)))
             if type(node) is Array and node.kind != "parameter":
-                self._arrays[path] = weakref.ref(value)
+                self._arrays[path] = (weakref.ref(value), compute_state_digests([value]))
             elif requires_target(node):
                 self._signatures[path] = (index, _get_signature(node))
 
@@ -72,15 +73,17 @@ class Origins:
         return paths
 
     def find_constant_paths(self, graph: Graph, root: Value) -> list[str]:
-        """Return the rebound keys whose initial array the user's code may still read.
+        """Return the rebound keys whose initial array is unchanged and may still be read.
 
         A key is left out if a variable refers to its current array too. That variable may have
         started as the initial array, and then gets the restored values only through it.
         """
         rebound = [
             path
-            for path, get_array in self._arrays.items()
-            if get_array() is not None and id(get_array()) not in graph.references
+            for path, (get_array, digests) in self._arrays.items()
+            if get_array() is not None
+            and id(get_array()) not in graph.references
+            and compute_state_digests([get_array()]) == digests
         ]
         if not rebound:
             return []

@@ -2,6 +2,7 @@
 
 import importlib
 import importlib.util
+import inspect
 import json
 import os
 import platform
@@ -37,6 +38,12 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
     function = getattr(module, name, None)
     if not callable(function):
         raise UsageError(f"{location} has no function named {name!r}")
+    try:
+        inspect.signature(function, follow_wrapped=False).bind(None)
+    except TypeError:
+        raise UsageError(
+            f"{target} must take one argument, the stepmark.Worker: def {name}(worker)"
+        ) from None
     return function, Path(module.__file__ or location).resolve()
 
 

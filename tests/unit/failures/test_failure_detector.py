@@ -189,6 +189,13 @@ def test_repeated_failure_at_one_step_stops_the_job(cause, limit):
     assert f"rank 0 at step {STEP}: text" in verdict.message
 
 
+def test_second_exit_at_one_step_moves_the_rank():
+    history, report = FailureHistory(), create_report(0, failure=Failure(3, "exit", STEP, "text"))
+    for expected in (set(), {report.info.process_id}):
+        assert create_detector(history).check(0, [report], 1).cause == "exit"
+        assert history.evicted == expected
+
+
 def test_failure_of_an_older_generation_is_ignored():
     reports = [create_report(0, failure=Failure(GENERATION - 1, "exit", STEP, "killed"))]
     assert create_detector().check(0, reports, 1) is None

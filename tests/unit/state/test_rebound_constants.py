@@ -30,8 +30,22 @@ def create_job_with_variable(library):
     return state, run_step
 
 
+def create_job_with_copy(library):
+    current = library.ones(3)
+    state = {"w": current}
+
+    def run_step():
+        current[:] += 1
+        state["w"] = current * 1
+        return current.tolist()
+
+    return state, run_step
+
+
 @pytest.mark.parametrize("library_name", ["numpy", "torch"])
-@pytest.mark.parametrize("create_job", [create_job_with_constant, create_job_with_variable])
+@pytest.mark.parametrize(
+    "create_job", [create_job_with_constant, create_job_with_variable, create_job_with_copy]
+)
 def test_job_that_resumes_after_each_step_gives_the_same_values(create_job, library_name):
     library = pytest.importorskip(library_name)
     _, run_step = create_job(library)
