@@ -17,9 +17,8 @@ LOCAL_SCENARIO = Scenario(
     is_local=True,
     options=(*OPTIONS, "--spares", "1", "--coordinators", "2"),
     episodes=(
-        Episode(0.15, ("pin",)),
+        Episode(0.15, ("pin", "export")),
         Episode(0.1, ("kill_leader", "kill_worker"), damage="flip_fragment_bits"),
-        Episode(0.2, ("export", "roll_back_job")),
         Episode(0.2, ("kill_everything",)),
     ),
 )
@@ -112,13 +111,20 @@ def lose_export_manifest(history):
     history.remove(find_last(history, "exported"))
 
 
+def insert_rewind(history, is_new_job):
+    """Claim a rewind to step 0 at the last launch."""
+    launch = find_last(history, "launch")
+    rewind = {"kind": "rewind", "start": launch["time"], "time": launch["time"], "step": 0}
+    history.insert(history.index(launch), rewind | {"is_new_job": is_new_job})
+    return rewind
+
+
 def ignore_rollback(history):
-    find_last(history, "rewind")["step"] -= 1
+    insert_rewind(history, is_new_job=False)
 
 
 def retract_imported_step(history):
-    rewind, status = find_last(history, "rewind"), find_last(history, "status")
-    rewind["is_new_job"] = True
+    rewind, status = insert_rewind(history, is_new_job=True), find_last(history, "status")
     for index, step in enumerate([5, 0], 1):
         time = rewind["time"] + index * 1e-6
         reply = status["reply"] | {"committed_step": step}
