@@ -39,8 +39,8 @@ def freeze_source(revision, directory):
     archive = subprocess.check_output(["git", "archive", revision, "src"], cwd=PROJECT_ROOT)
     subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
     shutil.copytree(Path(__file__).parent, directory / "tests" / "audit")
-    for name in ("s3_server.py", "tls_files.py"):
-        shutil.copy(PROJECT_ROOT / "tests" / name, directory / "tests")
+    for path in (PROJECT_ROOT / "tests").glob("*.py"):
+        shutil.copy(path, directory / "tests")
     subprocess.run([sys.executable, "-m", "compileall", "-q", directory], check=True)
 
 
