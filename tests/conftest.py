@@ -1,9 +1,21 @@
+import gc
+
 import pytest
 
 pytest.register_assert_rewrite("tests.cluster.harness")
 
 from tests.cluster.harness import Cluster  # noqa: E402
 from tests.s3_server import s3_server as s3_server  # noqa: E402
+
+
+def pytest_sessionstart():
+    """The default threshold of 700 allocations slows imports and the simulation."""
+    gc.set_threshold(50_000)
+
+
+def pytest_collection_finish():
+    """Later collections need not visit imported modules, such as PyTorch."""
+    gc.freeze()
 
 
 @pytest.fixture

@@ -9,6 +9,10 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
+from typer.testing import CliRunner
+
+from stepmark.cli.main import app
+from stepmark.errors import StepmarkError
 from stepmark.reader.job import Job
 from stepmark.reader.run_directory import LAUNCH_NAME
 
@@ -22,6 +26,21 @@ def run_command(*arguments, check=True, **options):
     )
     assert not check or result.returncode == 0, result.stderr.decode()
     return result
+
+
+def read_command_output(*arguments, check=True):
+    """Run a read-only command in this process, which saves a process start, and return stdout.
+
+    With check=False, return None if the command reports an error.
+    """
+    try:
+        result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    except (StepmarkError, OSError):
+        if check:
+            raise
+        return None
+    assert result.exit_code == 0, result.output
+    return result.stdout_bytes
 
 
 def start_command(arguments, log_path, environment=None, log_mode="wb", command_prefix=()):
@@ -121,7 +140,7 @@ class Cluster:
 
     def read_output(self, rank=None):
         selection = [] if rank is None else ["--rank", rank]
-        return run_command("output", "--dir", self.run_dir, *selection).stdout
+        return read_command_output("output", "--dir", self.run_dir, *selection)
 
     def read_events(self, name=None):
         path = self.run_dir / "events.jsonl"

@@ -5,7 +5,7 @@ import os
 import secrets
 
 from tests.cluster.acceptance.support import JOB_DIRECTORY, WORKERS, Control
-from tests.cluster.harness import run_command, start_command, wait_until
+from tests.cluster.harness import read_command_output, run_command, start_command, wait_until
 
 
 class Machines(Control):
@@ -58,8 +58,8 @@ class Machines(Control):
 
     def wait_for_status(self, condition):
         def check():
-            result = self.call("status", "--json", check=False)
-            status = result.returncode == 0 and json.loads(result.stdout)
+            output = read_command_output("status", *self.connection_options, "--json", check=False)
+            status = output and json.loads(output)
             return status and condition(status) and status
 
         return wait_until(check, self.read_logs)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.cluster.harness import run_command, wait_until
+from tests.cluster.harness import read_command_output, run_command, wait_until
 
 JOB_DIRECTORY = Path(__file__).parent
 WORKERS = 3
@@ -94,7 +94,7 @@ class ControlledJob(Control):
         return run_command(command, "--dir", self.cluster.run_dir, *arguments, **options)
 
     def read_json(self, command):
-        return json.loads(self.call(command, "--json").stdout)
+        return json.loads(read_command_output(command, "--dir", self.cluster.run_dir, "--json"))
 
     def list_committed_steps(self):
         return [event["step"] for event in self.cluster.read_events("commit")]

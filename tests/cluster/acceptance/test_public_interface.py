@@ -52,7 +52,8 @@ def test_collectives_arguments_requests_and_finish(job):
 def test_status_and_output_never_go_backwards(job, expected_output):
     job.hold_at("step-4")
     cluster = job.start(checkpoint_steps=3, spares=1, coordinators=2, storage_nodes=5)
-    statuses = [job.read_json("status")]  # The run command has not yet written its files.
+    # The run command has not yet written its files.
+    statuses = [json.loads(job.call("status", "--json").stdout)]
     is_done = threading.Event()
 
     def poll_status():

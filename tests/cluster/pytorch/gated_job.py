@@ -4,7 +4,9 @@ GATED_JOB is JSON with `target`, `directory`, `gates` and `max_steps`. For a gat
 checkpoint of that step is taken. The rank then blocks GATE_DELAY steps later, the first time only.
 """
 
+import atexit
 import functools
+import gc
 import json
 import os
 import runpy
@@ -13,6 +15,10 @@ from pathlib import Path
 
 import stepmark
 from stepmark.worker.worker import get_session
+
+# By default, collections take a third of the import time of PyTorch, and as much again at exit.
+gc.set_threshold(1_000_000)
+atexit.register(gc.freeze)
 
 GATE_DELAY = 2
 SETTINGS = json.loads(os.environ["GATED_JOB"])

@@ -8,7 +8,7 @@ import safetensors.numpy
 import xxhash
 
 from stepmark.state import flatten_state
-from tests.cluster.harness import run_command
+from tests.cluster.harness import read_command_output
 from tests.cluster.tools import counting_job
 
 TARGET = f"{counting_job.__file__}:train"
@@ -19,7 +19,7 @@ OPTIONS = {"workers": WORKERS, "storage_nodes": 3, "checkpoint_steps": 2}
 
 
 def list_steps(run_dir):
-    rows = json.loads(run_command("checkpoints", "--dir", run_dir, "--json").stdout)
+    rows = json.loads(read_command_output("checkpoints", "--dir", run_dir, "--json"))
     return [row["step"] for row in rows]
 
 

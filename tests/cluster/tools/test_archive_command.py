@@ -8,7 +8,13 @@ import stepmark
 from stepmark.parts.archive import get_object_name, read_archive_record
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import Outcome
-from tests.cluster.harness import COMMAND, TIMEOUT_SECONDS, run_command, wait_until
+from tests.cluster.harness import (
+    COMMAND,
+    TIMEOUT_SECONDS,
+    read_command_output,
+    run_command,
+    wait_until,
+)
 from tests.cluster.tools import counting_job
 from tests.cluster.tools.support import (
     ARGUMENTS,
@@ -63,7 +69,9 @@ def test_archive_resumes_on_fewer_machines_with_the_same_bits(archive, tmp_path)
 
         def has_finished():
             assert all(machine.poll() is None for machine in machines)
-            return run_command("status", *join, check=False).stdout.startswith(b"finished")
+            return (read_command_output("status", *join, check=False) or b"").startswith(
+                b"finished"
+            )
 
         wait_until(has_finished)
         run_command("export", tmp_path / "export", *join)
