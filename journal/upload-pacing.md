@@ -43,6 +43,14 @@ The unpaced and 100 MB/s rows wrote to a loop device, the others to the root dis
 40 MB/s may be the disk. A later run at 100 MB/s on the root disk (21 workers, two groups) gave 2.3 and
 2.4 s, which says that most of it is the rate.
 
+A repeat with the benchmark job on three groups of 16 machines, without spares and with 6 checkpoints each, was less
+favourable. The average rank gains as above, but the job waits for the worst-hit rank in five steps instead of one:
+
+| Upload | L, s | C, s | Delay of the average rank, s |
+|---|---|---|---|
+| In effect unpaced (the `baseline` commit with a short interval), two groups | 4.1, 4.5 | 3.0 ± 0.2, 3.0 ± 1.0 | 2.3, 2.4 |
+| 45 MB/s | 11.4 | 2.6 ± 0.3 | 1.3 |
+
 ## Wrong guesses
 
 - **Nice values would protect the step.** They rank threads only within one scheduling group, and the tunnels are in
@@ -53,7 +61,7 @@ The unpaced and 100 MB/s rows wrote to a loop device, the others to the root dis
 
 ## Choice
 
-Pacing, which about halves C and needs no privilege. The upload takes a tenth of the best interval: that adds at most
+Pacing, which cuts C by 13% to 55% depending on the group, and needs no privilege. The upload takes a tenth of the best interval: that adds at most
 a tenth to the lost time wherever pacing gains nothing, and gives about 30 MB/s here. A checkpoint that the job waits
 for is not paced. On one core pacing does not help ([coding.md](coding.md)), and the rule does not yet know that.
 

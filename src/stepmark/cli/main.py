@@ -1,5 +1,6 @@
 """Entry point of the stepmark command."""
 
+import gc
 import sys
 
 import typer
@@ -39,6 +40,7 @@ for name, command in COMMANDS.items():
 
 
 def main() -> None:
+    gc.freeze()  # The collections at interpreter exit need not visit imported modules.
     try:
         app(prog_name="stepmark")
     except (StepmarkError, OSError) as error:

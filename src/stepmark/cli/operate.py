@@ -20,6 +20,7 @@ from stepmark.quorum.record import Record
 from stepmark.reader.job import Job
 
 POLL_SECONDS = 0.1
+FAILOVER_SECONDS = 30.0
 Timeout = Annotated[float, create_positive_option("Seconds to wait for the result.")]
 Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
 
@@ -132,13 +133,21 @@ def _has_ended(status: JobStatus) -> bool:
 def _repeat_until(
     job: Job, command: Command, timeout: float, is_done: Callable[[JobStatus], bool]
 ) -> JobStatus:
+    """Once a coordinator has answered, silence of up to FAILOVER_SECONDS is waited out."""
     deadline = time.monotonic() + timeout
-    while not is_done(status := job.get_status([command])):
+    status, answer_time = job.get_status([command]), time.monotonic()
+    while not is_done(status):
         if time.monotonic() > deadline:
             raise StepmarkError(
                 f"{command.action} is pending after {timeout:g} s: {format_status_line(status)}"
             )
         time.sleep(POLL_SECONDS)
+        try:
+            status, answer_time = job.get_status([command]), time.monotonic()
+        except StepmarkError as error:
+            if time.monotonic() - answer_time > FAILOVER_SECONDS:
+                message = f"{command.action} was delivered and may have taken effect, but {error}"
+                raise StepmarkError(message) from error
     return status
 
 
