@@ -32,7 +32,58 @@ one local copy; Stepmark sends and stores 1.33 times the state.
 | Peak memory of a slot (MB) | | 1,734, 1,756, 1,334 | 1,347, 1,347, 1,335 | 1,347, 1,346, 1,333 |
 
 C does not differ between the four beyond the noise. R has two modes, and only the newer commit showed the slow
-one. Each run had its own fault seed, so these runs do not separate a regression from the fault's timing.
+one. Each run had its own fault seed; the next section repeats the comparison with equal seeds.
+
+## The two modes of R
+
+**The slow mode is no regression: it is a kill during an upload, and `baseline` has it too.** `baseline` and
+`76eb7f4` ran alternately, three times each, with seeds 1 to 3 and a timer around the restore's functions:
+
+```sh
+stepmark bench --workers 8 --storage-nodes 8 --cores-per-worker 2 --fault kill --step-seconds 0.4 \
+    --checkpoint-steps 4 --checkpoint-count 0 --fault-count 5 --seed SEED
+```
+
+A 47 s timeout ended each run after 3 to 5 faults, so the output is unchecked. Uploads fill most of this short
+interval, so most faults hit one. Times are in seconds, as the median and the range.
+
+| | `baseline`, no upload | `76eb7f4`, no upload | `baseline`, upload | `76eb7f4`, upload |
+|---|---|---|---|---|
+| Faults | 3 | 5 | 9 | 7 |
+| R | 0.67 (0.53-0.75) | 0.72 (0.56-0.78) | 1.32 (0.51-3.83) | 1.35 (1.28-1.89) |
+| Detection | 0.23 (0.06-0.29) | 0.18 (0.06-0.29) | 0.08 (0.03-0.30) | 0.08 (0.03-0.26) |
+| From there to the assignment | 0.02 (0.01-0.02) | 0.02 (0.01-0.02) | 0.38 (0.02-1.46) | 0.52 (0.30-0.81) |
+| To the last function call | 0.03 (0.03-0.05) | 0.04 (0.03-0.04) | 0.03 (0.01-0.04) | 0.04 (0.03-0.05) |
+| To the first step (the restore) | 0.41 (0.38-0.42) | 0.45 (0.43-0.48) | 0.82 (0.37-2.99) | 0.70 (0.43-1.11) |
+
+R of each fault, in order, with * for an upload in flight:
+
+| Seed | `baseline` | `76eb7f4` |
+|---|---|---|
+| 1 | 0.71\*, 0.51\*, 3.83\* | 1.35\*, 1.47\*, 0.72 |
+| 2 | 0.94\*, 3.53\*, 1.32\*, 0.75 | 1.28\*, 1.35\*, 1.89\*, 0.78 |
+| 3 | 0.77\*, 0.53, 1.86\*, 2.26\*, 0.67 | 0.56, 0.57, 1.41\*, 1.33\*, 0.72 |
+
+An upload adds time in two phases, and both wait for the one disk that all 8 storage nodes share:
+
+- **The election of the next generation** takes 0.5 s in place of 0.02 s. It needs synced writes on a quorum of
+  storage nodes, and the survivors upload until it has ended, because only the new directive cancels them.
+- **The replacement's download.** At `76eb7f4` its slowest fragment read takes 0.18 to 0.84 s in place of 0.16 to
+  0.19 s, with at most 0.09 s of CPU (`baseline`: up to 2.08 s, with 0.41 s of CPU). Fragments are written with
+  `O_DIRECT`, so these reads come from the disk.
+
+The phases are measured. That they queue behind the uploads' writes is inferred: I timed neither `fsync` nor the
+device. The other candidates do not fit:
+
+- The slow-read rule needs a read of over 1 s, and `76eb7f4` had none.
+- The exchange connector's long waits, seen only at `baseline`, end with the replacement's restore.
+- Page faults cost CPU time, and the slow reads use little. They may have a share in the two worst faults of
+  `baseline`, where the restore took about 0.6 s of CPU in place of 0.1 s.
+- Cancelled uploads mostly end within 0.2 s of the assignment (twice 0.8 s), and ranks are called without waiting.
+
+The restore without an upload is 0.04 s slower at `76eb7f4`; I did not find out why. The share of slow faults should
+be about L divided by the interval, so it is small at a realistic interval (projected). Not tried: cancelling uploads
+at detection, before the election, and a separate disk for each storage node.
 
 ## Priority, pacing and passes over the data
 
