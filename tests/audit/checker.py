@@ -260,12 +260,14 @@ def check_readable(scenario, history, model):
     """Local readers use the disks and always succeed. Others may fail while nodes are down."""
     final_reads = [event for kind in READS for event in list_final_reads(history, kind)]
     first_reply_time = min((e["time"] for e in select_replies(history, "status")), default=0)
-    imports = [rewind for rewind in list_rewinds(history) if rewind["is_new_job"]]
+    rewinds = list_rewinds(history)
+    imports = [rewind for rewind in rewinds if rewind["is_new_job"]]
     for event in history:
         error = event.get("error")
         if error is None or NO_CHECKPOINT in error or event["time"] < first_reply_time:
             continue
-        if overlaps_rewind(event, imports):  # The recorder has deleted the run directories.
+        # An import follows the deletion of the run directories. A rollback deletes only output.
+        if overlaps_rewind(event, rewinds if "was rolled back" in error else imports):
             continue
         is_local_read = scenario.is_local and event["kind"] in READS
         must_succeed = event in final_reads or is_local_read or event["kind"] == "rollback"
