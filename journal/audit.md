@@ -9,17 +9,19 @@ python -m tests.audit --seeds 232                     # the same schedule, not t
 python -m tests.audit.run_seed DIRECTORY              # checks a kept record again
 ```
 
+The first two need SeaweedFS's `weed` on `PATH`.
+
 ## Design
 
-The recorder (`recorder.py`, `faults.py`, `damage.py`, `clients.py`) writes a history: each request
-with its start, end and reply, each restore and step of each worker, each fault and each exit. The
+The recorder (`recorder.py`, `faults.py`, `damage.py`, `operations.py`, `clients.py`) writes a history:
+each request with its start, end and reply, each restore and step of each worker, each fault and each exit. The
 checker (`checker.py`) reads only that history and the model. A new fault is one registered function,
 and a new promise is one registered generator. A test fails if a check has no doctored history that
 it rejects.
 
 The job has 3 to 5 ranks with 0.3 to 4 MB of state each, some of it 70 or 90% frozen, 9 skewed JSONL
 shards, two epochs, and 0 to 250 kB of output per rank and step. Its float32 terms span 2^20, so a
-sum depends on their order. About two thirds of the schedules use `stepmark run`; the others use five
+sum depends on their order. About half of the schedules use `stepmark run`; the others use five
 `stepmark node` launchers. A schedule has 2 to 4 episodes of up to 6 overlapping faults, then faults
 around the final checkpoint.
 
@@ -29,8 +31,13 @@ around the final checkpoint.
 - **The model** computes the records, their division into ranks and steps, and the order of the sums
   by itself. It takes only each epoch's permutation from a loader that never restarts. The
   exactly-once check does not use that permutation.
+- **A fifth of the jobs also train a PyTorch network** with Adam and dropout, half by
+  `worker.all_reduce` and half by DistributedDataParallel with `TorchLoader`. The reference runs all
+  ranks in one process with no Stepmark and no Gloo. Digests cover the parameters and Adam's state.
+- **`rollback` and a new job from an archive are rewinds:** the only points where commits may go back.
+  `timeline.py` cuts the history there, and the job must resume at exactly the named step.
 - **The job must outlast the schedule.** Past a step limit that the recorder moves, every step also
-  sleeps, and the last step waits. Nine schedules share 8 cores, which stay saturated. This is a
+  sleeps, and the last step waits. Each core runs one schedule or more and stays saturated. This is a
   control-plane test, and gives no lost-time figure.
 
 ## Promises and their checks
@@ -48,14 +55,18 @@ around the final checkpoint.
 | Parts survive 2 of 5 nodes, and are repaired; wiped nodes vote again | `readable`; `unattended` waits for redundancy 2 and 5 voters |
 | Two checkpoints and all pinned ones are kept | `retention` |
 | `stop`, `checkpoint`, `drain` and `pin` complete | `commands_complete`, exit codes in `unattended` |
+| An export holds one step, equal to the reference; a manifest exists only on success | `exports_match_model`, `fencing` |
+| An archive or a `rollback` resumes at its step, with the same final bits | `rewinds_exact`, `imports_monotonic`, `final_result` |
+| TLS, S3, deltas, pacing, preloading and PyTorch change no result | All checks, on the schedules that use them |
 | A hung or stopped worker is replaced; the job ends with no operator; no process is left | `unattended` |
 
 Not audited here: network partitions and packet loss, power loss (SIGKILL keeps the page cache), full
-or slow disks, failure-domain labels, TLS, `rollback`, `export`, archives, refusal of changed
-settings, and large clusters. On many machines, `stop` waits for the other faults of its episode, and
-faults strike at the end of the job only with `--keep-serving`.
+or slow disks, failure-domain labels, refusal of changed settings, the replay check's detection, that
+`stop` and `drain` repeat no step, SIGTERM to one machine, datasets other than JSONL, and large
+clusters. `rollback` waits for the other faults of its episode. On many machines, faults strike at the
+end of the job only with `--keep-serving`.
 
-## Results
+## Results of the first audit
 
 Measured in three complete runs, while fixes were still being committed:
 
@@ -69,7 +80,7 @@ They checked 107,415 steps, 4,404 restores, 36,913 status replies, 3,776 reads o
 of saved state and 804 runs of `verify`. About 190 more schedules ran in exploratory or interrupted
 runs, and their failures are in the tables below. Eight cores run about 15 schedules a minute.
 
-## What it found
+### What it found
 
 No schedule lost committed data, restored a wrong state or gave wrong bytes. The bugs were in what is
 reported, and in one decision to stop.
@@ -78,7 +89,7 @@ reported, and in one decision to stop.
 |---|---|---|
 | After `stepmark drain`, a brief loss of any agent stopped the job with exit code 75. | Reading, then 2 schedules | Fixed: only a drain by SIGTERM may stop a job. |
 | During a failover, `status --join` printed a standby's `committed_step` of 0. | 10 of the first 14 schedules | Fixed: the command waits for a leader. `Job.get_status` still returns the reply with `is_leader=False`, which the checker skips. |
-| A paused leader woke and answered as leader: step 22 after step 40. | Reading, then a directed schedule, now the fault `revive_old_leader` | Fixed for `status`: after a pause it must commit a write first. A record request is covered only once the coordinator's node passes it the time. |
+| A paused leader woke and answered as leader: step 22 after step 40. | Reading, then a directed schedule, now the fault `revive_old_leader` | Fixed for `status`: after a pause it must commit a write first. Record requests were fixed later. |
 | `load_state` before the job existed said "rank=1 is outside 0 to -1". | 2 schedules | Fixed. |
 | With the job down, `status --dir` went from step 38 back to 35. | 1 schedule | Flagged in the message; see below. |
 
@@ -96,7 +107,7 @@ Seen by reading, and not reproduced:
 - Removing absent voters lowers the tolerance of a whole restart. After two of five nodes lose their
   votes, all three remaining disks are needed, even if the two have returned.
 
-## Mistakes in the audit itself
+### Mistakes in the audit itself
 
 - The cleanup killed by the session ids of launchers that it had already reaped. With 32,768 pids
   and hundreds of new processes and threads each second, an id can be reused within one schedule.
@@ -107,3 +118,48 @@ Seen by reading, and not reproduced:
 - The first workload (120 steps, up to 6 MB, 3 to 5 episodes) cost 40 to 70 core-seconds for each
   schedule. It was reduced for throughput to about 35. Seeds below 100 then named other schedules, and
   so do all seeds whenever a fault is added. A kept record holds its exact `scenario.json`.
+
+## Results of the second audit
+
+It added `export`, archives, `rollback`, TLS, S3, PyTorch, SIGTERM to all launchers, and `stop` during
+other faults on five machines. All figures are measured, on a machine with 2 to 5 runnable threads for
+each core.
+
+| Source | Seeds | Schedules | Violations | Errors of the audit |
+|---|---|---|---|---|
+| During the last fixes, with the first recorder | 10,000 to 10,059 | 60 | 0 | 0 |
+| During the last fixes | 10,200 to 10,369 | 170 | 5, of the first three kinds below | 1 |
+| `271efde` | 20,000 to 20,219 | 220 | 1: seed 20107 | 1 |
+
+The 220 schedules checked 84,456 steps, 3,981 restores, 49,854 status replies, 3,728 reads of output,
+3,677 reads of saved state, 137 exports, 50 resumes from an archive and 43 rollbacks. Five launchers ran
+114 of them, 47 with TLS. 21 used PyTorch with `worker.all_reduce`, 20 DistributedDataParallel, 28 S3 and
+84 a fixed upload rate, and 159 read a part that was stored as a delta. The history does not show
+preloading: an instrumented copy showed it in each of 3 schedules that paused an agent or a worker.
+On the same commit, simulator seeds 20,000 to 29,999 pass.
+
+No schedule lost committed data, restored a wrong state or gave wrong bytes.
+
+| Bug | Found by | State |
+|---|---|---|
+| A finished job went back to `waiting` for good. The outcome named only the launches of live coordinators, so one that was restarting took itself for a resume and cleared it. | Seed 10204 | Fixed: it names every launch that the leader has seen. |
+| `load_state` on a local run went from step 14 back to 7. During a write-back the acceptors are split between two versions, and the files prove neither. | Seed 10253 | Fixed: the reader waits for the write-back, up to a timeout. |
+| During an import, `status --dir` alternated between 0 and the archive's step. | Reading that record, then 3 schedules with a new check | Fixed. |
+| A machine that is paused while the job ends never exits. | 2 directed schedules | Documented: it cannot tell this from a partition. |
+| `stop --join` exited 1 at its first unanswered poll, and the job stopped all the same. | Seed 20107 | Partly fixed in `8904e9a`; see below. |
+
+Since `8904e9a` a command waits out a failover. With the leader paused, 3 of 4 directed schedules still
+ended `stop` with exit code 1, now with the message that it was delivered. A poll blocks for up to 3 s
+on a paused coordinator, and the job can stop and every launcher exit in that time. The audit still
+reports this case. Apart from those 4 schedules, commits after `271efde` were not audited.
+
+### Mistakes in the second audit
+
+- After a rollback the recorder left its step limit high. The job reached the held last step, where a
+  drain has no boundary (seed 10309). The limit now goes back with the job.
+- `readable` rejected an `output` command that overlapped a `rollback` and said so (seed 20171). It now
+  accepts only that message, and only during a rewind. No second person has reviewed this change.
+- The frozen copy lacked a test helper, so 3 schedules with S3 did not start. They ran afterwards.
+- The first periods between rewinds left out the import, which hid the alternating status from the checks.
+- A recorded rollback put the suite's audit tests over their time budget, so a doctored history stands
+  in for it there. Only `python -m tests.audit` runs rewinds, S3 and PyTorch.
