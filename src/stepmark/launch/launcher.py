@@ -15,7 +15,7 @@ from stepmark.files import replace_file
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
-from stepmark.reader.client import ControlClient
+from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.run_directory import CREATED_NAME
 
 POLL_SECONDS = 0.05
@@ -108,7 +108,7 @@ def run_launch(
                     # No record holds this failure: it shows only while all storage nodes run.
                     time.sleep(max(MINIMUM_FAILURE_NOTICE_SECONDS, plan.job.failure_timeout))
                 supervisor.stop(["storage"])
-                _linger(plan, supervisor, poller)
+                _linger(plan, supervisor, poller, status)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
             supervisor.stop(["agent", "coordinator", "storage"], exit_timeout)
@@ -161,12 +161,17 @@ def _wait_for_end(
         observer.show_status(status)
 
 
-def _linger(plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller) -> None:
+def _linger(
+    plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller, final: JobStatus
+) -> None:
     """A machine ends its agents and storage node once it has seen the final state."""
     poller.include_nodes = True
     deadline = time.monotonic() + LINGER_SECONDS
+    # `stepmark stop` must see the result, and one of its polls may be waiting for a silent leader.
+    earliest_exit = time.monotonic() + (TIMEOUT_SECONDS + 1 if final.state == "stopped" else 0)
     while any(node.role == "coordinator" for node in plan.nodes) and time.monotonic() < deadline:
-        if poller.status and {node.role for node in poller.status.nodes} == {"coordinator"}:
+        roles = {node.role for node in poller.status.nodes} if poller.status else set()
+        if roles == {"coordinator"} and time.monotonic() >= earliest_exit:
             return
         supervisor.poll(POLL_SECONDS, is_terminating=True)
 
