@@ -1,4 +1,5 @@
 import gc
+import signal
 
 import pytest
 
@@ -9,8 +10,10 @@ from tests.s3_server import s3_server as s3_server  # noqa: E402
 
 
 def pytest_sessionstart():
-    """The default threshold of 700 allocations slows imports and the simulation."""
-    gc.set_threshold(50_000)
+    gc.set_threshold(50_000)  # The default of 700 allocations slows imports and the simulation.
+    # A shell starts a background job with SIGINT ignored, which the Ctrl-C tests' processes
+    # would inherit.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_collection_finish():
