@@ -255,6 +255,15 @@ def check_retention(scenario, history, model):
             had_two = had_two or len(event["reply"]) >= 2
 
 
+def is_deleted_output_read(event, rewinds, model):
+    """Whether the read returned every byte that an overlapping rewind retains."""
+    error = event["error"]
+    if event["kind"] != "output" or "was rolled back" not in error or "Traceback" in error:
+        return False
+    sizes = model.ranks[event["rank"]].output_sizes
+    return any(overlaps_rewind(event, [r]) and event["size"] >= sizes[r["step"]] for r in rewinds)
+
+
 @register_check
 def check_readable(scenario, history, model):
     """Local readers use the disks and always succeed. Others may fail while nodes are down."""
@@ -267,7 +276,7 @@ def check_readable(scenario, history, model):
         if error is None or NO_CHECKPOINT in error or event["time"] < first_reply_time:
             continue
         # An import follows the deletion of the run directories. A rollback deletes only output.
-        if overlaps_rewind(event, rewinds if "was rolled back" in error else imports):
+        if overlaps_rewind(event, imports) or is_deleted_output_read(event, rewinds, model):
             continue
         is_local_read = scenario.is_local and event["kind"] in READS
         must_succeed = event in final_reads or is_local_read or event["kind"] == "rollback"
@@ -280,9 +289,12 @@ def check_commands_complete(scenario, history, model):
     """A command may be refused, but not left pending while the job still has step boundaries."""
     held_step = scenario.workload.step_count - 2
     hold_times = [e["time"] for e in select_events(history, "apply") if e["step"] == held_step]
+    rewind_times = [r["time"] for r in list_rewinds(history) if r["step"] <= held_step]
     for event in select_events(history, "checkpoint", "stop", "drain", "pin"):
         needs_boundary = event["kind"] != "pin"
-        is_excused = needs_boundary and any(t < event["start"] + 30 for t in hold_times)
+        rewind_time = max((t for t in rewind_times if t < event["start"]), default=0)
+        is_held = any(rewind_time < t < event["start"] + 30 for t in hold_times)
+        is_excused = needs_boundary and is_held
         if "is pending after" in (event["error"] or "") and not is_excused:
             yield f"a command timed out: {event}"
 

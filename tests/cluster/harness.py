@@ -33,12 +33,15 @@ def read_command_output(*arguments, check=True):
 
     With check=False, return None if the command reports an error.
     """
+    start_time = time.monotonic()
     try:
         result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
     except (StepmarkError, OSError):
         if check:
             raise
         return None
+    finally:
+        assert time.monotonic() - start_time < TIMEOUT_SECONDS, f"{arguments} timed out"
     assert result.exit_code == 0, result.output
     return result.stdout_bytes
 

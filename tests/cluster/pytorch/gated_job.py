@@ -17,6 +17,7 @@ import stepmark
 from stepmark.worker.worker import get_session
 
 # By default, collections take a third of the import time of PyTorch, and as much again at exit.
+DEFAULT_GC_THRESHOLDS = gc.get_threshold()
 gc.set_threshold(1_000_000)
 atexit.register(gc.freeze)
 
@@ -31,6 +32,7 @@ FUNCTION = runpy.run_path(LOCATION)[NAME]
 
 
 def iterate_with_gates(worker, batches):
+    gc.set_threshold(*DEFAULT_GC_THRESHOLDS)
     session = get_session(worker)
     for batch in batches:
         if batch.step + 1 in GATES:
