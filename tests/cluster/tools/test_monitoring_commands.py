@@ -66,7 +66,8 @@ def test_metrics_and_report_follow_a_failure_and_a_relaunch(cluster, tmp_path):
     run_command("report", "--dir", cluster.run_dir, "--output", tmp_path / "report.html")
     assert "the agent of rank 1 exited or is silent" in (tmp_path / "report.html").read_text()
     timeline = build_timeline(read_events([cluster.run_dir / "events.jsonl"])[0])
-    causes = {interruption.cause: interruption for interruption in timeline.interruptions}
+    # The first of each cause: the kill of the whole job can log a second loss, seen at once.
+    causes = {entry.cause: entry for entry in reversed(timeline.interruptions)}
     assert {"startup", "lost", "relaunch"} <= causes.keys()
     assert causes["lost"].detection_seconds > FAILURE_TIMEOUT / 2
     assert (timeline.launch_count, timeline.state) == (2, "stopped")
