@@ -130,6 +130,7 @@ each core.
 | During the last fixes, with the first recorder | 10,000 to 10,059 | 60 | 0 | 0 |
 | During the last fixes | 10,200 to 10,369 | 170 | 5, of the first three kinds below | 1 |
 | `271efde` | 20,000 to 20,219 | 220 | 1: seed 20107 | 1 |
+| `7ea4b67` | 30,000 to 30,199 | 200 | 1: seed 30155 | 0 |
 
 The 220 schedules checked 84,456 steps, 3,981 restores, 49,854 status replies, 3,728 reads of output,
 3,677 reads of saved state, 137 exports, 50 resumes from an archive and 43 rollbacks. Five launchers ran
@@ -146,19 +147,20 @@ No schedule lost committed data, restored a wrong state or gave wrong bytes.
 | `load_state` on a local run went from step 14 back to 7. During a write-back the acceptors are split between two versions, and the files prove neither. | Seed 10253 | Fixed: the reader waits for the write-back, up to a timeout. |
 | During an import, `status --dir` alternated between 0 and the archive's step. | Reading that record, then 3 schedules with a new check | Fixed. |
 | A machine that is paused while the job ends never exits. | 2 directed schedules | Documented: it cannot tell this from a partition. |
-| `stop --join` exited 1 at its first unanswered poll, and the job stopped all the same. | Seed 20107 | Partly fixed in `8904e9a`; see below. |
+| `stop --join` exited 1 at its first unanswered poll, and the job stopped all the same. | Seed 20107 | Fixed in `8904e9a` and `7ea4b67`; see below. |
+| After a worker was killed during a resume of an S3 job, the next generation waited for rank 0 before its first step. The recorder gave up after about 100 s; the product replaces such a rank after 5 minutes. | Seed 30155 | Open. The cause is unknown. An interrupt that left a lock of the S3 client held is one guess. |
 
 Since `8904e9a` a command waits out a failover. With the leader paused, 3 of 4 directed schedules still
 ended `stop` with exit code 1, now with the message that it was delivered. A poll blocks for up to 3 s
-on a paused coordinator, and the job can stop and every launcher exit in that time. The audit still
-reports this case. Apart from those 4 schedules, commits after `271efde` were not audited.
+on a paused coordinator, and the job could stop and every launcher exit in that time. Since `7ea4b67`
+coordinators stay for 4 s after a stop, and 4 of 4 directed schedules pass.
 
 ### Mistakes in the second audit
 
 - After a rollback the recorder left its step limit high. The job reached the held last step, where a
   drain has no boundary (seed 10309). The limit now goes back with the job.
 - `readable` rejected an `output` command that overlapped a `rollback` and said so (seed 20171). It now
-  accepts only that message, and only during a rewind. No second person has reviewed this change.
+  accepts that message only if the read returned every byte that the rollback retains.
 - The frozen copy lacked a test helper, so 3 schedules with S3 did not start. They ran afterwards.
 - The first periods between rewinds left out the import, which hid the alternating status from the checks.
 - A recorded rollback put the suite's audit tests over their time budget, so a doctored history stands
