@@ -90,7 +90,7 @@ class AgentMachine:
             case StepDigest() if upload and upload.snapshot.attempt == message.attempt:
                 self._step_digests += (message.digests,)
             case Snapshot() if is_permitted(directive, message):
-                self._step_digests, self._snapshot_time = (), now
+                self._step_digests, self._snapshot_time = (), now - message.background_seconds
                 actions.append(self.buffers.start_upload(directive, message))
         return actions + self._reconcile(now)
 

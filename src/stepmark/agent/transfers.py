@@ -78,6 +78,8 @@ class Transfers:
 
     def _prepare_part(self, action: StartUpload, transfer: Transfer) -> PreparedPart:
         snapshot, placement = action.snapshot, action.placement
+        if snapshot.error:
+            raise TransferError(snapshot.error)
         output_end = snapshot.output_start + snapshot.output_size - snapshot.output_offset
         buffer = self._buffers[action.buffer_index].get_view(max(snapshot.part_size, output_end))
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")

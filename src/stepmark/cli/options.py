@@ -105,6 +105,12 @@ def create_job_config(
     background_niceness: Annotated[
         int, Option(min=0, max=19, help="Nice value of upload threads.", rich_help_panel="Tuning")
     ] = DEFAULTS.background_niceness,
+    background_copy: Annotated[
+        bool, Option(help="Copy large arrays during the next step.", rich_help_panel="Tuning")
+    ] = True,
+    avoid_slow_machines: Annotated[
+        bool, Option(help="Store no fragments on the slowest machines.", rich_help_panel="Tuning")
+    ] = True,
     delta_uploads: Annotated[
         bool,
         Option(help="Send only changed blocks if most are unchanged.", rich_help_panel="Tuning"),
@@ -137,6 +143,8 @@ def create_job_config(
         data_fragments=data_fragments,
         upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,
         background_niceness=background_niceness,
+        background_copy=background_copy,
+        avoid_slow_machines=avoid_slow_machines,
         delta_uploads=delta_uploads,
         preload_spares=preload_spares,
         relay_record=relay_record,

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
-from stepmark.protocol.agent import AgentReport, Permit, Snapshot
+from stepmark.coordinator.slow_machines import choose_slow_machines
+from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
 from stepmark.quorum.record import Record
 
 MINIMUM_INTERVAL_SECONDS = 1.0
@@ -23,6 +24,7 @@ class Checkpoints:
         self.permit: Permit | None = None
         self.committed: Snapshot | None = None
         """Rank 0's snapshot in the last checkpoint that this generation committed."""
+        self.slow_machines: frozenset[str] = frozenset()
         self.last_error = ""
         self.has_garbage = False
         """An aborted attempt has left fragments that the next record write retires."""
@@ -85,6 +87,8 @@ class Checkpoints:
             self._abort(now, error)
         else:
             self._is_proposed = True
+            if self._context.config.avoid_slow_machines:
+                self._update_slow_machines(reports, self.attempt.uploads)
         return record
 
     def list_open_attempts(self) -> list[int]:
@@ -101,6 +105,7 @@ class Checkpoints:
             "pause_seconds": statistics.median(s.pause_seconds for s in snapshots),
             "max_pause_seconds": max(s.pause_seconds for s in snapshots),
             "checkpoint_cost_seconds": statistics.median(s.cost_seconds for s in snapshots),
+            "slow_machine_count": len(self.slow_machines),
             "part_bytes": sum(s.part_size for s in snapshots),
             "sent_bytes": sum(part.sent_bytes for part in prepared),
             "stored_bytes": sum(part.stored_bytes for part in prepared),
@@ -113,6 +118,16 @@ class Checkpoints:
         self.boundary_time = attempt.snapshot_time
         self._has_checkpoint, self._abort_count, self.last_error = True, 0, ""
         self._close_attempt()
+
+    def _update_slow_machines(self, reports: list[AgentReport], uploads: list[Upload]) -> None:
+        gauges = self._context.gauges
+        latency = gauges.get("commit_latency_seconds")
+        slowdown = gauges["checkpoint_cost_seconds"] / latency if latency else 0.0
+        work_seconds = (
+            (report.info.machine, upload.snapshot.work_seconds)
+            for report, upload in zip(reports, uploads, strict=True)
+        )
+        self.slow_machines = choose_slow_machines(work_seconds, self.slow_machines, slowdown)
 
     def _abort(self, now: float, error: AttemptFailed) -> None:
         assert self.attempt

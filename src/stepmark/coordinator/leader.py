@@ -109,11 +109,14 @@ class Leader:
         record, registry = self.record, self._context.registry
         draining = self._operations.choose_draining_processes(record)
         self._must_stop, self.draining = draining is None, draining or set()
-        inputs = (registry.storage_revision, record.parity_count, self.draining)
+        slow_machines = self.group.checkpoints.slow_machines if self.group else frozenset()
+        inputs = (registry.storage_revision, record.parity_count, self.draining, slow_machines)
         if inputs != self._storage_inputs:
             self._storage_inputs = inputs
             width = self._context.config.data_fragments
-            self.storage = StorageMap(registry.storage, self.draining, record.parity_count, width)
+            self.storage = StorageMap(
+                registry.storage, self.draining, record.parity_count, width, slow_machines
+            )
         self._membership.observe(now, record, registry.storage)
         self.rewrites.plan(record, self.storage, self._membership.recently_absent)
 

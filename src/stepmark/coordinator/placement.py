@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.text import get_natural_order
@@ -25,7 +25,12 @@ class StorageMap:
     """A view of the live storage nodes. It is rebuilt when they change."""
 
     def __init__(
-        self, nodes: LiveNodes, draining: Collection[int], parity_count: int, data_fragments: int
+        self,
+        nodes: LiveNodes,
+        draining: Collection[int],
+        parity_count: int,
+        data_fragments: int,
+        slow_machines: Collection[str] = (),
     ) -> None:
         self.parity_count = parity_count
         self._nodes = dict(nodes)
@@ -44,6 +49,8 @@ class StorageMap:
         rows = itertools.zip_longest(*by_domain.values())
         self._ring = [report for row in rows for report in row if report]
         self._machine_indexes = {r.info.machine: index for index, r in enumerate(self._ring)}
+        self._preferred = [r for r in self._ring if r.info.machine not in slow_machines]
+        self._avoided = [r for r in self._ring if r.info.machine in slow_machines]
         self.domain_count = len(by_domain)
         self._width = min(self.domain_count, data_fragments + parity_count + REDIRECT_CANDIDATES)
         self._placements: dict[tuple[int, bool], Placement] = {}
@@ -57,8 +64,7 @@ class StorageMap:
         is_local = machine in self._machine_indexes
         if (start, is_local) not in self._placements:
             candidates: dict[str, Holder] = {}
-            for offset in range(len(self._ring)):
-                report = self._ring[(start + offset) % len(self._ring)]
+            for report in self._iterate_candidates(start, is_local):
                 holder = Holder(report.node_id, report.info.name, report.info.address)
                 candidates.setdefault(report.info.failure_domain, holder)
                 if len(candidates) == self._width:
@@ -68,6 +74,14 @@ class StorageMap:
                 tuple(candidates.values()), self.parity_count, local_node_id
             )
         return self._placements[start, is_local]
+
+    def _iterate_candidates(self, start: int, is_local: bool) -> Iterator[StorageReport]:
+        """Scaling start to each part of the ring spreads the fragments evenly over that part."""
+        if is_local:
+            yield self._ring[start]
+        for reports in (self._preferred, self._avoided):
+            for offset in range(len(reports)):
+                yield reports[(start * len(reports) // len(self._ring) + offset) % len(reports)]
 
     def resolve_holders(self, record: Record, node_ids: Iterable[int]) -> tuple[Holder, ...]:
         """A node that lost its identity answers for it: with the fragment, or that it is lost."""

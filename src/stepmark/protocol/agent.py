@@ -107,6 +107,12 @@ class Snapshot(Struct, frozen=True, tag=True):
     input_fingerprint: dict[str, str]
     pause_seconds: float = 0.0
     cost_seconds: float = 0.0
+    work_seconds: float = 0.0
+    """The rank's usual time per step outside collectives."""
+    background_seconds: float = 0.0
+    """How long the copy went on after the pause."""
+    error: str | None = None
+    """Why the buffer does not hold the state of the boundary. The attempt is then aborted."""
 
 
 class PreparedPart(Struct, frozen=True, array_like=True):

@@ -44,6 +44,8 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     upload_bytes_per_second: float | None = None
     """None derives it from the measured cost; see journal/upload-pacing.md."""
     background_niceness: int = 10
+    background_copy: bool = True
+    avoid_slow_machines: bool = True
     delta_uploads: bool = True
     preload_spares: bool = True
     relay_record: bool = True

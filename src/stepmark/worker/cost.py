@@ -12,22 +12,33 @@ class CostEstimator:
         self._quiet_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._pauses: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self._busy_seconds = 0.0
+        self._work_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._busy_seconds = self._collective_seconds = 0.0
         self._busy_step_count = 0
 
     def add_pause(self, seconds: float) -> None:
         self._pauses.append(seconds)
 
+    def add_collective(self, seconds: float) -> None:
+        self._collective_seconds += seconds
+
     def add_step(self, seconds: float, overlaps_checkpoint: bool) -> None:
+        work_seconds, self._collective_seconds = seconds - self._collective_seconds, 0.0
         if overlaps_checkpoint:
             self._busy_seconds += seconds
             self._busy_step_count += 1
             return
         self._quiet_durations.append(seconds)
+        if work_seconds > 0:  # The collectives before the first step are no part of it.
+            self._work_durations.append(work_seconds)
         if self._busy_step_count:
             quiet_seconds = self._busy_step_count * statistics.median(self._quiet_durations)
             self._delays.append(self._busy_seconds - quiet_seconds)
             self._busy_seconds, self._busy_step_count = 0.0, 0
+
+    def estimate_work_seconds(self) -> float:
+        """Return the time per step outside collectives, without a checkpoint; 0 if unknown."""
+        return statistics.median(self._work_durations or [0.0])
 
     def estimate_seconds(self) -> float:
         """Medians keep one straggler or a cold buffer from stretching the interval."""

@@ -1,5 +1,6 @@
 """One rank in one generation: fencing, collectives, and the resources of the process."""
 
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
@@ -99,6 +100,7 @@ class Session:
             directive = resources.link.directive
             control = self.schedule.create_control(directive.permit) | extra_control
             self.check_fence()  # The permit must be of this generation.
+            start_time = time.perf_counter()
             try:
                 self._group.connect()
                 result, control = call(self._group, self.step, control)
@@ -111,6 +113,7 @@ class Session:
                 raise
             finally:
                 resources.page.set_waiting_for(NOT_WAITING)
+            resources.cost.add_collective(time.perf_counter() - start_time)
             self.schedule.observe_control(control)
             return result, control
 

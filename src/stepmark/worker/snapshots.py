@@ -85,6 +85,7 @@ class Snapshots:
             input_fingerprint=self._input_fingerprint,
             pause_seconds=pause_seconds,
             cost_seconds=resources.cost.estimate_seconds(),
+            work_seconds=resources.cost.estimate_work_seconds(),
         )
         resources.link.send(self.pending)
 
