@@ -2,6 +2,7 @@ import http.client
 import re
 import signal
 import subprocess
+import time
 from contextlib import ExitStack, closing
 
 from prometheus_client.parser import text_string_to_metric_families
@@ -57,8 +58,10 @@ def test_metrics_and_report_follow_a_failure_and_a_relaunch(cluster, tmp_path):
 
         signal_node(cluster.find_node(rank=1), signal.SIGSTOP)
         metrics = wait_for_metrics(lambda m: m.get("failures_total") and m["state:running"])
+        kill_start_time = time.time()
         cluster.kill()
         wait_for_metrics(lambda m: m["state:interrupted"])
+        kill_end_time = time.time()
         start_job()
         wait_for_metrics(lambda m: m["generation"] > metrics["generation"] and m["state:running"])
     run_command("stop", "--dir", cluster.run_dir)
@@ -66,7 +69,12 @@ def test_metrics_and_report_follow_a_failure_and_a_relaunch(cluster, tmp_path):
     run_command("report", "--dir", cluster.run_dir, "--output", tmp_path / "report.html")
     assert "the agent of rank 1 exited or is silent" in (tmp_path / "report.html").read_text()
     timeline = build_timeline(read_events([cluster.run_dir / "events.jsonl"])[0])
-    # The first of each cause: the kill of the whole job can log a second loss, seen at once.
+    # The kernel kills the nodes one by one, so the coordinator can log a real loss meanwhile.
+    assert [
+        (event["cause"], event["ranks"])
+        for event in cluster.read_events("failure")
+        if not kill_start_time <= event["time"] <= kill_end_time
+    ] == [("lost", [1])]
     causes = {entry.cause: entry for entry in reversed(timeline.interruptions)}
     assert {"startup", "lost", "relaunch"} <= causes.keys()
     assert causes["lost"].detection_seconds > FAILURE_TIMEOUT / 2
