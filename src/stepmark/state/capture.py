@@ -1,8 +1,11 @@
 """Lays out a live state and copies it into a snapshot buffer."""
 
 import ctypes
+from collections import deque
+from collections.abc import Iterable
 
 import msgspec
+import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.state.collector import suspend_garbage_collection
@@ -42,7 +45,7 @@ class Capture:
     def __init__(self, graph: Graph, structure: Structure) -> None:
         self._graph = graph
         # Offsets in the snapshot take the role of destination addresses.
-        self._copies: list[Copy] = []
+        self.copies: list[Copy] = []
         self._strided_copies: list[tuple[Array, int, int, tuple[int, ...]]] = []
         self._zero_ranges: list[tuple[int, int]] = []
         self._end = HEADER.size
@@ -75,27 +78,50 @@ class Capture:
         if not region.dense:
             self._zero_ranges.append((offset, size))
         elif size:
-            self._copies.append((offset, region.start, size))
+            self.copies.append((offset, region.start, size))
         self._end = offset + size
         return offset, size
 
+    def list_tensors(self) -> list[object]:
+        arrays = (self._graph.objects[index] for index in self._graph.addresses)
+        return [array for array in arrays if type(array) is not np.ndarray]
+
     @suspend_garbage_collection()
-    def write_into(self, buffer: memoryview, thread_count: int) -> None:
-        """Overwrite every byte of `buffer[:size_bytes]` with the snapshot."""
+    def write_into(
+        self, buffer: memoryview, thread_count: int, skipped: Iterable[Copy] = ()
+    ) -> None:
+        """Overwrite every byte of `buffer[:size_bytes]` with the snapshot, except `skipped`.
+
+        Each of those is a part of a different one of `copies`, in the same order.
+        """
         if buffer.readonly or buffer.nbytes < self.size_bytes:
             raise UsageError(
                 f"buffer must be writable and hold {self.size_bytes} bytes, "
                 f"got {buffer.nbytes} bytes with readonly={buffer.readonly}"
             )
         base = get_buffer_address(buffer)
-        copies = [(base + offset, source, size) for offset, source, size in self._copies]
-        run_copies(copies, thread_count)
+        copies = [(base + offset, source, size) for offset, source, size in self.copies]
+        run_copies(_subtract_copies(copies, deque(skipped)), thread_count)
         for offset, size in self._zero_ranges:
             ctypes.memset(base + offset, 0, size)
         for node, offset, source, source_strides in self._strided_copies:
             copy_elements(node, base + offset, node.strides, source, source_strides)
         buffer[: HEADER.size] = encode_header(self._end, self._encoded_structure)
         buffer[self._end : self.size_bytes] = self._encoded_structure
+
+
+def _subtract_copies(copies: list[Copy], skipped: deque[Copy]) -> list[Copy]:
+    remaining = []
+    for destination, source, size in copies:
+        if skipped and skipped[0][0] < destination + size:
+            skipped_destination, _, skipped_size = skipped.popleft()
+            start = skipped_destination - destination
+            end = start + skipped_size
+            remaining.append((destination, source, start))
+            remaining.append((destination + end, source + end, size - end))
+        else:
+            remaining.append((destination, source, size))
+    return remaining
 
 
 def group_regions(graph: Graph) -> list[Region]:

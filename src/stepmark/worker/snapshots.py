@@ -1,6 +1,9 @@
 """Copies a rank's state into the snapshot buffers, and back."""
 
 import time
+from functools import partial
+
+from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError
 from stepmark.parts.layout import FOOTER_BYTES, PartFooter, encode_footer, split_part
@@ -8,6 +11,7 @@ from stepmark.parts.shared_buffer import prefault_in_background
 from stepmark.protocol.agent import Snapshot
 from stepmark.protocol.worker import StepDigest
 from stepmark.state import Origins, capture_state, restore_state
+from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.boundary import OutputBuffer
 from stepmark.worker.session import Session
 
@@ -26,6 +30,9 @@ class Snapshots:
         self._state = state
         self._origins = Origins(state)
         self._input_fingerprint = input_fingerprint
+        config = session.resources.config
+        self.copier = BackgroundCopier(config.copy_threads, config.job.background_copy)
+        session.cleanup.callback(self.copier.close)
 
     def restore(self) -> object:
         """Restore the newest checkpoint if there is one. Return the input cursor."""
@@ -62,7 +69,7 @@ class Snapshots:
         output_start = part_size if output.is_full_segment() else state_size
         output_end = output_start + len(output.data)
         buffer = resources.buffers[buffer_index].get_view(max(part_size, output_end))
-        capture.write_into(buffer, resources.config.copy_threads)
+        self.copier.write_snapshot(capture, buffer, held)
         buffer[output_start:output_end] = output.data
         rank, output_size = session.assignment.rank, output.get_size()
         buffer[part_size - FOOTER_BYTES : part_size] = encode_footer(
@@ -87,7 +94,13 @@ class Snapshots:
             cost_seconds=resources.cost.estimate_seconds(),
             work_seconds=resources.cost.estimate_work_seconds(),
         )
-        resources.link.send(self.pending)
+        self.copier.call_when_copied(partial(self._report, self.pending, time.perf_counter()))
+
+    def _report(self, snapshot: Snapshot, pause_end_time: float, error: str | None) -> None:
+        if error:  # The coordinator retries only the checkpoints that it has asked for.
+            self._session.schedule.requested = True
+        seconds = time.perf_counter() - pause_end_time
+        self._resources.link.send(replace(snapshot, background_seconds=seconds, error=error))
 
     def observe_directive(self) -> bool:
         """Return whether the pending snapshot has just been found committed."""
@@ -102,6 +115,8 @@ class Snapshots:
             prefault_in_background(self._resources.buffers, pending.part_size)
         if is_committed or self._session.schedule.is_unused(directive.permit):
             self.pending = None
+            if not is_committed:
+                self.copier.back_off()
         return is_committed
 
     def report_step_digests(self, step: int, digests: tuple[int, int]) -> None:

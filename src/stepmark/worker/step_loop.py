@@ -155,6 +155,7 @@ class StepLoop(Generic[BatchT]):
         """Count the batch as applied."""
         session, snapshots, job = self._session, self.snapshots, self._resources.config.job
         session.check_fence()
+        snapshots.copier.end_step()  # The agent must hear of a snapshot before its step digests.
         if job.replay_check:
             digests = self._resources.replay.end_step(session.step, session.assignment.rank)
             snapshots.report_step_digests(session.step, digests)

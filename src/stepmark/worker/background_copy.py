@@ -1,0 +1,157 @@
+"""Copies the large arrays of a snapshot on a spare core, while the next step computes.
+
+Most steps read their state for a long time before they update it. A rehearsal finds the arrays
+that a step leaves alone for longer than a copy takes. Later snapshots copy those after the pause,
+and the kernel reports any write in between, which voids the snapshot. So the rehearsal affects
+only speed. See journal/snapshot-pause.md.
+"""
+
+import mmap
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+
+import numpy as np
+
+from stepmark.state import Capture
+from stepmark.state.memory import Copy, get_address, get_buffer_address, view_memory
+from stepmark.state.write_tracking import WriteTracker, has_device_mapping, read_memory
+
+MINIMUM_ARRAY_BYTES = 1 << 20
+MINIMUM_TOTAL_BYTES = 16 << 20
+REHEARSAL_BYTES_PER_SECOND = 1e9
+"""A rehearsal waits as long as a copy at this rate takes, which is several times too slow."""
+MINIMUM_REHEARSAL_SECONDS = 0.05
+COMPARISON_BYTES = 4 << 20
+BACKOFF_FACTOR = 4
+WRITE_ERROR = "the step changed an array while it was being copied"
+
+
+class BackgroundCopier:
+    def __init__(self, thread_count: int, is_enabled: bool) -> None:
+        self._thread_count = thread_count
+        self._is_enabled = is_enabled and thread_count > 1
+        self._stable_indexes: set[int] | None = None
+        """Of the large arrays that passed the rehearsal; None until one has completed."""
+        self._written_indexes: set[int] = set()
+        self._backoff_count = 1
+        self._direct_count = 0
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="stepmark-background-copy")
+        self._tasks: list[Future[None]] = []
+        self._copy_task: Future[str | None] | None = None
+        self._step_ended = threading.Event()
+
+    def write_snapshot(self, capture: Capture, buffer: memoryview, is_held: bool) -> None:
+        """Copy what cannot wait, and start to copy the rest. With is_held, no step follows."""
+        self.end_step()
+        self._step_ended.clear()
+        self._direct_count -= 1
+        large = _list_large_copies(capture, get_buffer_address(buffer))
+        if is_held or not self._is_enabled or self._direct_count >= 0 or not _is_worthwhile(large):
+            capture.write_into(buffer, self._thread_count)
+            return
+        stable_indexes = (self._stable_indexes or set()) - self._written_indexes
+        deferred = {index: copy for index, copy in large.items() if index in stable_indexes}
+        tracker = _track_sources(deferred.values()) if _is_worthwhile(deferred) else None
+        # A tensor that the step drops, such as a gradient, stays allocated until it is read.
+        owners = [buffer, *capture.list_tensors()]
+        if tracker:
+            self._copy_task = self._executor.submit(self._copy, tracker, deferred, owners)
+        capture.write_into(buffer, self._thread_count, deferred.values() if tracker else ())
+        if self._stable_indexes is None:
+            self._tasks.append(self._executor.submit(self._rehearse, large, owners))
+
+    def call_when_copied(self, report: Callable[[str | None], None]) -> None:
+        """Call report with None, or with why the snapshot is void; at the latest in end_step."""
+        if task := self._copy_task:
+            self._tasks.append(self._executor.submit(lambda: report(task.result())))
+        else:
+            report(None)
+
+    def end_step(self) -> None:
+        """Wait for a copy, or cancel a rehearsal."""
+        self._step_ended.set()
+        self._copy_task = None
+        while self._tasks:
+            self._tasks.pop().result()
+
+    def back_off(self) -> None:
+        """Every rank calls this after an abort, so that void snapshots are rare in a large job."""
+        self.end_step()
+        self._backoff_count *= BACKOFF_FACTOR
+        self._direct_count, self._stable_indexes = self._backoff_count, None
+
+    def close(self) -> None:
+        self._step_ended.set()
+        self._executor.shutdown()
+
+    def _copy(
+        self, tracker: WriteTracker, copies: dict[int, Copy], owners: list[object]
+    ) -> str | None:
+        with closing(tracker):
+            is_read = read_memory(list(copies.values())) and not has_device_mapping()
+            written = {i for i, copy in copies.items() if not tracker.is_unchanged(*copy[1:])}
+        owners.clear()
+        self._written_indexes |= written
+        return None if is_read and not written else WRITE_ERROR
+
+    def _rehearse(self, copies: dict[int, Copy], owners: list[object]) -> None:
+        """Compare each array with its finished copy. Tracking would split written huge pages."""
+        delay = _count_bytes(copies) / REHEARSAL_BYTES_PER_SECOND
+        if not self._step_ended.wait(max(MINIMUM_REHEARSAL_SECONDS, delay)):
+            candidates = {} if has_device_mapping() else copies
+            stable = {i for i, c in candidates.items() if _is_trackable(c) and self._is_stable(c)}
+            self._stable_indexes = None if self._step_ended.is_set() else stable
+        owners.clear()
+
+    def _is_stable(self, copy: Copy) -> bool:
+        destination, source, size = copy
+        scratch = np.empty(COMPARISON_BYTES // 8, np.uint64)
+        for offset in range(0, size, COMPARISON_BYTES):
+            length = min(COMPARISON_BYTES, size - offset)
+            if self._step_ended.is_set():
+                return False
+            if not read_memory([(get_address(scratch), source + offset, length)]):
+                return False
+            saved = view_memory(destination + offset, (length // 8,), (8,), 8)
+            if not np.array_equal(scratch[: len(saved)], saved):
+                return False
+        return True
+
+
+def _list_large_copies(capture: Capture, buffer_address: int) -> dict[int, Copy]:
+    """Return the whole pages of each large array. The others share pages with unrelated data."""
+    copies = []
+    for offset, source, size in capture.copies:
+        if size >= MINIMUM_ARRAY_BYTES:
+            skip = -source % mmap.PAGESIZE
+            length = (size - skip) // mmap.PAGESIZE * mmap.PAGESIZE
+            copies.append((buffer_address + offset + skip, source + skip, length))
+    return dict(enumerate(copies))
+
+
+def _track_sources(copies: Iterable[Copy]) -> WriteTracker | None:
+    """Return None on an old kernel, or in a sandbox that forbids userfaultfd."""
+    with suppress(OSError), ExitStack() as stack:
+        tracker = stack.enter_context(closing(WriteTracker()))
+        for _, source, size in copies:
+            tracker.track(source, size)
+        stack.pop_all()
+        return tracker
+    return None
+
+
+def _is_trackable(copy: Copy) -> bool:
+    if (tracker := _track_sources([copy])) is None:
+        return False
+    with closing(tracker):
+        return tracker.is_unchanged(*copy[1:])
+
+
+def _count_bytes(copies: dict[int, Copy]) -> int:
+    return sum(size for _, _, size in copies.values())
+
+
+def _is_worthwhile(copies: dict[int, Copy]) -> bool:
+    return _count_bytes(copies) >= MINIMUM_TOTAL_BYTES

@@ -1,0 +1,57 @@
+"""Updates its state late in each step, except once: while a background copy is pending."""
+
+import os
+import signal
+import threading
+from pathlib import Path
+
+import numpy as np
+import xxhash
+
+import stepmark
+from stepmark.worker import background_copy
+
+STEP_COUNT = 14
+EARLY_WRITE_STEP = 6
+CRASH_STEP = 5
+may_read = threading.Event()
+read_memory = background_copy.read_memory
+
+
+def read_memory_when_allowed(copies):
+    may_read.wait()
+    return read_memory(copies)
+
+
+def create_weights():
+    return np.random.default_rng(0).integers(0, 2**62, 20_000_000 // 8)
+
+
+def apply_step(weights, step):
+    weights += step + 1
+    return f"{step} {xxhash.xxh3_64_hexdigest(weights)}\n".encode()
+
+
+def train(worker):
+    """The crash, then a rehearsal, and then the early write, each follow a commit."""
+    background_copy.read_memory = read_memory_when_allowed
+    directory, state = Path(worker.args[0]), {"weights": create_weights()}
+    dataset = stepmark.GeneratedDataset(lambda ids: ids, shard_sizes=[STEP_COUNT])
+    batches = worker.steps(state, stepmark.Loader(dataset, 1, seed=0))
+    snapshots = worker._loop.snapshots
+    for batch in batches:
+        is_early = batch.step >= EARLY_WRITE_STEP and snapshots.copier._copy_task
+        if is_early and not (directory / "written").exists():
+            (directory / "written").touch()
+            worker.emit(apply_step(state["weights"], batch.step))
+            may_read.set()
+            continue
+        may_read.set()
+        snapshots.copier._executor.submit(int).result()
+        may_read.clear()
+        session = worker._session
+        session.wait_until(lambda d, schedule=session.schedule: schedule.is_unused(d.permit))
+        if batch.step == CRASH_STEP and not (directory / "crashed").exists():
+            (directory / "crashed").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        worker.emit(apply_step(state["weights"], batch.step))

@@ -1,0 +1,226 @@
+"""A snapshot that is copied after the pause equals the direct one, or is reported void."""
+
+import mmap
+import os
+import threading
+from contextlib import closing
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stepmark.state import capture_state, write_tracking
+from stepmark.state.memory import get_address
+from stepmark.worker import background_copy
+from stepmark.worker.background_copy import WRITE_ERROR, BackgroundCopier
+from tests.write_tracking import needs_write_tracking
+
+pytestmark = needs_write_tracking
+ARRAY_BYTES = 2 << 20
+
+
+@pytest.fixture(autouse=True, scope="module")
+def use_small_limits():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(background_copy, "MINIMUM_TOTAL_BYTES", 1 << 20)
+        patch.setattr(background_copy, "MINIMUM_REHEARSAL_SECONDS", 0)
+        yield
+
+
+def create_array(seed, size=ARRAY_BYTES):
+    return np.random.default_rng(seed).integers(1, 256, size, np.uint8)
+
+
+def map_array(flags=mmap.MAP_PRIVATE):
+    mapping = mmap.mmap(-1, ARRAY_BYTES, flags | mmap.MAP_ANONYMOUS)
+    mapping.write(create_array(0))
+    return np.frombuffer(mapping, np.uint8)
+
+
+def take_snapshot(copier, state, run_step=lambda: None, is_held=False):
+    """Run run_step before the background thread reads anything.
+
+    Return the reported error, and whether the pause left a part of the copy to that thread.
+    """
+    capture, errors, step_done = capture_state(state), [], threading.Event()
+    expected, buffer = (memoryview(bytearray(b"\xee" * capture.size_bytes)) for _ in range(2))
+    capture.write_into(expected, 1)
+    copier._executor.submit(step_done.wait)
+    try:
+        copier.write_snapshot(capture, buffer, is_held)
+        del capture
+        copier.call_when_copied(errors.append)
+        is_deferred = buffer != expected
+        assert bool(errors) != is_deferred
+        run_step()
+    finally:
+        step_done.set()
+    copier._executor.submit(int).result()
+    copier.end_step()
+    (error,) = errors
+    assert error or buffer == expected
+    return error, is_deferred
+
+
+def create_rehearsed_copier(state):
+    copier = BackgroundCopier(2, is_enabled=True)
+    assert take_snapshot(copier, state) == (None, False)
+    return closing(copier)
+
+
+@settings(max_examples=25, derandomize=True, deadline=None)
+@given(
+    st.lists(st.tuples(st.integers(0, 5000), st.integers(-5000, 5000)), min_size=1, max_size=3),
+    st.lists(st.sampled_from([0, 1, 4095, 4096, 1 << 19, -4097, -4096, -1]), max_size=2),
+)
+def test_any_write_is_either_invisible_or_reported(layouts, written_indexes):
+    state = [create_array(start, ARRAY_BYTES + extra)[start:] for start, extra in layouts]
+    state += [create_array(1, 100), create_array(2)[::2]]
+
+    def run_step():
+        for array in state[-2:]:
+            array += 1
+        for index in written_indexes:
+            state[0][index] ^= 1
+
+    with create_rehearsed_copier(state) as copier:
+        error, is_deferred = take_snapshot(copier, state, run_step)
+    assert is_deferred
+    assert written_indexes or error is None
+    assert error or 1 << 19 not in written_indexes
+
+
+def write_from_kernel(state):
+    with open("/dev/zero", "rb", buffering=0) as file:
+        assert file.readinto(state["array"]) == ARRAY_BYTES
+
+
+def write_from_thread(state):
+    thread = threading.Thread(target=state["array"].fill, args=(0,))
+    thread.start()
+    thread.join()
+
+
+def discard_page(state):
+    state["array"].base.obj.madvise(mmap.MADV_DONTNEED, 8 * mmap.PAGESIZE, mmap.PAGESIZE)
+
+
+def discard_and_read_page(state):
+    discard_page(state)
+    assert not state["array"].all()
+
+
+def unmap(state):
+    del state["array"]
+
+
+def map_again(state):
+    address = get_address(state.pop("array"))
+    state["others"] = [np.frombuffer(mmap.mmap(-1, ARRAY_BYTES, mmap.MAP_PRIVATE), np.uint8)]
+    while abs(get_address(state["others"][-1]) - address) >= ARRAY_BYTES:
+        assert len(state["others"]) < 1000
+        state["others"].append(np.frombuffer(mmap.mmap(-1, ARRAY_BYTES), np.uint8))
+
+
+@pytest.mark.parametrize(
+    "change",
+    [write_from_kernel, write_from_thread, discard_page, discard_and_read_page, unmap, map_again],
+)
+def test_change_without_a_store_in_the_main_thread_voids_the_snapshot(change):
+    state = {"array": map_array()}
+    with create_rehearsed_copier(state) as copier:
+        assert take_snapshot(copier, state, lambda: change(state)) == (WRITE_ERROR, True)
+
+
+def test_untouched_memory_is_tracked():
+    state = [np.frombuffer(mmap.mmap(-1, ARRAY_BYTES, mmap.MAP_PRIVATE), np.uint8)]
+    with closing(write_tracking.WriteTracker()) as tracker:
+        tracker.track(get_address(state[0]), ARRAY_BYTES)
+        assert not state[0].any() and tracker.is_unchanged(get_address(state[0]), ARRAY_BYTES)
+        state[0][-1] = 1
+        assert not tracker.is_unchanged(get_address(state[0]), ARRAY_BYTES)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_forked_child_neither_voids_a_snapshot_nor_blocks_the_next():
+    state, (reader, writer), children = [create_array(0)], os.pipe(), []
+
+    def fork_child():
+        children.append(os.fork())
+        if not children[-1]:
+            state[0].fill(0)
+            os.read(reader, 1)
+            os._exit(0)
+
+    with create_rehearsed_copier(state) as copier:
+        try:
+            assert take_snapshot(copier, state, fork_child) == (None, True)
+            assert take_snapshot(copier, state) == (None, True)
+        finally:
+            os.write(writer, b"x")
+            os.waitpid(children[0], 0)
+            os.close(reader)
+            os.close(writer)
+
+
+def test_shared_memory_is_copied_during_the_pause():
+    state = {"shared": map_array(mmap.MAP_SHARED), "private": create_array(1)}
+    with create_rehearsed_copier(state) as copier:
+        assert take_snapshot(copier, state, lambda: state["shared"].fill(0)) == (None, True)
+        state["private"] = map_array(mmap.MAP_SHARED)
+        assert take_snapshot(copier, state) == (WRITE_ERROR, True)
+
+
+def test_rehearsal_excludes_an_array_that_the_step_writes_early():
+    state = {"early": create_array(0), "late": create_array(1)}
+
+    def run_step():
+        state["early"][ARRAY_BYTES // 2] ^= 1
+
+    with closing(BackgroundCopier(2, is_enabled=True)) as copier:
+        assert take_snapshot(copier, state, run_step) == (None, False)
+        assert take_snapshot(copier, state, run_step) == (None, True)
+
+
+def test_dropped_tensor_is_still_saved():
+    torch = pytest.importorskip("torch")
+    state = [torch.from_numpy(map_array())]
+    with create_rehearsed_copier(state) as copier:
+        assert take_snapshot(copier, state, state.clear) == (None, True)
+
+
+def test_aborts_lengthen_the_run_of_direct_copies():
+    state = [create_array(0)]
+    with create_rehearsed_copier(state) as copier:
+        for direct_count in (5, 17):
+            copier.back_off()
+            deferrals = [take_snapshot(copier, state)[1] for _ in range(direct_count + 1)]
+            assert deferrals == [False] * direct_count + [True]
+        assert take_snapshot(copier, state, is_held=True) == (None, False)
+
+
+def test_device_mapping_voids_a_copy_and_fails_a_rehearsal(monkeypatch):
+    state = [create_array(0)]
+    assert write_tracking._DEVICE_MAPPING.search(b"7f00-7f01 rw-s 0 00:05 9    /dev/nvidiactl")
+    with create_rehearsed_copier(state) as copier:
+        monkeypatch.setattr(background_copy, "has_device_mapping", lambda: True)
+        assert take_snapshot(copier, state) == (WRITE_ERROR, True)
+    with create_rehearsed_copier(state) as copier:
+        assert take_snapshot(copier, state) == (None, False)
+
+
+def test_refused_system_call_leaves_the_direct_copy(monkeypatch):
+    state = [create_array(0)]
+    with create_rehearsed_copier(state) as copier:
+        monkeypatch.setattr(write_tracking, "_USERFAULTFD_NUMBERS", {})
+        assert take_snapshot(copier, state) == (None, False)
+
+
+def test_read_is_split_at_the_limits_of_the_system_call(monkeypatch):
+    monkeypatch.setattr(write_tracking, "_MAX_READ_BYTES", 5000)
+    source, destination = create_array(0, 20_000), np.zeros(20_000, np.uint8)
+    ranges = [*((offset, 1) for offset in range(2000)), (2000, 18_000)]
+    copies = [(get_address(destination) + o, get_address(source) + o, size) for o, size in ranges]
+    assert write_tracking.read_memory(copies)
+    assert np.array_equal(source, destination)
