@@ -29,6 +29,7 @@ from stepmark.transport.sockets import receive_message
 from stepmark.worker.agent_link import CLOSED, AgentLink
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import ProcessResources, Session
+from stepmark.worker.startup_watchdog import StartupWatchdog
 from stepmark.worker.user_code import describe_environment, load_function
 from stepmark.worker.worker import Worker, run_function
 
@@ -53,10 +54,11 @@ def main() -> None:
     # CPU time, because the first start competes with every other node of the machine.
     link.send(WorkerLoaded(environment, load_seconds=time.process_time()))
     gc.freeze()  # The collection after each rollback need not visit imported modules.
+    watchdog = StartupWatchdog()
     while (directive := link.wait_until(lambda d: d.generation)) is not CLOSED:
         resources.page.set_activity(directive.generation, "idle")
         link.send(GenerationEntered(directive.generation))
-        _run_generation(function, resources, directive.generation)
+        _run_generation(function, resources, watchdog, directive.generation)
         gc.collect()  # Frees the unwound state before the function allocates it again.
 
 
@@ -85,7 +87,10 @@ def _create_resources(connection: socket.socket) -> ProcessResources:
 
 
 def _run_generation(
-    function: Callable[[Worker], object], resources: ProcessResources, generation: int
+    function: Callable[[Worker], object],
+    resources: ProcessResources,
+    watchdog: StartupWatchdog,
+    generation: int,
 ) -> None:
     """Return once generation has ended."""
     link = resources.link
@@ -93,11 +98,14 @@ def _run_generation(
     if directive.generation > generation or directive.assignment is None:
         return
     session = Session(resources, generation, directive.assignment)
+    session.set_activity("starting")
+    watchdog.watch(session)
     try:
         run_function(function, session)
     except Rollback as rollback:
         traceback.clear_frames(rollback.__traceback__)  # A thread may still refer to one of them.
     except BaseException as error:
+        session.has_failed = True
         if isinstance(error, StepReplayError) or not session.is_fenced():
             link.send(_create_failure(session, error))
     else:

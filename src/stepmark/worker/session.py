@@ -47,6 +47,7 @@ class Session:
         self.assignment = assignment
         self.step = assignment.start_step or 0
         self.step_count = 0
+        self.has_failed = False
         self.schedule = CheckpointSchedule(resources.config.job.checkpoint_steps)
         self.cleanup = ExitStack()
         """What an integration releases, in the main thread, once the generation has ended."""

@@ -1,5 +1,6 @@
 """Imports the user's function, and fingerprints what its results depend on."""
 
+import functools
 import importlib
 import importlib.util
 import inspect
@@ -19,6 +20,10 @@ from stepmark.protocol.config import split_target
 
 SCRIPT_MODULE_NAME = "stepmark_job"
 _LIBRARIES = ("numpy", "scipy", "torch", "jax")
+_LIBRARY_DIRECTORIES = (
+    *(Path(sysconfig.get_path(name)).resolve() for name in ("stdlib", "purelib", "platlib")),
+    Path(__file__).resolve().parents[1],
+)
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
 
 
@@ -61,20 +66,37 @@ def describe_environment(target: str, args: tuple[str, ...], entry_file: Path) -
     }
 
 
+def is_job_module(target: str, module_name: str) -> bool:
+    """Whether an imported module is in the package that target names, or is not installed."""
+    location = split_target(target)[0]
+    if not location.endswith(".py"):
+        package = location.split(".")[: 2 if location.startswith("stepmark.") else 1]
+        if module_name.split(".")[: len(package)] == package:
+            return True
+    module = sys.modules.get(module_name)
+    return module_name == SCRIPT_MODULE_NAME or _find_uninstalled_source(module) is not None
+
+
+def _find_uninstalled_source(module: object) -> Path | None:
+    name = getattr(module, "__dict__", {}).get("__file__")
+    if not isinstance(name, str) or not name.endswith(".py") or "-packages/" in name:
+        return None
+    return _resolve_uninstalled_file(name)
+
+
+@functools.cache
+def _resolve_uninstalled_file(name: str) -> Path | None:
+    path = Path(name).resolve()
+    return None if any(map(path.is_relative_to, _LIBRARY_DIRECTORIES)) else path
+
+
 def _compute_code_digest(entry_file: Path) -> str:
     """Digest the entry file and every imported source file that is not an installed library."""
-    paths = sysconfig.get_paths()
-    libraries = [Path(paths[name]).resolve() for name in ("stdlib", "purelib", "platlib")]
-    libraries.append(Path(__file__).resolve().parents[1])
     roots = (entry_file.parent, Path.cwd())
     files = {entry_file}
     for module in list(sys.modules.values()):
-        name = getattr(module, "__dict__", {}).get("__file__")
-        if not isinstance(name, str) or not name.endswith(".py") or "-packages/" in name:
-            continue
-        path = Path(name).resolve()
-        is_installed = any(map(path.is_relative_to, libraries))
-        if any(map(path.is_relative_to, roots)) and not is_installed and path.is_file():
+        path = _find_uninstalled_source(module)
+        if path and any(map(path.is_relative_to, roots)) and path.is_file():
             files.add(path)
     digests = sorted(xxhash.xxh3_64_digest(path.read_bytes()) for path in files)
     return xxhash.xxh3_64_hexdigest(b"".join(digests))

@@ -8,6 +8,7 @@ from stepmark.errors import UsageError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.values import update_digest
 from stepmark.worker.boundary import FINISH, NOT_FINISH
+from stepmark.worker.interrupt_points import InterruptPoints
 from stepmark.worker.session import Session
 from stepmark.worker.step_loop import StepLoop
 
@@ -32,6 +33,7 @@ class Worker:
         self.args = list(session.resources.config.job.args)
         self._session = session
         self._loop: StepLoop[Any] | None = None
+        self._interrupt_points = InterruptPoints(session.resources.config.job.target or "")
 
     def steps(self, state: object, loader: BatchSource[BatchT]) -> Iterator[BatchT]:
         """Restore state in place from the newest checkpoint, and iterate over the batches.
@@ -51,7 +53,8 @@ class Worker:
                 )
             self._loop = loop = StepLoop(self._session, state, loader)
             loop.start()
-            return loop.iterate()
+            self._interrupt_points.state = state
+            return self._record_boundaries(loop.iterate())
 
     def all_reduce(self, value: ValueT) -> ValueT:
         """Return the sum over all ranks, added in an order that depends only on the ranks."""
@@ -97,6 +100,11 @@ class Worker:
                 raise UsageError("worker.finish() must be called by every rank in the same step")
             loop.snapshots.finish_called = True
 
+    def _record_boundaries(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:
+        for batch in batches:
+            self._interrupt_points.record_boundary()
+            yield batch
+
     def _get_loop_in_step(self, method: str) -> StepLoop[Any]:
         self._check_loop_not_abandoned()
         if self._loop is None or not self._loop.in_step:
@@ -128,9 +136,9 @@ def get_session(worker: Worker) -> Session:
 def run_function(function: Callable[[Worker], object], session: Session) -> None:
     """Call the user's function, and return once it has returned on every rank."""
     worker, interrupter = Worker(session), session.resources.interrupter
-    session.set_activity("starting")
     try:
-        interrupter.arm(session.is_fenced)
+        worker._interrupt_points.record_boundary()
+        interrupter.arm(session.is_fenced, worker._interrupt_points)
         interrupter.in_user_code = True
         interrupter.interrupt_if_fenced()
         try:
