@@ -73,7 +73,7 @@ def build_collection(kind: str, items: list[Any], detail: Any, target: Any) -> A
 def get_namedtuple_name(cls: Any) -> str:
     """Return the qualified name of a namedtuple class that a restore can find or recreate."""
     name = f"{cls.__module__}:{cls.__qualname__}"
-    if _find_class(name) is not cls:
+    if find_class(name) is not cls:
         generated = {*vars(_create_namedtuple("Generated", cls._fields))}
         added = {*vars(cls)} - generated - _ANNOTATION_ATTRIBUTES
         if added or cls.__bases__ != (tuple,):
@@ -100,13 +100,13 @@ def build_namedtuple(
 ) -> Any:
     if len(fields) != len(items):
         raise ValueError(f"namedtuple {name!r} has {len(fields)} fields and {len(items)} items")
-    cls = known_classes.get(name) or _find_class(name)
+    cls = known_classes.get(name) or find_class(name)
     if not (isinstance(cls, type) and getattr(cls, "_fields", None) == fields):
         cls = _create_namedtuple(name, fields)
     return tuple.__new__(cls, items)
 
 
-def _find_class(name: str) -> Any:
+def find_class(name: str) -> Any:
     """Look up a class in the modules that are already imported."""
     module_name, _, qualified_name = name.partition(":")
     found: Any = sys.modules.get(module_name)

@@ -19,9 +19,10 @@ def compute_state_digests(state: object) -> dict[str, int]:
     """Return a 64-bit digest of the type, shape and contents of each leaf of `state`.
 
     Addresses and memory order do not affect a digest. The global generators are left out, because
-    they differ between two runs of a job that never uses them.
+    they differ between two runs of a job that never uses them. So are the plain attributes of
+    modules and optimizers, which may hold caches and times.
     """
-    graph = Graph()
+    graph = Graph(include_attributes=False)
     digests: dict[str, int] = {}
     node_digests: dict[int, int] = {}
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state import containers
+from stepmark.state import containers, foreign
 from stepmark.state.dtypes import UnsupportedValueError, encode_dtype
 from stepmark.state.format import Array, Composite, Node, Value
 from stepmark.state.generators import GENERATORS, split_generator
@@ -28,10 +28,13 @@ class Graph:
     """The nodes of one or more values, with the live object of each node.
 
     With `is_target`, the values are about to be overwritten, so unsupported ones are skipped.
-    Without `open_objects`, `state_dict` is called only on modules and optimizers.
+    Without `open_objects`, `state_dict` is called only on modules and optimizers. Without
+    `include_attributes`, the plain attributes of those are left out.
     """
 
-    def __init__(self, *, is_target: bool = False, open_objects: bool = True) -> None:
+    def __init__(
+        self, *, is_target: bool = False, open_objects: bool = True, include_attributes: bool = True
+    ) -> None:
         self.nodes: list[Node] = []
         # Also keeps temporary objects alive, so that their ids stay unique.
         self.objects: list[Any] = []
@@ -39,17 +42,28 @@ class Graph:
         self.addresses: dict[int, int] = {}
         # The reference to each mutable object, by id.
         self.references: dict[int, tuple[int]] = {}
-        self.namedtuple_classes: dict[str, type] = {}
+        # The "reference" node of each object that has one, by id.
+        self.foreign_references: dict[int, tuple[int]] = {}
+        # The namedtuple and enumeration classes, by qualified name.
+        self.classes: dict[str, type] = {}
+        # The id of the value of each attribute and buffer of a module or optimizer.
+        self.field_ids: list[int] = []
+        self._include_attributes = include_attributes
+        # While attributes are added: the ids of their owners, and the packages of those classes.
+        self._owner_ids: set[int] = set()
+        self._owner_packages: set[str] = set()
         self._is_target = is_target
         self._open_objects = open_objects
         self._skipped: list[object] = []
         self._viewed_bytearrays: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
+        self._attributes: Any = None
         self._tensor_kinds: dict[Any, str] = {}
         if "torch" in sys.modules:
-            from stepmark.state import modules, tensors
+            from stepmark.state import attributes, modules, tensors
 
+            self._attributes = attributes
             self._tensors, self._modules, self._tensor_kinds = tensors, modules, tensors.ARRAY_KINDS
 
     def add_root(self, name: str, value: object) -> Value:
@@ -78,6 +92,9 @@ class Graph:
             try:
                 added.append(self._add_object(value))
             except UnsupportedValueError as error:
+                if self._owner_ids:
+                    added.append(self._add_foreign_value(value))
+                    continue
                 if not self._is_target:
                     error.keys.append(key)
                     raise
@@ -97,17 +114,21 @@ class Graph:
         self.references[identity] = _IN_PROGRESS
         value_type = type(value)
         node: Node | None = None
-        if value_type is np.ndarray:
-            node = self._describe_array(value)
-            address = get_address(value)
-        elif kind := self._tensor_kinds.get(value_type):
-            node = self._tensors.describe_tensor(kind, value)
-            if node is not None:
-                address = value.data_ptr()
-                if (grad := value.grad) is not None:
-                    node.grad = self._add_value(grad)
-        if node is None:
-            node = self._describe_object(value)
+        try:
+            if value_type is np.ndarray:
+                node = self._describe_array(value)
+                address = get_address(value)
+            elif kind := self._tensor_kinds.get(value_type):
+                node = self._tensors.describe_tensor(kind, value)
+                if node is not None:
+                    address = value.data_ptr()
+                    if (grad := value.grad) is not None:
+                        node.grad = self._add_value(grad)
+            if node is None:
+                node = self._describe_object(value)
+        except UnsupportedValueError:
+            del self.references[identity]
+            raise
         reference = (len(self.nodes),)
         if type(node) is Array:
             self.addresses[reference[0]] = address
@@ -120,6 +141,35 @@ class Graph:
         self.nodes.append(node)
         self.objects.append(value)
         return reference
+
+    def _add_foreign_value(self, value: Any) -> Value:
+        """Add an attribute value of an unsupported type, or one that closes a cycle."""
+        identity = id(value)
+        if (detached := self._attributes.detach_activation(value)) is not None:
+            return self._add_value(detached)
+        if reference := self.foreign_references.get(identity):
+            return reference
+        kind, type_name = foreign.classify_value(value, self._owner_packages)
+        if identity in self.references or self._is_never_opened(value):
+            kind = "reference"
+        node = Composite(kind, [], [], self._add_value(type_name))
+        if kind == "instance":
+            self.references[identity] = _IN_PROGRESS
+            fields = foreign.get_fields(value)
+            node.keys = self._add_values(fields, fields)
+            node.items = self._add_values(fields.values(), fields)
+            self.references[identity] = (len(self.nodes),)
+        elif kind == "enum":
+            self.classes[type_name] = type(value)
+            node.items = [self._add_value(value.name)]
+        elif kind == "reference":
+            self.foreign_references[identity] = (len(self.nodes),)
+        self.nodes.append(node)
+        self.objects.append(value)
+        return (len(self.nodes) - 1,)
+
+    def _is_never_opened(self, value: Any) -> bool:
+        return id(value) in self._owner_ids or self._attributes.is_input_source(value)
 
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
@@ -151,6 +201,10 @@ class Graph:
             if kind in GENERATORS:
                 return self._describe_parts(kind, split_generator(kind, value))
             return self._describe_container(kind, value)
+        if value_type is foreign.UnsavedValue:
+            raise UnsupportedValueError(f"it is {value!r}")
+        if self._owner_ids and self._is_never_opened(value):
+            raise UnsupportedValueError("it is saved elsewhere")
         if value_type is bytearray:
             self._check_bytearray(value)
             return self._describe_parts("bytearray", [bytes(value)])
@@ -187,7 +241,7 @@ class Graph:
             raise UnsupportedValueError("the namedtuple has instance attributes")
         cls: Any = type(value)
         name = containers.get_namedtuple_name(cls)
-        self.namedtuple_classes[name] = cls
+        self.classes[name] = cls
         items = self._add_values(value, range(len(value)))
         fields = self._add_values(value._fields, value._fields)
         return Composite("namedtuple", items, fields, self._add_value(name))
@@ -196,9 +250,25 @@ class Graph:
         class_name = type(value).__qualname__
         if not callable(value.state_dict) or not hasattr(value, "load_state_dict"):
             raise UnsupportedValueError(f"{class_name} has state_dict but no load_state_dict")
-        parts = self._modules.split_object(value) if self._modules else None
+        parts: Any = self._modules.split_object(value) if self._modules else None
         if parts is None:
             parts = "object", [value.state_dict() if self._open_objects else None]
         node = self._describe_parts(*parts)
         node.detail = class_name
+        if node.kind != "object" and self._include_attributes:
+            if node.kind == "module":
+                self.field_ids += map(id, parts[1][1]["buffers"].values())
+            node.items += self._add_attributes(value)
         return node
+
+    def _add_attributes(self, root: Any) -> list[Value]:
+        owners = self._attributes.list_owners(root)
+        parts = self._attributes.split_attributes(root, owners)
+        self.field_ids += map(id, parts[0].values())
+        outer = self._owner_ids, self._owner_packages
+        classes = set(map(type, owners.values()))
+        self._owner_ids = outer[0].union(map(id, owners.values()))
+        self._owner_packages = outer[1].union(map(foreign.get_package, classes)) - {"torch"}
+        added = self._add_values(parts, [None] * len(parts))
+        self._owner_ids, self._owner_packages = outer
+        return added

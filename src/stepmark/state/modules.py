@@ -1,10 +1,9 @@
 """What PyTorch modules and optimizers leave out of `state_dict`. This module imports torch."""
 
+import copy
 from typing import Any
 
 import torch
-
-_SCALAR_TYPES = frozenset({bool, int, float, str})
 
 
 def split_object(value: Any) -> tuple[str, list[Any]] | None:
@@ -23,7 +22,6 @@ def _split_module(module: torch.nn.Module) -> list[Any]:
         "parameters": {},
         "buffers": {},
         "non_persistent_buffers": {},
-        "attributes": {},
     }
     for name, submodule in module.named_modules():
         prefix = f"{name}." if name else ""
@@ -32,10 +30,6 @@ def _split_module(module: torch.nn.Module) -> list[Any]:
             runtime["parameters"][prefix + key] = parameter
         for key, buffer in submodule._buffers.items():
             runtime["buffers"][prefix + key] = buffer
-        # Private attributes, such as those of DistributedDataParallel, describe this process.
-        for key, value in vars(submodule).items():
-            if type(value) in _SCALAR_TYPES and key[:1] != "_" and key != "training":
-                runtime["attributes"][prefix + key] = value
         if submodule._non_persistent_buffers_set:
             runtime["non_persistent_buffers"][name] = set(submodule._non_persistent_buffers_set)
     # An override of state_dict may not accept keep_vars. Its tensors become views of the same data.
@@ -61,6 +55,7 @@ def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any
         for qualified_name, tensor in runtime[field].items():
             name, _, key = qualified_name.rpartition(".")
             getattr(submodules[name], f"_{field}")[key] = tensor
+    # Snapshots without an attribute table have the public scalar attributes here.
     for qualified_name, value in runtime.get("attributes", {}).items():
         name, _, key = qualified_name.rpartition(".")
         vars(submodules[name])[key] = value
@@ -70,7 +65,9 @@ def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any
     if any(
         value is None or tensors.get(key) is not value for key, value in state_dict.items()
     ) or any(map(_has_custom_load, submodules.values())):
-        module.load_state_dict(state_dict)
+        # Extra state may be an attribute's own container, which set_extra_state may clear first.
+        shared = {id(value): value for value in state_dict.values() if torch.is_tensor(value)}
+        module.load_state_dict(copy.deepcopy(state_dict, shared))
 
 
 def _has_custom_load(module: torch.nn.Module) -> bool:
@@ -101,4 +98,8 @@ def load_optimizer(
         for index, parameter in zip(saved["params"], group["params"], strict=True):
             if index in state_dict["state"]:
                 optimizer.state[parameter] = state_dict["state"][index]
-    optimizer.param_groups = groups
+    # A wrapper, such as Lookahead, has just passed the replaced list to its inner optimizer.
+    loaded_groups = optimizer.param_groups
+    for holder in (optimizer, *vars(optimizer).values()):
+        if issubclass(type(holder), torch.optim.Optimizer) and holder.param_groups is loaded_groups:
+            holder.param_groups = groups

@@ -1,16 +1,14 @@
 """Decides which existing object each saved node is restored into."""
 
 import functools
-import sys
-import weakref
-from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
 from stepmark.errors import UsageError
-from stepmark.state.containers import COLLECTIONS, CUSTOM_FACTORY, MAPPINGS
-from stepmark.state.digests import compute_state_digests
-from stepmark.state.format import Array, Composite, Node, Structure, Value
+from stepmark.state.constants import ConstantTracker, create_reference
+from stepmark.state.containers import CUSTOM_FACTORY
+from stepmark.state.foreign import FOREIGN_KINDS
+from stepmark.state.format import Composite, Node, Structure, Value
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
 from stepmark.state.paths import index_paths
 
@@ -31,6 +29,7 @@ class Target:
             path: index
             for path, index in paths.items()
             if id(graph.objects[index]) in graph.references
+            or graph.nodes[index].kind == "reference"
         }
 
 
@@ -46,17 +45,19 @@ class Origins:
         target = Target(state)
         self._entries: dict[int, tuple[str, Callable[[], object]]] = {}
         self._signatures: dict[str, tuple[int, object]] = {}
-        self._arrays: dict[str, tuple[weakref.ref[Any], dict[str, int]]] = {}
+        self._foreign_objects: dict[int, tuple[str, object]] = {}
+        self._constants = ConstantTracker(target.graph, target.paths)
         for path, index in target.paths.items():
             value, node = target.graph.objects[index], target.graph.nodes[index]
-            self._entries.setdefault(id(value), (path, _create_reference(value)))
-            if type(node) is Array and node.kind != "parameter":
-                self._arrays[path] = (weakref.ref(value), compute_state_digests([value]))
-            elif requires_target(node):
-                self._signatures[path] = (index, _get_signature(node))
+            if node.kind == "reference":
+                self._foreign_objects.setdefault(id(value), (path, value))
+                continue
+            self._entries.setdefault(id(value), (path, create_reference(value)))
+            if requires_target(node):
+                self._signatures[path] = (index, _get_signature(target.graph.nodes, index))
 
     def find_paths(self, graph: Graph, root: Value) -> dict[int, str]:
-        """Return the initial key path of each node of `graph` that has one."""
+        """Return the initial key path of each node that has one. Marks new objects "unsaved"."""
         paths = {}
         for identity, (path, get_object) in list(self._entries.items()):
             reference = graph.references.get(identity)
@@ -64,6 +65,11 @@ class Origins:
                 paths[reference[0]] = path
             else:
                 del self._entries[identity]
+        for identity, (index,) in graph.foreign_references.items():
+            if identity in self._foreign_objects:
+                paths[index] = self._foreign_objects[identity][0]
+            else:
+                graph.nodes[index].kind = "unsaved"
         required = [index for index, node in enumerate(graph.nodes) if requires_target(node)]
         if any(index not in paths for index in required):
             matches = _match_nodes(
@@ -73,39 +79,8 @@ class Origins:
         return paths
 
     def find_constant_paths(self, graph: Graph, root: Value) -> list[str]:
-        """Return the rebound keys whose initial array is unchanged and may still be read.
-
-        A key is left out if a variable refers to its current array too. That variable may have
-        started as the initial array, and then gets the restored values only through it.
-        """
-        rebound = [
-            path
-            for path, (get_array, digests) in self._arrays.items()
-            if get_array() is not None
-            and id(get_array()) not in graph.references
-            and compute_state_digests([get_array()]) == digests
-        ]
-        if not rebound:
-            return []
-        paths = index_paths(graph.nodes, root)
-        container_counts = Counter(
-            item
-            for node in graph.nodes
-            if type(node) is Composite and (node.kind in MAPPINGS or node.kind in COLLECTIONS)
-            for item in node.items
-        )
-        # The other two references are graph.objects and the argument of getrefcount.
-        return [
-            path
-            for path in rebound
-            if path not in paths
-            or sys.getrefcount(graph.objects[paths[path]]) == container_counts[paths[path],] + 2
-        ]
-
-
-def _create_reference(value: object) -> Callable[[], object]:
-    """Refer weakly where the type allows it, so that a rebound array is freed."""
-    return weakref.ref(value) if type(value).__weakrefoffset__ else lambda: value
+        """Call after `find_paths`, which releases the objects that have left the state."""
+        return self._constants.find_paths(graph, root)
 
 
 def requires_target(node: Node) -> bool:
@@ -116,24 +91,36 @@ def requires_target(node: Node) -> bool:
     )
 
 
-def _get_signature(node: Node) -> object:
-    if isinstance(node, Composite) and requires_target(node):
-        return node.kind, node.detail
+def _get_signature(nodes: list[Node], index: int) -> object:
+    node = nodes[index]
+    if type(node) is Composite and (requires_target(node) or node.kind in FOREIGN_KINDS):
+        return node.kind, nodes[node.detail[0]] if type(node.detail) is tuple else node.detail
     return node.kind
 
 
 def match_target(structure: Structure, target: Target) -> dict[int, int]:
     """Map saved node indexes to target node indexes, one to one."""
+    constants = _find_constants(structure, target) if structure.constant_paths else set()
     signatures = {
-        path: (index, _get_signature(target.graph.nodes[index]))
+        path: (index, _get_signature(target.graph.nodes, index))
         for path, index in target.paths.items()
+        if index not in constants
     }
-    for path in structure.constant_paths:
-        signatures.pop(path, None)
     paths = index_paths(structure.nodes, structure.state, open_objects=target.open_objects)
     matches = _match_nodes(structure.nodes, paths, structure.origins, signatures)
     check_required_targets(structure.nodes, structure.state, matches)
     return matches
+
+
+def _find_constants(structure: Structure, target: Target) -> set[int]:
+    """Return the target nodes at or below a constant path that are no longer in the state."""
+    constant_paths = set(structure.constant_paths)
+    prefixes = tuple(path + separator for path in constant_paths for separator in "/[")
+    return {
+        index
+        for path, index in target.paths.items()
+        if path in constant_paths or path.startswith(prefixes)
+    } - {target.paths.get(path) for path in structure.origins.values()}
 
 
 def _match_nodes(
@@ -143,14 +130,18 @@ def _match_nodes(
     signatures: dict[str, tuple[int, object]],
 ) -> dict[int, int]:
     """Pair nodes with the object at the same key path. Origins break ties and follow moves."""
-    candidates = [(index, signatures[path]) for path, index in paths.items() if path in signatures]
+    candidates = [
+        (index, signatures[path])
+        for path, index in paths.items()
+        if path in signatures and not (nodes[index].kind == "reference" and index in origins)
+    ]
     original = {index: signatures[path] for index, path in origins.items() if path in signatures}
     confirmed = [pair for pair in candidates if original.get(pair[0]) == pair[1]]
     matches: dict[int, int] = {}
     claimed: set[int] = set()
     for index, (target_index, signature) in (*confirmed, *candidates, *original.items()):
         available = index not in matches and target_index not in claimed
-        if available and _get_signature(nodes[index]) == signature:
+        if available and _get_signature(nodes, index) == signature:
             matches[index] = target_index
             claimed.add(target_index)
     return matches

@@ -11,6 +11,7 @@ from stepmark.state.scalars import decode_scalar
 _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
 # Shared containers can have exponentially many paths. Only the first few are followed.
 _MAX_VISITS = 16
+_ATTRIBUTES = "<attributes>"
 
 
 def join_path(path: str, key: object) -> str:
@@ -28,7 +29,8 @@ def list_children(
             yield f"{path}<grad>", node.grad
     elif isinstance(node, Composite):
         if node.kind in STATE_DICT_KINDS:
-            yield from zip((path, f"{path}<runtime>"), node.items, strict=False)
+            paths = (path, f"{path}<runtime>", f"{path}{_ATTRIBUTES}")
+            yield from zip(paths, node.items, strict=False)
             return
         for key, item in zip(node.keys or range(len(node.items)), node.items, strict=False):
             if include_inline or type(item) is tuple:
@@ -50,9 +52,9 @@ def _decode_key(nodes: list[Node], key: Value) -> Any:
 def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -> dict[str, int]:
     """Map each key path at which a restore may write into an existing object to its node index.
 
-    Inside modules and optimizers only tensors qualify. Other state_dict objects are skipped unless
-    `open_objects` is set: load_state_dict must not receive the object's own arrays and containers,
-    which it may clear before it reads them.
+    Inside modules and optimizers only tensors and plain attributes qualify. Other state_dict
+    objects are skipped unless `open_objects` is set: load_state_dict must not receive the object's
+    own arrays and containers, which it may clear before it reads them.
     """
     paths: dict[str, int] = {}
     visit_counts = [0] * len(nodes)
@@ -68,7 +70,8 @@ def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -
             tensors_only = tensors_only or node.kind in ("module", "optimizer")
             for child_path, child in list_children(nodes, node, path, include_inline=False):
                 if type(child) is tuple:
-                    visit_node(child_path, child[0], tensors_only)
+                    is_attributes = tensors_only and child_path.endswith(_ATTRIBUTES)
+                    visit_node(child_path, child[0], tensors_only and not is_attributes)
 
     if isinstance(root, tuple):
         visit_node("", root[0], False)

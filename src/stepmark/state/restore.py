@@ -1,6 +1,7 @@
 """Rebuilds objects from a snapshot, in place or as plain data."""
 
 import contextlib
+import functools
 import struct
 from collections.abc import Iterator
 from typing import Any
@@ -8,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import CorruptionError, MismatchError
-from stepmark.state import containers
+from stepmark.state import containers, foreign
 from stepmark.state.capture import group_regions
 from stepmark.state.collector import suspend_garbage_collection
 from stepmark.state.format import Array, Composite, Node, Structure, Value, decode_structure
@@ -138,6 +139,12 @@ class _Builder:
         self._matches = matches
         self._objects: list[Any] = []
 
+    @functools.cached_property
+    def _paths(self) -> dict[int, str]:
+        """The first key path of each node."""
+        paths = index_paths(self._structure.nodes, self._structure.state)
+        return {index: path for path, index in reversed(paths.items())}
+
     def get_object(self, value: Value) -> Any:
         return self._objects[value[0]] if isinstance(value, tuple) else value
 
@@ -179,8 +186,15 @@ class _Builder:
         if kind in STATE_DICT_KINDS:
             return items[0] if target is None else self._load_object(index, kind, items, target)
         if kind == "namedtuple":
-            classes = self._target.namedtuple_classes
-            return containers.build_namedtuple(detail, tuple(keys), items, classes)
+            return containers.build_namedtuple(detail, tuple(keys), items, self._target.classes)
+        if kind in foreign.FOREIGN_KINDS:
+            if kind == "enum":
+                target = foreign.find_enum_member(detail, items[0], self._target.classes)
+            elif kind == "instance" and target is not None:
+                foreign.set_fields(target, dict(zip(keys, items, strict=True)))
+            if target is None:
+                return foreign.UnsavedValue(self._paths.get(index, ""), detail)
+            return target
         if kind == "bytes":
             return b"".join(items)
         if kind == "bytearray":
@@ -202,15 +216,16 @@ class _Builder:
     def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
         try:
             if kind != "object":
-                from stepmark.state import modules
+                from stepmark.state import attributes, modules
 
                 load = modules.load_module if kind == "module" else modules.load_optimizer
-                load(target, *items)
+                load(target, *items[:2])
+                if len(items) > 2:
+                    attributes.load_attributes(target, *items[2:])
             elif self._load_objects:
                 target.load_state_dict(items[0])
         except Exception as error:
-            paths = index_paths(self._structure.nodes, self._structure.state)
-            path = next((path for path, found in paths.items() if found == index), "")
+            path = self._paths.get(index, "")
             raise MismatchError(
                 f"cannot load state key {path!r} into {type(target).__name__}: {error!r}"
             ) from error

@@ -1,8 +1,14 @@
-"""A restore of a rebound key leaves the initial array alone, unless a variable needs it."""
+"""A restore of a rebound key leaves the initial array alone, unless a variable needs it.
+
+A loop that needs both is refused.
+"""
+
+import weakref
 
 import numpy as np
 import pytest
 
+from stepmark.errors import UsageError
 from stepmark.state import Origins, compute_state_digests, restore_state
 from tests.unit.state.helpers import take_snapshot
 
@@ -19,12 +25,12 @@ def create_job_with_constant(library):
 
 
 def create_job_with_variable(library):
-    initial = current = library.ones(3)
-    state = {"w": initial}
+    current = library.ones(3)
+    state = {"w": current}
 
     def run_step():
         nonlocal current
-        state["w"] = current = current + len(initial)
+        state["w"] = current = current + 3
         return current.tolist()
 
     return state, run_step
@@ -59,3 +65,103 @@ def test_job_that_resumes_after_each_step_gives_the_same_values(create_job, libr
         compute_state_digests(state)  # As under `stepmark check`.
         snapshot = take_snapshot(state, origins=origins)
     assert np.array_equal(actual, expected)
+
+
+def iterate_steps(state, snapshots, step_count=4):
+    """Restore from the last of snapshots, then run one step and append its snapshot."""
+    origins = Origins(state)
+    if snapshots:
+        restore_state(state, snapshots[-1], 1)
+    for _ in range(step_count if snapshots is None else 1):
+        yield
+        snapshot = take_snapshot(state, origins=origins)
+        if snapshots is not None:
+            snapshots.append(snapshot)
+
+
+def add_through_temporary_variable(library, snapshots):
+    initial = library.ones(3)
+    state = {"w": initial}
+    for _ in iterate_steps(state, snapshots):
+        updated = state["w"] + initial
+        state["w"] = updated
+    return state["w"]
+
+
+def keep_previous_value(library, snapshots):
+    current = library.ones(3)
+    state = {"w": current}
+    for _ in iterate_steps(state, snapshots):
+        previous = current
+        state["w"] = current = previous * 2
+    return current
+
+
+def rebind_container(library, snapshots):
+    initial = {"w": library.ones(3)}
+    state = {"layer": initial}
+    for _ in iterate_steps(state, snapshots):
+        state["layer"] = {"w": state["layer"]["w"] + initial["w"]}
+    return state["layer"]["w"]
+
+
+def follow_container(library, snapshots):
+    layer = [library.ones(3)]
+    state = {"layer": layer}
+    for _ in iterate_steps(state, snapshots):
+        state["layer"] = layer = [layer[0] * 2]
+    return layer[0]
+
+
+def rebind_buffer(_library, snapshots):
+    torch = pytest.importorskip("torch")
+    initial, module = torch.ones(3), torch.nn.Module()
+    module.register_buffer("total", initial)
+    module.hidden = initial
+    for _ in iterate_steps([module], snapshots):
+        module.total = module.total + initial
+        module.hidden = module.hidden + module.total
+    return module.hidden
+
+
+@pytest.mark.parametrize("library_name", ["numpy", "torch"])
+@pytest.mark.parametrize(
+    "run_loop",
+    [
+        add_through_temporary_variable,
+        keep_previous_value,
+        rebind_container,
+        follow_container,
+        rebind_buffer,
+    ],
+)
+def test_loop_with_local_variables_resumes_after_each_step(run_loop, library_name):
+    library, snapshots = pytest.importorskip(library_name), []
+    results = [run_loop(library, snapshots).tolist() for _ in range(4)]
+    assert results[-1] == run_loop(library, None).tolist()
+
+
+@pytest.mark.parametrize("library_name", ["numpy", "torch"])
+def test_loop_with_constant_and_variable_is_refused(library_name):
+    initial = current = pytest.importorskip(library_name).ones(3)
+    state = {"w": initial}
+    message = "'w' was rebound, and variable 'current' .* while variable 'initial'"
+    with pytest.raises(UsageError, match=message):
+        for _ in iterate_steps(state, None):
+            state["w"] = current = current + initial
+
+
+def test_constant_and_variable_in_other_objects_are_refused():
+    holder = dict.fromkeys(["initial", "current"], np.ones(3))
+    state = {"w": holder["initial"]}
+    with pytest.raises(UsageError, match="'w' was rebound, and an object outside the state"):
+        for _ in iterate_steps(state, None):
+            state["w"] = holder["current"] = holder["current"] + holder["initial"]
+
+
+def test_reading_the_variables_keeps_no_array_alive():
+    current = np.ones(3)
+    state, get_initial = {"w": current}, weakref.ref(current)
+    for _ in iterate_steps(state, None):
+        state["w"] = current = current + 1
+        assert get_initial() is None

@@ -1,0 +1,150 @@
+"""The plain attributes of modules, their parameters and optimizers. This module imports torch."""
+
+import dis
+import functools
+import inspect
+import weakref
+from typing import Any
+
+import torch
+
+from stepmark.state.foreign import UnsavedValue, get_package
+
+_MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
+_OPTIMIZER_FIELDS = frozenset({"state", "param_groups", "defaults"})
+# The attribute names and hook counts of each module or optimizer when it was first seen.
+_initial_layouts: weakref.WeakKeyDictionary[Any, tuple[frozenset[str], dict[str, int]]] = (
+    weakref.WeakKeyDictionary()
+)
+
+
+def list_owners(root: Any) -> dict[str, Any]:
+    """Return the objects that have attributes, by the prefix of their qualified names."""
+    if not isinstance(root, torch.nn.Module):
+        return {"": root}
+    owners = {}
+    for name, module in root.named_modules():
+        prefix = f"{name}." if name else ""
+        owners[prefix] = module
+        for key, parameter in module._parameters.items():
+            if parameter is not None:
+                owners[f"{prefix}{key}."] = parameter
+    return owners
+
+
+def split_attributes(root: Any, owners: dict[str, Any]) -> list[Any]:
+    """Return the values by qualified name, the deleted names, and any changed hook counts."""
+    values, hook_counts = _read_attributes(owners), _count_hooks(owners)
+    if root not in _initial_layouts:
+        _initial_layouts[root] = frozenset(values), hook_counts
+    initial_names, initial_hook_counts = _initial_layouts[root]
+    deleted_names = tuple(sorted(initial_names.difference(values)))
+    return [values, deleted_names, None if hook_counts == initial_hook_counts else hook_counts]
+
+
+def load_attributes(
+    root: Any, values: dict[str, Any], deleted_names: tuple[str, ...], hook_counts: Any
+) -> None:
+    owners = list_owners(root)
+    if hook_counts is not None and (changes := hook_counts.items() ^ _count_hooks(owners).items()):
+        names = sorted({prefix.removesuffix(".") for prefix, _ in changes})
+        raise ValueError(
+            f"hooks of submodules {names} were added or removed after the first step, which a "
+            "checkpoint cannot save; register them before the loop"
+        )
+    # An initial attribute that the snapshot never had comes from changed code, and stays.
+    added_names = _read_attributes(owners).keys() - values.keys() - _initial_layouts[root][0]
+    for name in (*added_names, *deleted_names):
+        owner, key = _find_owner(owners, name)
+        vars(owner).pop(key, None)
+    for name, value in values.items():
+        owner, key = _find_owner(owners, name)
+        if type(value) is not UnsavedValue or not _has_extra_state(owner):
+            vars(owner)[key] = value
+
+
+def _find_owner(owners: dict[str, Any], qualified_name: str) -> tuple[Any, str]:
+    end = len(qualified_name)
+    while qualified_name[:end] not in owners or end == len(qualified_name):
+        end = qualified_name.rfind(".", 0, end - 1) + 1
+    return owners[qualified_name[:end]], qualified_name[end:]
+
+
+def _has_extra_state(owner: object) -> bool:
+    default = torch.nn.Module.get_extra_state
+    return getattr(type(owner), "get_extra_state", default) is not default
+
+
+def _read_attributes(owners: dict[str, Any]) -> dict[str, Any]:
+    values = {}
+    for prefix, owner in owners.items():
+        if fields := owner.__dict__:
+            cls: Any = type(owner)
+            excluded = _get_excluded_names(cls)
+            for key, value in fields.items():
+                if key not in excluded and not (key[:1] == "_" and _is_internal(cls, key)):
+                    values[prefix + key] = value
+    return values
+
+
+def _count_hooks(owners: dict[str, Any]) -> dict[str, int]:
+    return {
+        prefix: count
+        for prefix, owner in owners.items()
+        if "_forward_hooks" in owner.__dict__
+        and (
+            count := len(owner._forward_hooks)
+            + len(owner._forward_pre_hooks)
+            + len(owner._backward_hooks)
+            + len(owner._backward_pre_hooks)
+        )
+    }
+
+
+@functools.lru_cache(maxsize=1024)
+def _get_excluded_names(cls: type) -> frozenset[str]:
+    if issubclass(cls, torch.optim.Optimizer):
+        return _OPTIMIZER_FIELDS
+    return _MODULE_FIELDS if issubclass(cls, torch.nn.Module) else frozenset()
+
+
+@functools.lru_cache(maxsize=4096)
+def _is_internal(cls: type, private_name: str) -> bool:
+    """Whether PyTorch's own methods assign the attribute.
+
+    Those of DistributedDataParallel, RNNs and compiled modules describe this process. Those of
+    ParameterList and ParameterDict describe their contents, and are saved.
+    """
+    return private_name.startswith("_torchdynamo") or any(
+        private_name in _list_assigned_names(base)
+        for base in cls.__mro__
+        if get_package(base) == "torch" and base.__module__ != "torch.nn.modules.container"
+    )
+
+
+@functools.cache
+def _list_assigned_names(cls: type) -> frozenset[str]:
+    methods = (inspect.unwrap(value) for value in vars(cls).values() if inspect.isfunction(value))
+    return frozenset(
+        instruction.argval
+        for method in methods
+        if inspect.isfunction(method)
+        for instruction in dis.get_instructions(method)
+        if instruction.opname == "STORE_ATTR"
+    )
+
+
+def detach_activation(value: Any) -> torch.Tensor | None:
+    """Return the data of a tensor that an autograd graph computed, or None for any other value.
+
+    A view of a parameter must stay in its graph, and its data is that of the parameter.
+    """
+    if type(value) is not torch.Tensor or value.is_leaf:
+        return None
+    base = value._base
+    return None if base is not None and base.is_leaf and base.requires_grad else value.detach()
+
+
+def is_input_source(value: Any) -> bool:
+    """Whether `value` is a dataset or loader, which may be large and belongs to the cursor."""
+    return issubclass(type(value), torch.utils.data.Dataset | torch.utils.data.DataLoader)
