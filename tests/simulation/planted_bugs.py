@@ -5,6 +5,7 @@ from contextlib import AbstractContextManager, contextmanager
 from unittest.mock import patch
 
 from stepmark.coordinator.attempt import CheckpointAttempt
+from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.proposer import Phase, Proposer
@@ -31,12 +32,13 @@ def plant_missing_part() -> Iterator[None]:
         is_prepared = reports[-1].upload and reports[-1].upload.prepared
         original(attempt, now, reports if is_prepared else reports[:-1] or reports)
 
-    def add_checkpoint(original, attempt, record, reports, *args):
-        return original(attempt, record, reports[: len(attempt.uploads)], *args)
+    def update_record(original, checkpoints, now, record, reports, storage):
+        count = len(checkpoints.attempt.uploads) if checkpoints.attempt else None
+        return original(checkpoints, now, record, reports[:count], storage)
 
     with (
         _wrap_method(CheckpointAttempt, "_collect_uploads", collect_uploads),
-        _wrap_method(CheckpointAttempt, "add_checkpoint", add_checkpoint),
+        _wrap_method(Checkpoints, "update_record", update_record),
     ):
         yield
 

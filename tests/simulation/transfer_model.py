@@ -155,7 +155,9 @@ class Transfers:
         directive, replies = self._agent.machine.directive, []
         for fragment, node_id in stored.list_fragments():
             if node := self._connect(self._holders[node_id]):
-                replies.append(node.read_fragment(directive.job_id, directive.generation, fragment))
+                replies.append(
+                    node.read_fragment(directive.job_id, directive.read_generation, fragment)
+                )
         contents = [reply for reply in replies if isinstance(reply, bytes)]
         if len(contents) >= stored.data_count:
             return contents[0]

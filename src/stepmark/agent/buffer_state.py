@@ -81,11 +81,15 @@ class BufferState:
             self.free_index = 1 - self.free_index
         return [Cancel("upload")] if self.running_upload else []
 
-    def reconcile_restore(self, restore: Restore | None, may_download: bool) -> list[AgentAction]:
+    def reconcile_restore(self, directive: AgentDirective, may_download: bool) -> list[AgentAction]:
+        restore = directive.restore
         if restore and self.restored and self._restored_digest != restore.part.digest:
             self.restored = None  # A preloaded part of another rank or checkpoint.
         if running := self.running_restore:
-            is_current = restore and restore.part == running.restore.part
+            # Until the ranks are assigned, a preload is likely to be needed.
+            is_current = (
+                restore.part == running.restore.part if restore else not directive.has_group
+            )
             return [] if is_current else [Cancel("restore")]
         if restore is None or self.restored or restore == self._damaged:
             return []

@@ -138,7 +138,7 @@ class AgentMachine:
         may_download = not self._worker.is_unwinding(directive.generation)
         return [
             *self.buffers.reconcile_upload(directive),
-            *self.buffers.reconcile_restore(directive.restore, may_download),
+            *self.buffers.reconcile_restore(directive, may_download),
             *self._reconcile_rewrite(),
             *self._reconcile_worker(now),
             *self._publish_report(now),
@@ -201,7 +201,9 @@ class AgentMachine:
         """Report at each tick, and at once when something changes that a coordinator acts on."""
         directive, buffers = self.directive, self.buffers
         ready = self._worker.ready and not self._worker.killed
-        changes = (ready, self._load_error, self._failure, buffers.upload, self._rewrite_result)
+        preload = None if directive.assignment else buffers.running_restore
+        results = (buffers.upload, self._rewrite_result)
+        changes = (ready, self._load_error, self._failure, preload, *results)
         if changes == self._published:
             return []
         self._published = changes

@@ -21,6 +21,7 @@ from stepmark.agent.actions import (
     StartUpload,
 )
 from stepmark.agent.machine import AgentMachine
+from stepmark.agent.memory_reserve import MemoryReserve
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_process import WorkerProcess
@@ -50,6 +51,7 @@ class AgentNode:
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
         self._running: dict[str, Transfer] = {}
+        self._reserve = MemoryReserve(config.job.background_niceness)
         self._pacer = UploadPacer(config.job)
         self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
             tasks,
@@ -87,7 +89,7 @@ class AgentNode:
         if self._machine.directive is not directive:
             return
         source = self._transfers.source
-        source.job_id, source.generation = directive.job_id, directive.generation
+        source.job_id, source.generation = directive.job_id, directive.read_generation
         for task in (directive.restore, directive.rewrite):
             source.update_holders(task.holders if task else ())
         self._execute(actions)
@@ -111,6 +113,7 @@ class AgentNode:
                 case Publish():
                     self._links.publish(action.message)
                 case WorkerDirective():
+                    self._resize_reserve(action)
                     self._worker.send(action)
                 case KillWorker():
                     self._worker.kill()
@@ -130,6 +133,12 @@ class AgentNode:
                         partial(transfers.restore, action, report_wait=self._post_notice),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
+
+    def _resize_reserve(self, directive: WorkerDirective) -> None:
+        if directive.assignment:
+            self._reserve.resize(0)
+        elif size := directive.spare_buffer_size:
+            self._reserve.resize(size)
 
     def _post_notice(self, text: str) -> None:
         self._loop.call_soon_threadsafe(self._handle_worker_message, Notice(text))

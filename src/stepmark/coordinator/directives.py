@@ -32,6 +32,7 @@ class DirectiveInputs:
     permit: Permit | None
     committed_attempt: int
     coordinators: tuple[Address, ...]
+    is_last: bool
 
 
 class Directives:
@@ -108,4 +109,5 @@ def _build_directive(
         rewrite=rewrite,
         spare_buffer_size=buffer_size if is_spare else None,
         coordinators=inputs.coordinators,
+        is_last=inputs.is_last,
     )

@@ -1,6 +1,7 @@
 """The ranks of one generation: forming the group, and following it until it ends."""
 
 from collections.abc import Callable, Collection
+from typing import NamedTuple
 
 from stepmark.coordinator.assignment import assign_ranks, choose_environment, find_refusal
 from stepmark.coordinator.checkpoints import Checkpoints
@@ -17,6 +18,13 @@ SUSPICION_HEARTBEATS = 2.5
 LARGE_JOB_RANKS = 64
 
 
+class _Candidates(NamedTuple):
+    agents: list[AgentReport]
+    environment: dict[str, str]
+    refusals: list[str]
+    fit: list[AgentReport]
+
+
 class GroupFormation:
     def __init__(self, context: Context, history: FailureHistory) -> None:
         self.message = ""
@@ -30,26 +38,18 @@ class GroupFormation:
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""
         config, history = self._context.config, self._history
-        agents = [
-            report
-            for process_id, report in self._context.registry.agents.items()
-            if process_id not in excluded and report.job_id in (0, record.job_id)
-        ]
-        environment = choose_environment(record, agents, config.allowed_changes)
-        refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
-        fit = [r for r in agents if r.environment is not None and not refusals[r.info.process_id]]
+        agents, environment, refusals, fit = self._find_candidates(record, excluded)
         if len(fit) < record.world_size:
-            self._explain_shortage(now, record, agents, [r for r in refusals.values() if r])
+            self._explain_shortage(now, record, agents, refusals)
             return {}
         busy = self._list_busy_machines(record)
-        is_loading = len(fit) + sum(map(bool, refusals.values())) < len(agents)
+        is_loading = len(fit) + len(refusals) < len(agents)
         if is_loading and sum(r.info.machine not in busy for r in fit) < record.world_size:
             self._loading_time = self._loading_time or now
             if now - self._loading_time < config.failure_timeout:
                 return {}
         checkpoint = record.get_newest_checkpoint()
-        links = history.list_broken_links(now)
-        process_ids = assign_ranks(record.world_size, fit, checkpoint, history.evicted, links, busy)
+        process_ids = self._choose_ranks(now, record, fit)
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         evicted, history.evicted = history.evicted, set()
         return {
@@ -64,6 +64,27 @@ class GroupFormation:
             )
             for rank, process_id in enumerate(process_ids)
         }
+
+    def predict_ranks(self, now: float, record: Record, excluded: Collection[int]) -> list[int]:
+        """Return the process id that assign() would choose for each rank, and change nothing."""
+        fit = self._find_candidates(record, excluded).fit
+        return self._choose_ranks(now, record, fit) if len(fit) >= record.world_size else []
+
+    def _find_candidates(self, record: Record, excluded: Collection[int]) -> _Candidates:
+        agents = [
+            report
+            for process_id, report in self._context.registry.agents.items()
+            if process_id not in excluded and report.job_id in (0, record.job_id)
+        ]
+        environment = choose_environment(record, agents, self._context.config.allowed_changes)
+        refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
+        fit = [r for r in agents if r.environment is not None and not refusals[r.info.process_id]]
+        return _Candidates(agents, environment, list(filter(None, refusals.values())), fit)
+
+    def _choose_ranks(self, now: float, record: Record, fit: list[AgentReport]) -> list[int]:
+        checkpoint, history = record.get_newest_checkpoint(), self._history
+        links, busy = history.list_broken_links(now), self._list_busy_machines(record)
+        return assign_ranks(record.world_size, fit, checkpoint, history.evicted, links, busy)
 
     def _list_busy_machines(self, record: Record) -> list[str]:
         """A large job's coordinators slow a rank on their machine, and with it every step."""

@@ -85,8 +85,8 @@ class Leader:
                 self._write_record(now)
         except StepmarkError as error:
             self._end_job("failed", str(error))
-        if decision is Decision.CONTINUE:
-            self._send_directives(now)
+        if decision is not Decision.HAND_OVER:
+            self._send_directives(now, is_last=decision is Decision.START_GENERATION)
         return decision
 
     def _allocate_attempt(self) -> int:
@@ -231,17 +231,30 @@ class Leader:
         )
         proposer.propose(update_node_names(record, nodes), nodes)
 
-    def _send_directives(self, now: float) -> None:
-        group = self.group
+    def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
+        if (group := self.group) is None:
+            return {}
+        if not is_last:
+            return group.list_restores(now, self._list_spares())
+        restores = group.list_restores(now, [])
+        if self._context.config.preload_spares:
+            process_ids = self.formation.predict_ranks(now, self.record, self.draining)
+            restores |= {k: r for r, k in enumerate(process_ids) if k not in group.assignments}
+        return restores
+
+    def _send_directives(self, now: float, is_last: bool) -> None:
+        """The last ones cancel uploads and start downloads, which need no election."""
+        group, tasks = self.group, {} if is_last else self.rewrites.tasks
         committed = group and group.checkpoints.committed
         inputs = DirectiveInputs(
             self.record,
             self.storage,
             group.assignments if group else {},
-            group.list_restores(now, self._list_spares()) if group else {},
-            {process_id: task.rewrite for process_id, task in self.rewrites.tasks.items()},
-            group.checkpoints.permit if group else None,
+            self._list_restores(now, is_last),
+            {process_id: task.rewrite for process_id, task in tasks.items()},
+            group.checkpoints.permit if group and not is_last else None,
             committed.attempt if committed else 0,
             self._proposer.coordinators,
+            is_last,
         )
         self._directives.send(now, inputs)

@@ -86,6 +86,18 @@ class AgentDirective(Struct, frozen=True, tag=True):
     spare_buffer_size: int | None = None
     """Set for a spare: the bytes to touch in advance in each buffer."""
     coordinators: tuple[Address, ...] = ()
+    is_last: bool = False
+    """The leader is starting the next generation. Only restores go on during that election."""
+
+    @property
+    def read_generation(self) -> int:
+        """A storage node that has promised the next generation refuses a read of this one."""
+        return self.generation + self.is_last
+
+    @property
+    def has_group(self) -> bool:
+        """Whether the ranks are assigned."""
+        return self.assignment is not None or self.spare_buffer_size is not None
 
 
 class Snapshot(Struct, frozen=True, tag=True):

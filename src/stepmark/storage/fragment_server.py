@@ -24,7 +24,12 @@ from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import NodeConfig
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import FragmentId
-from stepmark.storage.fragment_store import FragmentStore, get_fragment_path, open_fragment
+from stepmark.storage.fragment_store import (
+    FragmentStore,
+    get_fragment_path,
+    iterate_file_data,
+    open_fragment,
+)
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.sockets import (
@@ -108,13 +113,17 @@ class FragmentServer:
         return self._write(connection, request)
 
     def _read(self, connection: socket.socket, fragment: FragmentId) -> Refusal | None:
+        is_sending = False
         try:
             with open_fragment(self._store.data_dir, fragment) as (file, header):
                 send_message(connection, header)
-                if header.size and connection.sendfile(file, 0, header.size) != header.size:
-                    raise ConnectionAbortedError(f"{fragment} was truncated during the read")
+                is_sending = True
+                for data in iterate_file_data(file, header.size):
+                    connection.sendall(data)
         except (FileNotFoundError, CorruptionError) as error:
             self._discard(fragment)
+            if is_sending:  # The reader would take a Refusal for data.
+                raise ConnectionAbortedError(str(error)) from error
             return Refusal("lost", str(error))
         return None
 

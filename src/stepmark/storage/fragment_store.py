@@ -56,6 +56,17 @@ def open_fragment(
         yield file, header
 
 
+def iterate_file_data(file: io.FileIO, size: int) -> Iterator[memoryview]:
+    """Yield the first size bytes, in one reused buffer. The page cache would need fresh memory."""
+    _enable_direct_io(file.fileno())
+    buffer = memoryview(mmap.mmap(-1, min(IO_BYTES, _round_up(size) + BLOCK_BYTES)))
+    for offset in range(0, size, IO_BYTES):
+        length = min(IO_BYTES, size - offset)
+        if os.preadv(file.fileno(), [buffer], offset) < length:
+            raise CorruptionError(f"{file.name} was truncated below {offset + length} bytes")
+        yield buffer[:length]
+
+
 class FragmentStore:
     """Thread-safe."""
 
@@ -118,11 +129,9 @@ class FragmentStore:
         """Read the whole fragment from the disk, not from the page cache, and check it."""
         try:
             with open_fragment(self.data_dir, fragment) as (file, header):
-                _enable_direct_io(file.fileno())
-                buffer, hasher = memoryview(mmap.mmap(-1, IO_BYTES)), xxhash.xxh3_64()
-                for offset in range(0, header.size, IO_BYTES):
-                    count = os.preadv(file.fileno(), [buffer], offset)
-                    hasher.update(buffer[: min(count, header.size - offset)])
+                hasher = xxhash.xxh3_64()
+                for data in iterate_file_data(file, header.size):
+                    hasher.update(data)
                 return hasher.intdigest() == header.digest
         except (CorruptionError, FileNotFoundError):
             return False

@@ -91,8 +91,9 @@ def test_restore_waits_for_unreachable_holders_and_names_them(scenario):
     assert status.state == "waiting"
     assert all(name in status.message for name in names)
     signal_node(paused[0], signal.SIGCONT)
-    scenario.wait_for_status(lambda s: s.state == "running")
-    assert scenario.read_events("running")[-1]["step"] == checkpoint.step
+    status = scenario.wait_for_status(lambda s: s.state == "running")
+    running = scenario.wait_for_event("running", generation=status.generation)
+    assert running["step"] == checkpoint.step
     scenario.stop_and_check()
 
 

@@ -1,0 +1,76 @@
+"""Turns the changes of journal/recovery.md off, and logs the phases of each restore.
+
+recovery_time.py puts this directory on PYTHONPATH. RECOVERY_VARIANT joins the changes that stay on
+with "+": cancel, preload (which needs cancel), reserve, prefault, direct.
+"""
+
+import json
+import os
+import sys
+import time
+
+
+def log_calls(owner, name, phase):
+    function = getattr(owner, name)
+
+    def call(*arguments, **keywords):
+        start_time = time.time()
+        result = function(*arguments, **keywords)
+        with open(os.environ["RECOVERY_LOG"], "a") as log:
+            log.write(json.dumps([phase, start_time, time.time()]) + "\n")
+        return result
+
+    setattr(owner, name, call)
+
+
+def patch_coordinator(changes):
+    from stepmark.coordinator.group import GroupFormation
+    from stepmark.coordinator.leader import Leader
+
+    send_directives = Leader._send_directives
+    if "cancel" not in changes:
+        Leader._send_directives = lambda self, now, is_last: (
+            is_last or send_directives(self, now, is_last)
+        )
+    if "preload" not in changes:
+        GroupFormation.predict_ranks = lambda *_: []
+
+
+def patch_agent(changes):
+    from stepmark.agent import memory_reserve, transfers
+
+    log_calls(transfers, "download_part", "download")
+    if "reserve" not in changes:
+        memory_reserve.MemoryReserve.resize = lambda *_: None
+
+
+def patch_storage(changes):
+    from stepmark.storage import fragment_server
+
+    def read_with_sendfile(self, connection, fragment):
+        with fragment_server.open_fragment(self._store.data_dir, fragment) as (file, header):
+            fragment_server.send_message(connection, header)
+            connection.sendfile(file, 0, header.size)
+
+    if "direct" not in changes:
+        fragment_server.FragmentServer._read = read_with_sendfile
+
+
+def patch_worker(changes):
+    from stepmark.worker import snapshots, step_loop
+
+    log_calls(snapshots, "restore_state", "copy")
+    if "prefault" not in changes:
+        step_loop.prefault_state = lambda _: None
+
+
+def patch_process():
+    changes = os.environ["RECOVERY_VARIANT"].split("+")
+    patches = {"coordinator": patch_coordinator, "agent": patch_agent, "storage": patch_storage}
+    if "stepmark.worker.main" in sys.orig_argv:
+        patch_worker(changes)
+    elif "stepmark.launch.node_main" in sys.orig_argv:
+        next(patch for role, patch in patches.items() if role in sys.orig_argv[-1])(changes)
+
+
+patch_process()
