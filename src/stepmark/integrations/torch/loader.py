@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Iterator
+from contextlib import nullcontext
 from typing import Any
 
 import numpy as np
@@ -13,10 +14,12 @@ from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError, UsageError
-from stepmark.integrations.torch.process_seeds import create_seeded_iterator
-from stepmark.state.generators import get_global_states, set_global_states
+from stepmark.integrations.torch.generator_use import EpochGenerators, ProcessMonitor
+from stepmark.integrations.torch.process_seeds import BatchSeeder, create_iterator_with_hooks
+from stepmark.state.foreign import get_package
 
 _END = object()
+_STOCK_PACKAGES = ("torch", "torchdata", "builtins")
 _NO_IDS = np.empty(0, np.int64)
 
 
@@ -57,8 +60,17 @@ class TorchLoader:
         self._saved_state: dict[str, Any] | None = None
         """The loader's state after the last batch, or None if it has not been copied yet."""
         self._batch: Batch | None = None
+        # With a map-style dataset and stock samplers, no batch depends on an earlier one's draws.
+        self._may_need_replay = self._is_iterable or any(
+            get_package(type(sampler)) not in _STOCK_PACKAGES
+            for sampler in self._list_components()[1:]
+        )
+        self._epoch_generators = EpochGenerators(0)
+        self._epoch_start_state: dict[str, Any] = {}
+        self._have_processes_drawn = False
 
     def open(self, context: InputContext) -> None:
+        self._report_progress = context.report_progress
         self._epoch_steps = max(map(int, context.all_gather(b"%d" % self._max_batches)))
 
     def get_fingerprint(self) -> dict[str, str]:
@@ -78,20 +90,28 @@ class TorchLoader:
         self._seeds = cursor["seeds"] if cursor else [g.initial_seed() for g in generators]
         if step == 0:
             return
-        # The global generators are already restored, and a seek may draw from them.
-        global_states = get_global_states()
-        self._saved_state = cursor["loader"]
-        self._begin_epoch((step - 1) // self._epoch_steps, copy.deepcopy(self._saved_state))
+        epoch, last_index = divmod(step - 1, self._epoch_steps)
+        self._epoch_generators = EpochGenerators(epoch, cursor.get("keys"))
+        self._epoch_start_state = cursor.get("epoch_start", {})
+        needs_replay = cursor.get("needs_replay", False)
+        self._begin_epoch(
+            epoch, copy.deepcopy(self._epoch_start_state if needs_replay else cursor["loader"])
+        )
+        for index in range(last_index + 1 if needs_replay else 0):
+            self._report_progress("reading the epoch again", index, last_index + 1)
+            self._read_batch(index)
         if step % self._epoch_steps == 0:
             self._end_epoch()
-        set_global_states(global_states)
 
     def fetch_batch(self) -> Batch:
         self._invalidate_batch()
         epoch, index = divmod(self._step, self._epoch_steps)
         if index == 0:
+            self._epoch_generators = EpochGenerators(epoch)
             self._begin_epoch(epoch, {})
-        records = self._read_records(may_end=self._is_iterable or index >= len(self._loader))
+            if self._may_need_replay:
+                self._epoch_start_state = self._save_state() or {}
+        records = self._read_batch(index)
         if index == self._epoch_steps - 1:
             self._end_epoch()
         self._batch = Batch(self._step, epoch, _NO_IDS, None if records is _END else records)
@@ -101,7 +121,14 @@ class TorchLoader:
     def get_cursor(self) -> object:
         if not self._seeds:
             return None
-        return {"seeds": self._seeds, "loader": self._save_state()}
+        has_drawn = self._have_processes_drawn or self._epoch_generators.were_used()
+        return {
+            "seeds": self._seeds,
+            "loader": self._save_state(),
+            "keys": self._epoch_generators.keys,
+            "epoch_start": self._epoch_start_state,
+            "needs_replay": self._may_need_replay and has_drawn,
+        }
 
     def close(self) -> None:
         self._invalidate_batch()
@@ -135,24 +162,39 @@ class TorchLoader:
             generator.manual_seed(
                 int(np.random.SeedSequence([seed, epoch, index]).generate_state(1)[0])
             )
-        for component in (*self._list_components(), self._loader.dataset):
-            if hasattr(component, "set_epoch"):
-                component.set_epoch(epoch)
-        self._loader.load_state_dict(loader_state)
-        if self._loader.num_workers and not self._is_iterable:
-            self._iterator = create_seeded_iterator(self._loader, loader_state)
-        else:
-            self._iterator = iter(self._loader)
+        self._have_processes_drawn = False
+        with self._epoch_generators.activate():
+            for component in (*self._list_components(), self._loader.dataset):
+                if hasattr(component, "set_epoch"):
+                    component.set_epoch(epoch)
+            self._iterator = self._create_iterator(loader_state)
         self._saved_state = copy.deepcopy(loader_state) or None
+
+    def _create_iterator(self, loader_state: Any) -> Iterator[Any]:
+        loader = self._loader
+        loader.load_state_dict(loader_state)
+        if not loader.num_workers:
+            return iter(loader)
+        if self._is_iterable:
+            monitor = ProcessMonitor(loader.worker_init_fn, loader.collate_fn)
+            return create_iterator_with_hooks(loader, monitor)
+        return create_iterator_with_hooks(loader, BatchSeeder(loader, loader_state))
+
+    def _read_batch(self, index: int) -> Any:
+        return self._read_records(may_end=self._is_iterable or index >= len(self._loader))
 
     def _read_records(self, may_end: bool) -> Any:
         if self._iterator is None:
             return _END
         if may_end:  # The state of an exhausted loader would resume at the next epoch.
             self._save_state()
-        records = next(self._iterator, _END)
+        with self._epoch_generators.activate() if self._may_need_replay else nullcontext():
+            records: Any = next(self._iterator, _END)
         if records is not _END:
             self._saved_state = None
+            if self._is_iterable and self._loader.num_workers:
+                records, has_drawn = records
+                self._have_processes_drawn |= has_drawn
         elif may_end:
             self._iterator = None
         else:

@@ -1,6 +1,7 @@
 """Makes the global generators in a loader's processes repeat after a resume.
 
-torchdata seeds them once per epoch and does not save them. Here they are seeded before each batch.
+torchdata seeds them once per epoch and does not save them. For a map-style dataset they are seeded
+here before each batch.
 """
 
 import random
@@ -11,49 +12,51 @@ import numpy as np
 import torch
 
 
-def create_seeded_iterator(loader: Any, loader_state: Any) -> Iterator[Any]:
-    """Return iter(loader), for a map-style dataset and num_workers > 0."""
-    # torchdata resumes at its last snapshot, and reads the batches after that one again.
-    first_batch_index = loader_state["_snapshot"]["_snapshot_step"] if loader_state else 0
-    seeder = _BatchSeeder(loader, first_batch_index)
-    loader.worker_init_fn, loader.collate_fn = seeder.initialize_process, seeder.collate_batch
+def create_iterator_with_hooks(loader: Any, hooks: Any) -> Iterator[Any]:
+    """Return iter(loader). Its processes call hooks.initialize_process and hooks.collate_batch."""
+    original_functions = loader.worker_init_fn, loader.collate_fn
+    loader.worker_init_fn, loader.collate_fn = hooks.initialize_process, hooks.collate_batch
     try:
         iterator: Iterator[Any] = iter(loader)
         return iterator
     finally:
-        loader.worker_init_fn, loader.collate_fn = seeder.worker_init_fn, seeder.collate_fn
+        loader.worker_init_fn, loader.collate_fn = original_functions
 
 
-class _BatchSeeder:
+def draw_keys() -> list[int]:
+    """Return one number from each global generator."""
+    return [random.getrandbits(32), int(np.random.randint(2**32)), int(torch.randint(2**32, ()))]
+
+
+def seed_global_generators(keys: list[int], index: int) -> None:
+    """Each generator depends only on its own key, so an unseeded one does not affect the others."""
+    seeds = [int(np.random.SeedSequence([key, index]).generate_state(1)[0]) for key in keys]
+    random.seed(seeds[0])
+    np.random.seed(seeds[1])
+    torch.default_generator.manual_seed(seeds[2])
+
+
+class BatchSeeder:
     """Each loader process has a copy. Process i reads batches i, i + num_workers, and so on."""
 
-    def __init__(self, loader: Any, first_batch_index: int) -> None:
-        self.worker_init_fn = loader.worker_init_fn
-        self.collate_fn = loader.collate_fn
+    def __init__(self, loader: Any, loader_state: Any) -> None:
+        self._worker_init_fn = loader.worker_init_fn
+        self._collate_fn = loader.collate_fn
         self._process_count: int = loader.num_workers
-        self._batch_index = first_batch_index
+        # torchdata resumes at its last snapshot, and reads the batches after that one again.
+        self._batch_index = loader_state["_snapshot"]["_snapshot_step"] if loader_state else 0
         self._keys: list[int] = []
 
     def initialize_process(self, process_index: int) -> None:
-        if self.worker_init_fn:
-            self.worker_init_fn(process_index)
+        if self._worker_init_fn:
+            self._worker_init_fn(process_index)
         # The keys come from the generators, so seeds that worker_init_fn sets still take effect.
-        self._keys = [
-            random.getrandbits(32),
-            np.random.randint(2**32),
-            int(torch.randint(2**32, ())),
-        ]
+        self._keys = draw_keys()
         self._batch_index += (process_index - self._batch_index) % self._process_count
-        self._seed_generators()
+        seed_global_generators(self._keys, self._batch_index)
 
     def collate_batch(self, records: Any) -> Any:
-        batch = self.collate_fn(records)
+        batch = self._collate_fn(records)
         self._batch_index += self._process_count
-        self._seed_generators()
+        seed_global_generators(self._keys, self._batch_index)
         return batch
-
-    def _seed_generators(self) -> None:
-        seeds = np.random.SeedSequence([*self._keys, self._batch_index]).generate_state(3).tolist()
-        random.seed(seeds[0])
-        np.random.seed(seeds[1])
-        torch.default_generator.manual_seed(seeds[2])
