@@ -62,6 +62,16 @@ class WorkerProcess:
     def read_progress(self) -> Progress:
         return self._page.read(self._process is not None and is_suspended(self._process.pid))
 
+    def read_private_bytes(self) -> int:
+        """Return the worker's resident memory, without files and shared buffers."""
+        if self._process is None or self._process.returncode is not None:
+            return 0
+        try:
+            fields = Path(f"/proc/{self._process.pid}/statm").read_bytes().split()
+        except (FileNotFoundError, ProcessLookupError):
+            return 0
+        return (int(fields[1]) - int(fields[2])) * os.sysconf("SC_PAGE_SIZE")
+
     def wait_for_exit(self) -> None:
         """After run() is cancelled, let the worker flush its files and run its exit handlers."""
         if self._log_thread:
