@@ -70,17 +70,26 @@ class AgentNode(Node):
                 case KillWorker():
                     self.kill_worker()
                 case Cancel():
+                    if machine.directive.is_last and action.task not in transfers.cancelled:
+                        self._log_event("early_cancel", task=action.task)
                     transfers.cancelled.add(action.task)
                 case StartUpload():
                     self._start("upload", transfers.upload(action), machine.handle_upload_done)
                 case StartRewrite():
                     self._start("rewrite", transfers.rewrite(action), machine.handle_rewrite_done)
                 case StartRestore():
+                    if action.download:
+                        self._log_event("download", rank=action.restore.rank)
+                    if action.download and machine.directive.is_last:
+                        self._log_event("early_download", rank=action.restore.rank)
                     self._start(
                         "restore",
                         transfers.restore(action),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
+
+    def _log_event(self, name: str, **fields: object) -> None:
+        self.cluster.log_event(self.info.name, name, **fields)
 
     def _start(self, task: str, work: Iterator[float], finish: Callable[..., list]) -> None:
         def run() -> Iterator[float]:

@@ -60,6 +60,7 @@ def test_job_keeps_every_promise_and_finishes_under_random_faults(first_seed):
     assert {result.seed: result.error for result in results if result.error} == {}
     counts = Counter(event.name for result in results for event in result.events)
     effects = ("disk_wiped", "disk_rolled_back", "host_destroyed", "abort", "rewrite", "membership")
+    effects += ("early_cancel", "early_download")
     assert [name for name in (*FAULT_KINDS, *effects) if not counts[name]] == []
 
 

@@ -46,6 +46,7 @@ class Transfers:
             return compute_digest(buffers[action.buffer_index][0]) == part.digest, None
         while "restore" not in self.cancelled:
             buffers[action.buffer_index] = (b"partly downloaded", b"")
+            buffers[1 - action.buffer_index] = (b"parity fragments", b"")
             try:
                 data = base = yield from self._download(part.base)
                 if part.delta:

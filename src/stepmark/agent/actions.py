@@ -21,7 +21,10 @@ class StartUpload:
 
 @dataclass(frozen=True)
 class StartRestore:
-    """Verify the buffer, after filling it if `download`. Answered by handle_restore_done."""
+    """Verify the buffer, after filling it if `download`. Answered by handle_restore_done.
+
+    A download may overwrite the other buffer too.
+    """
 
     restore: Restore
     buffer_index: int

@@ -97,7 +97,7 @@ class BufferState:
             index = self._digests.index(restore.part.digest)
             self.running_restore = StartRestore(restore, index, download=False)
         elif may_download and not self.running_upload:
-            self._digests[self.free_index] = None
+            self._digests = [None, None]
             self.running_restore = StartRestore(restore, self.free_index, download=True)
         return [self.running_restore] if self.running_restore else []
 

@@ -1,12 +1,10 @@
 """The agent's bulk I/O. Each method runs in its own thread."""
 
-import mmap
-import os
-import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
 from stepmark.agent.actions import StartRestore, StartRewrite, StartUpload
+from stepmark.agent.workspaces import BufferWorkspace, Spool, SpoolView
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
 from stepmark.parts.blocks import BlockView, combine_digests, encode_bitmap, find_changed_blocks
@@ -47,11 +45,11 @@ class Transfers:
         buffer = self._buffers[action.buffer_index].get_view(get_buffer_size(part))
         if not action.download:
             return matches_digest(buffer[: part.size], part.digest), None
-        delay = 0.01
+        delay, workspace = 0.01, BufferWorkspace(self._buffers[1 - action.buffer_index])
         self.source.timeout_seconds = self._job.failure_timeout / 2
         while not transfer.cancelled.is_set():
             try:
-                digests = download_part(self.source, part, buffer, transfer)
+                digests = download_part(self.source, part, buffer, transfer, workspace)
             except CorruptionError as error:
                 return False, str(error)
             except TransferError as error:
@@ -69,7 +67,7 @@ class Transfers:
         lower_thread_priority(self._job.background_niceness)
         key = action.rewrite.key
         try:
-            view = BlockView(self._spool_sources(action.rewrite, transfer))
+            view = self._spool_sources(action.rewrite, transfer)
             digest = combine_digests(view.compute_block_digests())
             stored = self._rewrite_uploader.upload(view, key, digest, action.placement, transfer)
         except (TransferError, CorruptionError, OSError) as error:
@@ -114,18 +112,16 @@ class Transfers:
             stored_bytes=transfer.total_bytes,
         )
 
-    def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> memoryview:
-        """Concatenate the sources in a temporary file, so that the kernel may page them out."""
-        capacity = sum(source.size for source in rewrite.sources)
-        with tempfile.TemporaryFile(dir=self._data_dir) as file:
-            os.posix_fallocate(file.fileno(), 0, capacity)
-            buffer = memoryview(mmap.mmap(file.fileno(), capacity))
+    def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> BlockView:
+        """Concatenate the sources in a temporary file."""
+        spool = Spool(self._data_dir)
+        buffer = spool.allocate(sum(source.size for source in rewrite.sources))
         offset = 0
         for source, size in zip(rewrite.sources, rewrite.sizes, strict=True):
             target = buffer[offset : offset + source.size]
             if rewrite.archive_url and not source.holders:
                 read_archive_object(rewrite.archive_url, source, target)
             else:
-                download_object(self.source, source, BlockView(target), transfer)
+                download_object(self.source, source, SpoolView(spool, target), transfer, spool)
             offset += size
-        return buffer[:offset]
+        return SpoolView(spool, buffer[:offset])

@@ -28,18 +28,37 @@ def allocate_buffer(size: int) -> memoryview:
     return memoryview(mmap.mmap(-1, size + 1, mmap.MAP_PRIVATE))[:size]
 
 
+class Workspace:
+    """Provides the memory of a download's parity fragments, and observes its writes."""
+
+    def get_parity_buffer(self, index: int, size: int) -> memoryview:
+        """The buffers of one size and different indexes do not overlap."""
+        return allocate_buffer(size)
+
+    def count_access(self, size: int) -> None:
+        """Called, from any thread, before up to size bytes are received."""
+
+
+_ANONYMOUS_MEMORY = Workspace()
+
+
 def get_buffer_size(part: Part) -> int:
     return max(part.size, part.base.size)
 
 
 def download_part(
-    source: FragmentSource, part: Part, buffer: memoryview, transfer: Transfer
+    source: FragmentSource,
+    part: Part,
+    buffer: memoryview,
+    transfer: Transfer,
+    workspace: Workspace = _ANONYMOUS_MEMORY,
 ) -> list[bytes]:
     """Fill buffer[:part.size]. Return the block digests of the part's base."""
-    base_digests = download_object(source, part.base, BlockView(buffer[: part.base.size]), transfer)
+    view = BlockView(buffer[: part.base.size])
+    base_digests = download_object(source, part.base, view, transfer, workspace)
     if part.delta:
         view = BlockView(buffer[: part.size], decode_bitmap(part.changed_blocks))
-        download_object(source, part.delta, view, transfer)
+        download_object(source, part.delta, view, transfer, workspace)
         if not matches_digest(buffer[: part.size], part.digest):
             raise CorruptionError(f"{describe_object(part.delta)} does not match its digest")
     return base_digests
@@ -50,7 +69,11 @@ def matches_digest(data: memoryview, digest: bytes) -> bool:
 
 
 def download_object(
-    source: FragmentSource, stored: StoredObject, view: BlockView, transfer: Transfer
+    source: FragmentSource,
+    stored: StoredObject,
+    view: BlockView,
+    transfer: Transfer,
+    workspace: Workspace = _ANONYMOUS_MEMORY,
 ) -> list[bytes]:
     """Fill view and return its block digests. No thread writes to view after this returns.
 
@@ -58,7 +81,7 @@ def download_object(
     enough may exist on nodes that do not answer now.
     """
     code = Code(view, stored.data_count, len(stored.holders) - stored.data_count)
-    fragments = _read_enough_fragments(source, stored, code, transfer)
+    fragments = _read_enough_fragments(source, stored, code, transfer, workspace)
     if parity := {n: ranges[0] for n, ranges in fragments.items() if code.is_parity(n)}:
         code.reconstruct([n for n in range(stored.data_count) if n not in fragments], parity)
     block_digests = view.compute_block_digests()
@@ -68,7 +91,11 @@ def download_object(
 
 
 def _read_enough_fragments(
-    source: FragmentSource, stored: StoredObject, code: Code, transfer: Transfer
+    source: FragmentSource,
+    stored: StoredObject,
+    code: Code,
+    transfer: Transfer,
+    workspace: Workspace,
 ) -> dict[int, list[memoryview]]:
     """Return the memory of data_count verified fragments, by number.
 
@@ -84,7 +111,8 @@ def _read_enough_fragments(
     def read(number: int) -> list[memoryview]:
         start_time = time.monotonic()
 
-        def check_speed() -> None:
+        def begin_piece() -> None:
+            workspace.count_access(READ_BYTES)
             if number in postponed or 2 * len(durations) < stored.data_count:
                 return
             limit = SLOW_READ_SECONDS + SLOW_READ_FACTOR * max(durations)
@@ -93,10 +121,10 @@ def _read_enough_fragments(
                 raise _SlowReadError
 
         if code.is_parity(number):
-            ranges = [allocate_buffer(code.share_size)]
+            ranges = [workspace.get_parity_buffer(number - code.data_count, code.share_size)]
         else:
             ranges = code.list_data_ranges(number, 0, code.share_size)
-        read_fragment(source, stored, number, ranges, transfer, check_speed)
+        read_fragment(source, stored, number, ranges, transfer, begin_piece)
         durations.append(time.monotonic() - start_time)
         return ranges
 
@@ -126,7 +154,7 @@ def read_fragment(
     number: int,
     ranges: list[memoryview],
     transfer: Transfer,
-    check_speed: Callable[[], None] = lambda: None,
+    begin_piece: Callable[[], None] = lambda: None,
 ) -> None:
     """Fill ranges with one fragment and verify it. Raises OSError or TransferError."""
     fragment, node_id = stored.list_fragments()[number]
@@ -137,7 +165,7 @@ def read_fragment(
         for target in ranges:
             for start in range(0, len(target), READ_BYTES):
                 transfer.check_cancelled()
-                check_speed()
+                begin_piece()
                 piece = target[start : start + READ_BYTES]
                 read_into(piece)
                 hasher.update(piece)

@@ -1,0 +1,66 @@
+"""Memory for an agent's downloads that adds little to that of its snapshot buffers."""
+
+import mmap
+import os
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from stepmark.parts.blocks import BlockView
+from stepmark.parts.download import Workspace
+from stepmark.parts.shared_buffer import SharedBuffer
+
+RESIDENT_BYTES = 16 << 20
+
+
+class BufferWorkspace(Workspace):
+    """Receives parity fragments in the snapshot buffer that the restore does not fill."""
+
+    def __init__(self, buffer: SharedBuffer) -> None:
+        self._buffer = buffer
+
+    def get_parity_buffer(self, index: int, size: int) -> memoryview:
+        return self._buffer.get_view((index + 1) * size)[index * size :]
+
+
+class Spool(Workspace):
+    """Temporary files, whose pages are unmapped each time RESIDENT_BYTES have been accessed."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._mappings: list[mmap.mmap] = []
+        self._accessed_bytes = 0
+
+    def allocate(self, size: int) -> memoryview:
+        with tempfile.TemporaryFile(dir=self._directory) as file:
+            os.posix_fallocate(file.fileno(), 0, size)
+            mapping = mmap.mmap(file.fileno(), size)
+        self._mappings.append(mapping)
+        return memoryview(mapping)
+
+    def get_parity_buffer(self, index: int, size: int) -> memoryview:
+        return self.allocate(size)
+
+    def count_access(self, size: int) -> None:
+        self._accessed_bytes += size
+        if self._accessed_bytes >= RESIDENT_BYTES:
+            self._accessed_bytes = 0
+            for mapping in self._mappings:
+                mapping.madvise(mmap.MADV_DONTNEED)  # A shared mapping keeps its content.
+
+
+class SpoolView(BlockView):
+    """Reports every access to buffer, which spool has allocated."""
+
+    def __init__(self, spool: Spool, buffer: memoryview) -> None:
+        super().__init__(buffer)
+        self._spool = spool
+
+    def list_ranges(self, start: int, end: int) -> list[memoryview]:
+        self._spool.count_access(max(0, end - start))
+        return super().list_ranges(start, end)
+
+    def _iterate_blocks(self) -> Iterator[memoryview]:
+        for block in super()._iterate_blocks():
+            self._spool.count_access(len(block))
+            yield block

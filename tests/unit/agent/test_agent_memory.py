@@ -1,0 +1,122 @@
+"""Repairs and restores need little memory beside the snapshot buffers."""
+
+import os
+import re
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from stepmark.agent.actions import StartRestore, StartRewrite
+from stepmark.agent.memory_reserve import CHUNK_BYTES, MemoryReserve
+from stepmark.agent.transfers import Transfers
+from stepmark.parts.download import matches_digest
+from stepmark.parts.shared_buffer import SharedBuffer
+from stepmark.parts.upload import Transfer
+from stepmark.protocol.agent import Placement, Restore, Rewrite
+from stepmark.protocol.config import JobConfig, NodeConfig
+from stepmark.quorum.record import Part
+from tests.unit.storage.fragment_cluster import (
+    CREDENTIALS,
+    JOB_ID,
+    TIMEOUT_SECONDS,
+    FragmentCluster,
+)
+
+PART_BYTES = 160_000_001
+
+
+def read_status_bytes(field):
+    return 1024 * int(re.search(rf"{field}:\s+(\d+)", Path("/proc/self/status").read_text())[1])
+
+
+def measure_peak_growth(function):
+    """Return the result of function, and by how much it raised the resident memory."""
+    Path("/proc/self/clear_refs").write_text("5")  # Resets VmHWM.
+    before = read_status_bytes("VmRSS")
+    result = function()
+    return result, read_status_bytes("VmHWM") - before
+
+
+@pytest.fixture(scope="module")
+def storage(tmp_path_factory):
+    with closing(FragmentCluster(tmp_path_factory.mktemp("storage"), 5)) as cluster:
+        yield cluster
+        for server in cluster.servers.values():
+            server.store.delete(server.store.list_fragments())
+            server.store.release_free_files()
+
+
+@pytest.fixture(scope="module")
+def damaged(storage):
+    """An object in a 3 + 2 code that needs both parity fragments, two thirds of its size."""
+    stored = storage.upload(np.random.default_rng(0).bytes(PART_BYTES), storage.holders, 2)
+    for path in storage.list_paths(stored)[1:3]:
+        path.unlink()
+    return stored
+
+
+@pytest.fixture
+def buffers():
+    buffers = [SharedBuffer(os.memfd_create("test")) for _ in range(2)]
+    yield buffers
+    for buffer in buffers:
+        os.close(buffer.descriptor)
+
+
+@pytest.fixture
+def transfers(storage, buffers, tmp_path):
+    config = NodeConfig(
+        role="agent",
+        name="agent",
+        machine="agent",
+        failure_domain="agent",
+        launch_id=1,
+        address=("127.0.0.1", 0),
+        listener_descriptor=-1,
+        data_dir=str(tmp_path),
+        run_dir=str(tmp_path),
+        coordinators=(),
+        credentials=CREDENTIALS,
+        job=JobConfig(background_niceness=0, failure_timeout=TIMEOUT_SECONDS),
+    )
+    transfers = Transfers(config, buffers)
+    transfers.source.job_id = JOB_ID
+    transfers.source.update_holders(storage.holders)
+    with closing(transfers.source):
+        yield transfers
+
+
+def restore_object(transfers, stored):
+    restore = Restore(0, 1, Part(stored.size, stored.digest, stored, None, b"", 0, ()), ())
+    return transfers.restore(StartRestore(restore, 1, download=True), Transfer(JOB_ID), pytest.fail)
+
+
+def test_repair_keeps_a_bounded_share_of_the_part_resident(storage, damaged, transfers):
+    key = damaged.key._replace(attempt=99)
+    rewrite = Rewrite(key, (damaged,), (damaged.size,), (), None)
+    action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
+    result, growth = measure_peak_growth(lambda: transfers.rewrite(action, Transfer(JOB_ID)))
+    assert (result.error, result.stored.digest) == (None, damaged.digest)
+    assert growth < PART_BYTES / 2
+    assert restore_object(transfers, result.stored) == (True, None)
+
+
+def test_restore_decodes_within_the_snapshot_buffers(damaged, buffers, transfers):
+    for buffer in buffers:
+        buffer.prefault(PART_BYTES)
+    result, growth = measure_peak_growth(lambda: restore_object(transfers, damaged))
+    assert result == (True, None)
+    assert matches_digest(buffers[1].get_view(PART_BYTES), damaged.digest)
+    assert growth < PART_BYTES / 4
+
+
+def test_reserve_is_resident_until_it_is_released():
+    reserve, size = MemoryReserve(niceness=0), 4 * CHUNK_BYTES
+    before = read_status_bytes("RssAnon")
+    reserve.resize(size).result()
+    held = read_status_bytes("RssAnon")
+    reserve.resize(0).result()
+    assert held - before == pytest.approx(size, abs=CHUNK_BYTES / 2)
+    assert held - read_status_bytes("RssAnon") == pytest.approx(size, abs=CHUNK_BYTES / 2)
