@@ -5,7 +5,7 @@ import os
 import threading
 from contextlib import suppress
 
-_MADV_POPULATE_WRITE = 23  # Linux 5.14
+MADV_POPULATE_WRITE = 23  # Linux 5.14
 _PREFAULT_STEP_BYTES = 1 << 20
 _PREFAULT_LOCK = threading.Lock()
 
@@ -31,7 +31,7 @@ class SharedBuffer:
             length = min(_PREFAULT_STEP_BYTES, size - start)
             os.posix_fallocate(self.descriptor, start, length)  # Releases the GIL.
             with suppress(OSError):  # Before Linux 5.14, the first copy maps the pages.
-                mapping.madvise(_MADV_POPULATE_WRITE, start, length)
+                mapping.madvise(MADV_POPULATE_WRITE, start, length)
             self.prefaulted_size = start + length
 
     def _map(self, size: int) -> mmap.mmap:

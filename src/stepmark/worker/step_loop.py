@@ -17,6 +17,7 @@ from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import Notice
 from stepmark.state import compute_state_digests
 from stepmark.worker.boundary import NOT_FINISH, OUTPUT_CHECKPOINT_BYTES
+from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
 
@@ -43,6 +44,8 @@ class StepLoop(Generic[BatchT]):
         self._notice_time = self._snapshot_time = 0.0
         self._was_commit_late = self._is_commit_late = False
         self._unread_batch: weakref.ref[Batch] | None = None
+        if session.assignment.start_step is not None:
+            prefault_state(state)  # Before the wait for the other ranks.
         self.snapshots = Snapshots(session, state, self._open_source())
 
     def start(self) -> None:

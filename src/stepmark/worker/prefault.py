@@ -1,0 +1,26 @@
+"""Maps the pages of a state that the user's function has allocated and not yet written."""
+
+import ctypes
+import mmap
+
+from stepmark.parts.shared_buffer import MADV_POPULATE_WRITE
+from stepmark.state.capture import group_regions
+from stepmark.state.origins import Target
+
+_MINIMUM_BYTES = 1 << 20
+_madvise = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
+    ("madvise", ctypes.pythonapi)
+)
+
+
+def prefault_state(state: object) -> None:
+    """No value changes. A region that the kernel refuses, such as a read-only one, is left out.
+
+    Pages that stay free for seconds may return to a hypervisor, and are then ten times as slow
+    to touch. See journal/recovery.md.
+    """
+    target = Target(state)
+    for region in group_regions(target.graph):
+        if region.dense and region.end - region.start >= _MINIMUM_BYTES:
+            start = region.start - region.start % mmap.PAGESIZE
+            _madvise(start, region.end - start, MADV_POPULATE_WRITE)
