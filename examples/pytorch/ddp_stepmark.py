@@ -1,4 +1,4 @@
-"""DistributedDataParallel on Gloo, ported from ddp_plain.py.
+"""DistributedDataParallel, ported from ddp_plain.py.
 
 stepmark run examples/pytorch/ddp_stepmark.py:train --workers 3 --dir runs/ddp
 """

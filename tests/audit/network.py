@@ -59,7 +59,7 @@ class ReferenceNetworks:
             losses.append(backpropagate(state["network"], records))
             self._rng_states[rank] = torch.get_rng_state()
         terms = [flatten_gradients(state) for state in self._states]
-        total = sum(t * (1 / len(terms)) for t in terms) if self._is_ddp else sum_terms(terms)
+        total = sum_terms([t * (1 / len(terms)) for t in terms] if self._is_ddp else terms)
         for state in self._states:
             assign_gradients(state, total)
             update_parameters(state)

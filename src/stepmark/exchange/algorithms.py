@@ -18,12 +18,15 @@ from stepmark.exchange.arrays import (
 )
 from stepmark.exchange.link import Allocator, Call, Link
 from stepmark.exchange.topology import get_cube_peers, get_cube_size, get_fold_peer
+from stepmark.exchange.values import decode_value, encode_value
 
 # The bytes that a link carries in the latency of one round: 1 ms at 250 MB/s. It selects the
 # schedule and has no effect on the sum. See journal/exchange.md.
 ROUND_COST_BYTES = 250_000
 
 Merge = Callable[[memoryview, memoryview], memoryview]
+# Source rank, destination rank and payload.
+RoutedMessage = tuple[int, int, bytes]
 
 
 def count_halving_rounds(payload_bytes: int, round_count: int) -> int:
@@ -76,24 +79,44 @@ class Collective:
             self._transfer(self._fold_peer, payload, None)
         return payload
 
-    def sum_elements(self, array_type: ArrayType, source: Array, scratch: ScratchBuffer) -> Array:
-        """Return a new array with the sum of all ranks' source.
+    def route_messages(self, messages: list[RoutedMessage]) -> list[RoutedMessage]:
+        """Return the messages for this rank. Each round corrects one bit of their location."""
+        fold_peers = [] if self._fold_peer is None else [self._fold_peer]
+        for peer_rank in fold_peers:
+            if self._is_folded:
+                self._transfer(peer_rank, memoryview(encode_value(messages)), None)
+                return list(decode_value(self._swap_payload(peer_rank, None)))
+            messages = messages + decode_value(self._swap_payload(peer_rank, None))
+        for peer_rank in (*self._cube_peers, *fold_peers):
+            bit = peer_rank ^ self._rank
+            outgoing = [message for message in messages if (message[1] ^ self._rank) & bit]
+            messages = [message for message in messages if not (message[1] ^ self._rank) & bit]
+            payload = memoryview(encode_value(outgoing))
+            if peer_rank == self._fold_peer:
+                self._transfer(peer_rank, payload, None)
+            else:
+                messages += decode_value(self._swap_payload(peer_rank, payload))
+        return messages
+
+    def sum_elements(
+        self, array_type: ArrayType, source: Array, result: Array, scratch: ScratchBuffer
+    ) -> None:
+        """Write the sum of all ranks' source into result, which may be source itself.
 
         Each element is summed over the same tree, however many rounds split the segment: first
         the folded rank, then ranks at distance 1, 2, 4 and so on.
         """
-        result = np.empty_like(source)
         if self._fold_peer is not None and self._is_folded:
             self._swap_elements(self._fold_peer, source, None)
             self._swap_elements(self._fold_peer, None, result)
-            return result
+            return
 
         partial_sum = source
 
         def add_from_peer(peer_rank: int, outgoing: Array | None, segment: slice) -> None:
             nonlocal partial_sum
             output = result[segment]
-            incoming = output if partial_sum is source else scratch.get_array_like(output)
+            incoming = scratch.get_array_like(output) if partial_sum is result else output
             self._swap_elements(peer_rank, outgoing, incoming)
             add_elements(array_type, partial_sum[segment], incoming, output)
             partial_sum = result
@@ -111,14 +134,13 @@ class Collective:
             splits.append((peer_rank, segment, peer_segment))
         for peer_rank in self._cube_peers[halving_count:]:
             add_from_peer(peer_rank, partial_sum[segment], segment)
-        if partial_sum is source:
+        if partial_sum is not result:
             result[:] = source
         canonicalize_elements(array_type, result[segment])
         for peer_rank, segment, peer_segment in reversed(splits):
             self._swap_elements(peer_rank, result[segment], result[peer_segment])
         if self._fold_peer is not None:
             self._swap_elements(self._fold_peer, result, None)
-        return result
 
     def _swap_elements(
         self, peer_rank: int, outgoing: Array | None, incoming: Array | None

@@ -59,11 +59,13 @@ class Connector:
         generation: int,
         rank: int,
         peer_addresses: dict[int, Address],
+        group_name: str,
     ) -> None:
         self.abort_signal = AbortSignal()
         self._credentials = credentials
         self._generation = generation
         self._rank = rank
+        self._group_name = group_name
         self._peer_addresses = peer_addresses
         self._condition = threading.Condition()
         self._connections: dict[int, socket.socket] = {}
@@ -73,7 +75,7 @@ class Connector:
         self, listener: ExchangeListener, report_wait: Callable[[int], None]
     ) -> dict[int, socket.socket]:
         self.abort_signal.raise_if_set()
-        listener.subscribe(self._generation, self)
+        listener.subscribe(self._generation, self._group_name, self)
         for peer_rank in self._peer_addresses:
             if peer_rank < self._rank:
                 threading.Thread(target=self._run_client, args=[peer_rank], daemon=True).start()
@@ -137,7 +139,8 @@ class Connector:
         connection = None
         try:
             connection = self._open_connection(self._peer_addresses[peer_rank])
-            sockets.send_message(connection, PeerHello(self._generation, self._rank, peer_rank))
+            hello = PeerHello(self._generation, self._rank, peer_rank, self._group_name)
+            sockets.send_message(connection, hello)
             self._wait_for_acceptance(connection, peer_rank)
         except OSError as error:
             if connection is not None:

@@ -2,7 +2,7 @@
 
 import contextlib
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -30,7 +30,8 @@ class ExchangeGroup:
     """Only abort() is thread-safe. Each collective returns the bitwise OR of all ranks' control.
 
     Calls have no timeout. report_wait(peer_rank) runs before each wait and after each piece of
-    progress, so that a supervisor can detect a stall and abort the group.
+    progress, so that a supervisor can detect a stall and abort the group. The groups that share a
+    listener in one generation need distinct names.
     """
 
     def __init__(
@@ -42,6 +43,7 @@ class ExchangeGroup:
         world_size: int,
         peer_addresses: dict[int, Address],
         report_wait: Callable[[int], None],
+        name: str = "",
     ) -> None:
         _check_index("rank", rank, world_size)
         peer_ranks = get_peer_ranks(rank, world_size)
@@ -53,7 +55,7 @@ class ExchangeGroup:
         self._listener = listener
         self._report_wait = report_wait
         self._connector = Connector(
-            credentials, generation, rank, {peer: peer_addresses[peer] for peer in peer_ranks}
+            credentials, generation, rank, {peer: peer_addresses[peer] for peer in peer_ranks}, name
         )
         self._links: dict[int, Link] | None = None
         self._scratch = ScratchBuffer()
@@ -81,11 +83,14 @@ class ExchangeGroup:
         self._failure = None  # Its traceback holds the caller's frames, and so the user's state.
         self._scratch = ScratchBuffer()
 
-    def all_reduce(self, value: Any, step: int, control: int) -> tuple[Any, int]:
+    def all_reduce(
+        self, value: Any, step: int, control: int, *, may_overwrite: bool = False
+    ) -> tuple[Any, int]:
         """Return the sum as a new value of the same kind, with the same bits on every rank.
 
         Python ints are summed exactly. Arrays are summed in their own dtype, so fixed-width
-        integers wrap around as in NumPy. Every NaN in the sum is the default quiet NaN.
+        integers wrap around as in NumPy. Every NaN in the sum is the default quiet NaN. With
+        may_overwrite, the sum of a contiguous value is computed in that value's memory.
         """
         if type(value) is int:
             payload = memoryview(encode_value(value))
@@ -105,7 +110,8 @@ class ExchangeGroup:
         with self._run_collective(
             "all_reduce", step, control, dtype=array_type.get_dtype_name(), shape=array.shape
         ) as collective:
-            result = collective.sum_elements(array_type, source, self._scratch)
+            result = source if may_overwrite else np.empty_like(source)
+            collective.sum_elements(array_type, source, result, self._scratch)
         return restore_value(array_type, result), collective.control
 
     def all_gather(self, value: Any, step: int, control: int) -> tuple[list[Any], int]:
@@ -129,6 +135,22 @@ class ExchangeGroup:
         with self._run_collective("broadcast", step, control, root=int(root)) as collective:
             payload = collective.merge_payloads(payload, _select_nonempty)
         return decode_value(payload), collective.control
+
+    def all_to_all(self, values: Sequence[Any], step: int, control: int) -> tuple[list[Any], int]:
+        """Send values[r] to rank r, and return what each rank sent to this one."""
+        if len(values) != self.world_size:
+            raise UsageError(f"all_to_all got {len(values)} values for {self.world_size} ranks")
+        messages = [
+            (self.rank, rank, encode_value(value))
+            for rank, value in enumerate(values)
+            if value is not None
+        ]
+        with self._run_collective("all_to_all", step, control) as collective:
+            messages = collective.route_messages(messages)
+        received: list[Any] = [None] * self.world_size
+        for source_rank, _, encoded in messages:
+            received[source_rank] = decode_value(memoryview(encoded))
+        return received, collective.control
 
     def barrier(self, step: int, control: int) -> int:
         with self._run_collective("barrier", step, control) as collective:

@@ -26,6 +26,8 @@ class PeerHello(msgspec.Struct, frozen=True):
     generation: int
     rank: int
     target_rank: int
+    # Tells apart the groups of one generation. Ranks count within the group.
+    group_name: str = ""
 
 
 class Subscriber(Protocol):
@@ -53,7 +55,7 @@ class ExchangeListener:
         self._credentials = credentials
         self._lock = threading.RLock()
         self._minimum_generation = 0
-        self._subscriber: Subscriber | None = None
+        self._subscribers: dict[str, Subscriber] = {}
         self._pending: list[tuple[PeerHello, socket.socket]] = []
         self._closed = threading.Event()
         self._close_descriptor = os.eventfd(0)
@@ -63,22 +65,23 @@ class ExchangeListener:
         self._thread.start()
 
     def fence(self, generation: int) -> None:
-        """Refuse connections below generation, and abort a group below it."""
+        """Refuse connections below generation, and abort the groups below it."""
         with self._lock:
             if generation > self._minimum_generation:
                 self._minimum_generation = generation
-                self._abort_subscriber()
+                self._abort_subscribers()
                 self._dispatch_pending()
 
-    def subscribe(self, generation: int, subscriber: Subscriber) -> None:
-        """Fence older generations and pass this generation's connections to subscriber."""
+    def subscribe(self, generation: int, group_name: str, subscriber: Subscriber) -> None:
+        """Fence older generations and pass this group's connections to subscriber."""
         with self._lock:
             if generation < self._minimum_generation or self._closed.is_set():
                 subscriber.abort()
                 return
-            self._minimum_generation = generation
-            self._abort_subscriber()
-            self._subscriber = subscriber
+            self.fence(generation)
+            if previous := self._subscribers.get(group_name):
+                previous.abort()
+            self._subscribers[group_name] = subscriber
             self._dispatch_pending()
 
     def close(self) -> None:
@@ -86,7 +89,7 @@ class ExchangeListener:
             if self._closed.is_set():
                 return
             self._closed.set()
-            self._abort_subscriber()
+            self._abort_subscribers()
             self._dispatch_pending()
         # A shutdown would also stop the socket in the process that it was inherited from.
         os.eventfd_write(self._close_descriptor, 1)
@@ -94,10 +97,9 @@ class ExchangeListener:
         os.close(self._close_descriptor)
         self._socket.close()
 
-    def _abort_subscriber(self) -> None:
-        if self._subscriber is not None:
-            self._subscriber.abort()
-            self._subscriber = None
+    def _abort_subscribers(self) -> None:
+        while self._subscribers:
+            self._subscribers.popitem()[1].abort()
 
     def _dispatch_pending(self) -> None:
         pending, self._pending = self._pending, []
@@ -106,8 +108,11 @@ class ExchangeListener:
                 connection.close()
             elif hello.generation < self._minimum_generation:
                 refuse_connection(connection, STALE_GENERATION)
-            elif hello.generation == self._minimum_generation and self._subscriber is not None:
-                self._subscriber.adopt_connection(hello, connection)
+            elif (
+                hello.generation == self._minimum_generation
+                and hello.group_name in self._subscribers
+            ):
+                self._subscribers[hello.group_name].adopt_connection(hello, connection)
             else:
                 self._pending.append((hello, connection))
 

@@ -10,10 +10,8 @@ pytest.importorskip("torchdata")
 
 from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 
-from stepmark import UsageError  # noqa: E402
 from stepmark.data.source import InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
-from stepmark.integrations.torch.rendezvous import check_gloo_address  # noqa: E402
 
 
 class AugmentedRecords:
@@ -54,12 +52,3 @@ def test_seed_from_worker_init_fn_takes_effect():
     first, _ = read_batches(worker_init_fn=lambda _: np.random.seed(1))
     second, _ = read_batches(worker_init_fn=lambda _: np.random.seed(2))
     assert first != second
-
-
-def test_gloo_is_refused_on_an_untrusted_network():
-    check_gloo_address("127.0.0.1", has_tls=True)
-    check_gloo_address("10.0.0.1", has_tls=False)
-    with pytest.raises(UsageError, match="TLS does not cover it"):
-        check_gloo_address("10.0.0.1", has_tls=True)
-    with pytest.raises(UsageError, match="that address is public"):
-        check_gloo_address("11.0.0.1", has_tls=False)

@@ -32,5 +32,5 @@ def test_unequal_shares_are_read_once_in_each_epoch(create_cluster):
 
 def test_invalid_collective_is_the_users_exception(cluster):
     GatedRun(cluster, f"{JOBS}:reduce_unsupported_dtype", workers=1, restart_limit=1).start()
-    assert "Invalid scalar type" in cluster.wait(exit_code=1).read_log()
+    assert "a tensor of dtype torch.float8_e5m2" in cluster.wait(exit_code=1).read_log()
     assert [event["cause"] for event in cluster.read_events("failure")] == ["exception"]

@@ -25,14 +25,15 @@ def list_listening_hosts(pid):
     return [c.laddr.ip for c in connections if c.status == psutil.CONN_LISTEN]
 
 
-def run_with_faults(cluster, job, listener_count):
+def run_with_faults(cluster, job):
     run = GatedRun(cluster, *job, gates=GATES, workers=3)
     run.start(spares=1, failure_timeout=3)
 
     run.wait_for_gate(5)
     os.kill(run.read_pids(1)[-1], signal.SIGKILL)
     run.wait_for_gate(15)
-    assert list_listening_hosts(run.read_pids(0)[-1]) == ["127.0.0.1"] * listener_count
+    # The only listening port is that of the exchange, which requires the token.
+    assert list_listening_hosts(run.read_pids(0)[-1]) == ["127.0.0.1"]
     cluster.kill_node(rank=0)
     run.wait_for_gate(25)
     pids_before_stop = [run.read_pids(rank)[-1] for rank in (0, 1)]
@@ -56,7 +57,7 @@ def run_with_faults(cluster, job, listener_count):
 def test_language_model_is_bit_identical_after_faults(create_cluster):
     expected = GatedRun(create_cluster("clean"), *LANGUAGE_MODEL, workers=3).start()
     expected_result = expected.wait_for_result()
-    assert run_with_faults(create_cluster(), LANGUAGE_MODEL, listener_count=1) == expected_result
+    assert run_with_faults(create_cluster(), LANGUAGE_MODEL) == expected_result
 
     losses = [float(line.split()[-1]) for line in expected_result[0].splitlines()]
     assert len(losses) == 3 * 60
@@ -68,8 +69,7 @@ def test_language_model_is_bit_identical_after_faults(create_cluster):
 
 def test_ddp_port_is_bit_identical_after_faults(create_cluster):
     expected = GatedRun(create_cluster("clean"), *DDP, workers=3).start().wait_for_result()
-    # Rank 0 listens for the exchange, the store and Gloo, once each in any generation.
-    assert run_with_faults(create_cluster(), DDP, listener_count=3) == expected
+    assert run_with_faults(create_cluster(), DDP) == expected
 
     losses = [float(line.split()[-1]) for line in expected[0].splitlines()]
     assert len(losses) == 3 * 50

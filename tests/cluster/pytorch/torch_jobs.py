@@ -14,7 +14,7 @@ def check_collectives(rank, size):
             terms = (100 * torch.randn(size, *shape, generator=generator)).to(dtype)
             total = terms[rank].clone()
             total = total.T if total.ndim == 2 and total.is_floating_point() else total
-            expected = sum(terms[1:], terms[0])
+            expected = terms[0] + terms[2] + terms[1]  # Rank 2 is folded into rank 0.
             dist.all_reduce(total, async_op=True).wait()
             assert torch.equal(total, expected if total.shape == shape else expected.T)
     value, ranks = torch.tensor([float(rank)]), torch.arange(float(size))
@@ -34,6 +34,17 @@ def check_collectives(rank, size):
     dist.gather(2 * value, pieces if rank == 0 else None)
     dist.reduce(value, 0)
     assert rank != 0 or (torch.equal(torch.cat(pieces), 2 * ranks) and value == ranks.sum())
+    received = torch.empty(size * rank)
+    sent = torch.arange(float(size)).repeat_interleave(torch.arange(size)) + 10 * rank
+    dist.all_to_all_single(received, sent, [rank] * size, list(range(size)))
+    assert torch.equal(received, (10 * ranks + rank).repeat_interleave(rank))
+    value, flags = torch.tensor([float(rank)]), torch.arange(size) == rank
+    dist.all_reduce(value, dist.ReduceOp.AVG)
+    dist.all_reduce(flags)
+    assert value == ranks.mean() and flags.all()
+    sparse = torch.eye(size)[rank].to_sparse()
+    dist.all_reduce(sparse)
+    assert torch.equal(sparse.to_dense(), torch.ones(size))
     objects = [None] * size
     dist.all_gather_object(objects, rank)
     assert objects == list(range(size))
@@ -63,4 +74,4 @@ def read_unequal_shares(worker):
 
 def reduce_unsupported_dtype(worker):
     init_process_group(worker)
-    dist.all_reduce(torch.zeros(3, dtype=torch.int16))
+    dist.all_reduce(torch.zeros(3, dtype=torch.float8_e5m2))

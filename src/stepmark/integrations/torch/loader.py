@@ -174,7 +174,8 @@ class TorchLoader:
         loader = self._loader
         loader.load_state_dict(loader_state)
         if not loader.num_workers:
-            return iter(loader)
+            iterator: Iterator[Any] = iter(loader)
+            return iterator
         if self._is_iterable:
             monitor = ProcessMonitor(loader.worker_init_fn, loader.collate_fn)
             return create_iterator_with_hooks(loader, monitor)

@@ -1,90 +1,96 @@
-"""The process group that `torch.distributed` and DistributedDataParallel call."""
+"""The process group that `torch.distributed` and DistributedDataParallel call.
 
-from collections.abc import Callable
+Its methods have the names and arguments of c10d's ProcessGroup, where a list of tensors has one
+entry for each device of this process. An options object is valid only during the call.
+"""
+
 from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from stepmark.errors import UsageError
-from stepmark.integrations.torch.gloo import GlooConnection
+from stepmark.integrations.torch.collective_thread import CollectiveThread
 
 BACKEND_NAME = "stepmark"
-
-
-def _forward_collective(name: str) -> Callable[..., Any]:
-    def submit(self: "FencedProcessGroup", *arguments: Any, **options: Any) -> dist.Work:
-        outputs = arguments[0] if arguments else []
-        return self._connection.submit(
-            lambda group: getattr(group, name)(*arguments, **options).wait(), outputs
-        )
-
-    return submit
 
 
 def _refuse_point_to_point(*_arguments: Any, **_options: Any) -> Any:
     raise UsageError("the Stepmark process group has no send or recv; use a collective")
 
 
+def _get_operation(opts: Any) -> Any:
+    return opts.reduceOp.op if opts else dist.ReduceOp.SUM
+
+
 class FencedProcessGroup(dist.ProcessGroup):
-    def __init__(self, connection: GlooConnection, ordered_sums: bool) -> None:
-        super().__init__(connection.rank, connection.size)  # type: ignore[call-arg]
-        self._connection = connection
-        self._ordered_sums = ordered_sums
+    def __init__(self, thread: CollectiveThread) -> None:
+        super().__init__(thread.group.rank, thread.group.world_size)  # type: ignore[call-arg]
+        self._submit = thread.submit
 
     def getBackendName(self) -> str:
         return BACKEND_NAME
 
     def allreduce(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
-        options = opts or dist.AllreduceOptions()
-        tensor = tensors[0]
-        if (
-            self._ordered_sums
-            and options.reduceOp == dist.ReduceOp.SUM
-            and tensor.is_floating_point()
-            and tensor.layout == torch.strided
-        ):
-            return self._connection.submit(lambda group: sum_in_rank_order(group, tensor), tensors)
-        return self._connection.submit(
-            lambda group: group.allreduce(tensors, options).wait(), tensors
-        )
+        [tensor], operation = tensors, _get_operation(opts)
+        return self._submit(lambda group: group.all_reduce(tensor, operation), tensors)
 
-    all_gather_single = _forward_collective("all_gather_single")
-    all_to_all_single = _forward_collective("all_to_all_single")
-    allgather = _forward_collective("allgather")
-    alltoall = _forward_collective("alltoall")
-    barrier = _forward_collective("barrier")
-    broadcast = _forward_collective("broadcast")
-    gather = _forward_collective("gather")
-    reduce = _forward_collective("reduce")
-    reduce_scatter = _forward_collective("reduce_scatter")
-    reduce_scatter_single = _forward_collective("reduce_scatter_single")
-    scatter = _forward_collective("scatter")
+    def reduce(self, tensors: Any, opts: Any) -> dist.Work:  # type: ignore[override]
+        [tensor], operation, root = tensors, _get_operation(opts), opts.rootRank
+        return self._submit(lambda group: group.reduce(tensor, operation, root), tensors)
+
+    def reduce_scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
+        [output], [pieces], operation = outputs, inputs, _get_operation(opts)
+        return self._submit(lambda group: group.reduce_scatter(output, pieces, operation), outputs)
+
+    def reduce_scatter_single(self, output: Any, tensor: Any, opts: Any = None) -> dist.Work:
+        return self.reduce_scatter([output], [self._split(tensor.flatten())], opts)
+
+    def allgather(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
+        [pieces], [tensor] = outputs, inputs
+        return self._submit(lambda group: group.all_gather(pieces, tensor), pieces)
+
+    def all_gather_single(self, output: Any, tensor: Any, opts: Any = None) -> dist.Work:
+        pieces = self._split(output.view(-1))
+        return self._submit(lambda group: group.all_gather(pieces, tensor), [output])
+
+    def broadcast(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
+        [tensor], root = tensors, opts.rootRank if opts else 0
+        return self._submit(lambda group: group.broadcast(tensor, root), tensors)
+
+    def alltoall(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
+        result = [output for output in outputs if output is not None]
+        return self._submit(lambda group: group.all_to_all(outputs, inputs), result)
+
+    def all_to_all_single(
+        self, output: Any, tensor: Any, output_sizes: Any, input_sizes: Any, opts: Any = None
+    ) -> dist.Work:
+        outputs, inputs = self._split(output, output_sizes), self._split(tensor, input_sizes)
+        return self._submit(lambda group: group.all_to_all(outputs, inputs), [output])
+
+    def gather(self, outputs: Any, inputs: Any, opts: Any) -> dist.Work:  # type: ignore[override]
+        pieces = outputs[0] if self.rank() == opts.rootRank else [None] * self.size()
+        return self.alltoall(pieces, self._list_for_root(inputs[0], opts.rootRank))
+
+    def scatter(self, outputs: Any, inputs: Any, opts: Any) -> dist.Work:  # type: ignore[override]
+        pieces = inputs[0] if self.rank() == opts.rootRank else [None] * self.size()
+        return self.alltoall(self._list_for_root(outputs[0], opts.rootRank), pieces)
+
+    def barrier(self, opts: Any = None) -> dist.Work:
+        return self._submit(lambda group: group.barrier(), [])
+
     # The names that earlier PyTorch versions call.
-    _allgather_base = _forward_collective("_allgather_base")
-    _reduce_scatter_base = _forward_collective("_reduce_scatter_base")
-    alltoall_base = _forward_collective("alltoall_base")
+    _allgather_base = all_gather_single  # type: ignore[assignment]
+    _reduce_scatter_base = reduce_scatter_single  # type: ignore[assignment]
+    alltoall_base = all_to_all_single  # type: ignore[assignment]
 
     send = recv = recv_anysource = _refuse_point_to_point
 
+    def _split(self, tensor: torch.Tensor, sizes: Any = ()) -> list[torch.Tensor]:
+        if not sizes and len(tensor) % self.size():
+            raise ValueError(f"length {len(tensor)} is not a multiple of {self.size()} ranks")
+        sizes = sizes or [len(tensor) // self.size()] * self.size()
+        return list(tensor.detach().split_with_sizes(sizes))
 
-def sum_in_rank_order(group: Any, tensor: torch.Tensor) -> None:
-    """All-reduce tensor in place, adding every element in the same order: rank 0, 1, 2, ...
-
-    DistributedDataParallel regroups its buckets after its first iteration, which a resumed run
-    has at another step. These sums do not depend on the buckets. Each rank adds one slice and
-    sends it to all others, which moves as many bytes as a ring.
-    """
-    size, rank = group.size(), group.rank()
-    flat = tensor.contiguous().view(-1)
-    slice_sizes = [len(piece) for piece in flat.tensor_split(size)]
-    own_sizes = [slice_sizes[rank]] * size
-    terms = flat.new_empty(size, slice_sizes[rank])
-    group.alltoall_base(terms.view(-1), flat, own_sizes, slice_sizes).wait()
-    total = terms[0]
-    for term in terms[1:]:
-        total += term
-    terms[1:] = total
-    group.alltoall_base(flat, terms.view(-1), slice_sizes, own_sizes).wait()
-    if not tensor.is_contiguous():
-        tensor.copy_(flat.view_as(tensor))
+    def _list_for_root(self, tensor: torch.Tensor, root: int) -> list[torch.Tensor | None]:
+        return [tensor if rank == root else None for rank in range(self.size())]
