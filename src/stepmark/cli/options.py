@@ -175,13 +175,22 @@ def create_credentials(
     tls_authority: Annotated[
         Path | None, _create_file_option("PEM certificate of the signer.", "STEPMARK_TLS_AUTHORITY")
     ] = None,
+    allow_forwarding: Annotated[
+        bool,
+        Option(
+            "--allow-forwarding",
+            help="Without TLS, accept connections through NAT or a tunnel, or any other relay.",
+            rich_help_panel="Security",
+        ),
+    ] = False,
 ) -> Credentials | None:
     paths = [str(path.resolve()) for path in (tls_certificate, tls_key, tls_authority) if path]
     if len(paths) not in (0, 3):
         raise UsageError("TLS needs all of --tls-certificate, --tls-key and --tls-authority")
     if token_file is None:
         return None
-    credentials = Credentials(read_token(token_file), job_name, TlsFiles(*paths) if paths else None)
+    tls = TlsFiles(*paths) if paths else None
+    credentials = Credentials(read_token(token_file), job_name, tls, allow_forwarding)
     _ = credentials.client_context  # Refuses unusable TLS files now, not at each connection.
     return credentials
 

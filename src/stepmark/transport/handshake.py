@@ -1,24 +1,33 @@
 """Mutual challenge-response authentication with the job token. No I/O happens here.
 
 client -> server   MAGIC, client nonce
-server -> client   server nonce, HMAC(key, "server" + nonces)
-client -> server   HMAC(key, "client" + nonces)
+server -> client   server nonce, the address at which the server accepted the connection
+client -> server   HMAC(token, "client" + both messages + job name)
+server -> client   HMAC(token, "server" + both messages + job name), or zeros as a refusal
 
-Every message has a fixed size, so an unauthenticated peer cannot make a node allocate memory.
+The client proves itself first, so connecting to a node yields nothing to test guessed tokens on. It
+answers only if it connected to that address, so a process that has taken over a dead node's port
+cannot pass the proof on to a live node. Every message has a fixed size.
 """
 
 import hmac
 import secrets
 import ssl
+from collections.abc import Generator
 from dataclasses import dataclass, field
 from functools import cached_property
 
-MAGIC = b"STEPMRK\x01"  # The last byte is the protocol version.
+MAGIC = b"STEPMRK\x02"  # The last byte is the protocol version.
 NONCE_BYTES = 16
 PROOF_BYTES = 32
 HELLO_BYTES = len(MAGIC) + NONCE_BYTES
-CHALLENGE_BYTES = NONCE_BYTES + PROOF_BYTES
+ADDRESS_BYTES = 24
+CHALLENGE_BYTES = NONCE_BYTES + ADDRESS_BYTES
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
+_WRONG_TOKEN = "the peer has a different job token or job name"
+
+Handshake = Generator[tuple[bytes, int], bytes, None]
+"""Yields the bytes to send and the count of bytes to receive next, and is sent those."""
 
 
 class ProtocolError(ConnectionError):
@@ -43,9 +52,14 @@ class Credentials:
     token: str = field(repr=False)
     job_name: str = "default"
     tls: TlsFiles | None = None
+    allows_forwarding: bool = False
+    """Skips the address check, for NAT and tunnels. Off, because it admits a relay as well.
 
-    def compute_proof(self, role: bytes, nonces: bytes) -> bytes:
-        return hmac.digest(self.token.encode(), role + nonces + self.job_name.encode(), "sha256")
+    See "The handshake" in journal/defaults.md.
+    """
+
+    def compute_proof(self, role: bytes, messages: bytes) -> bytes:
+        return hmac.digest(self.token.encode(), role + messages + self.job_name.encode(), "sha256")
 
     @cached_property
     def client_context(self) -> ssl.SSLContext | None:
@@ -72,22 +86,36 @@ def create_hello() -> bytes:
     return MAGIC + secrets.token_bytes(NONCE_BYTES)
 
 
-def answer_hello(credentials: Credentials, hello: bytes) -> tuple[bytes, bytes]:
-    """Return the challenge to send, and the proof that the client must answer with."""
+def prove_as_client(credentials: Credentials, server_address: tuple[str, int]) -> Handshake:
+    hello = create_hello()
+    challenge = yield hello, CHALLENGE_BYTES
+    stated = challenge[NONCE_BYTES:].rstrip(b"\0")
+    expected = _format_address(credentials, server_address)
+    if stated and expected and stated != expected:
+        raise AuthenticationError(
+            f"the connection to {expected.decode()} is forwarded to {stated.decode('latin-1')!r}; "
+            "if that is your own NAT or tunnel, pass the TLS options or --allow-forwarding"
+        )
+    proof = yield credentials.compute_proof(b"client", hello + challenge), PROOF_BYTES
+    if not hmac.compare_digest(proof, credentials.compute_proof(b"server", hello + challenge)):
+        raise AuthenticationError(_WRONG_TOKEN)
+
+
+def prove_as_server(credentials: Credentials, server_address: tuple[str, int]) -> Handshake:
+    hello = yield b"", HELLO_BYTES
     if not hello.startswith(MAGIC):
         raise ProtocolError(f"connection starts with {hello[: len(MAGIC)]!r}, expected {MAGIC!r}")
-    nonce = secrets.token_bytes(NONCE_BYTES)
-    challenge = nonce + credentials.compute_proof(b"server", hello + nonce)
-    return challenge, credentials.compute_proof(b"client", hello + nonce)
+    address = _format_address(credentials, server_address).ljust(ADDRESS_BYTES, b"\0")
+    challenge = secrets.token_bytes(NONCE_BYTES) + address
+    proof = yield challenge, PROOF_BYTES
+    if not hmac.compare_digest(proof, credentials.compute_proof(b"client", hello + challenge)):
+        yield bytes(PROOF_BYTES), 0
+        raise AuthenticationError(_WRONG_TOKEN)
+    yield credentials.compute_proof(b"server", hello + challenge), 0
 
 
-def answer_challenge(credentials: Credentials, hello: bytes, challenge: bytes) -> bytes:
-    """Check the server's proof and return the client's."""
-    nonces = hello + challenge[:NONCE_BYTES]
-    check_proof(challenge[NONCE_BYTES:], credentials.compute_proof(b"server", nonces))
-    return credentials.compute_proof(b"client", nonces)
-
-
-def check_proof(proof: bytes, expected_proof: bytes) -> None:
-    if not hmac.compare_digest(proof, expected_proof):
-        raise AuthenticationError("the peer has a different job token or job name")
+def _format_address(credentials: Credentials, address: tuple[str, int]) -> bytes:
+    """Return no bytes if the address is not checked. With TLS a relay lacks the certificate."""
+    if credentials.tls or credentials.allows_forwarding:
+        return b""
+    return f"{address[0]}:{address[1]}".encode()

@@ -2,6 +2,7 @@
 
 import ipaddress
 import socket
+from contextlib import suppress
 from typing import Annotated
 
 import msgspec
@@ -48,10 +49,7 @@ def connect(address: Address, credentials: Credentials, timeout_seconds: float) 
         configure_socket(connection)
         if context := credentials.client_context:
             connection = context.wrap_socket(connection)
-        hello = handshake.create_hello()
-        connection.sendall(hello)
-        challenge = receive_exactly(connection, handshake.CHALLENGE_BYTES)
-        connection.sendall(handshake.answer_challenge(credentials, hello, challenge))
+        _run_handshake(connection, handshake.prove_as_client(credentials, connection.getpeername()))
     except BaseException:
         connection.close()
         raise
@@ -65,14 +63,19 @@ def authenticate_client(connection: socket.socket, credentials: Credentials) -> 
         connection.settimeout(handshake.HANDSHAKE_TIMEOUT_SECONDS)
         if context := credentials.server_context:
             connection = context.wrap_socket(connection, server_side=True)
-        hello = receive_exactly(connection, handshake.HELLO_BYTES)
-        challenge, expected_proof = handshake.answer_hello(credentials, hello)
-        connection.sendall(challenge)
-        handshake.check_proof(receive_exactly(connection, handshake.PROOF_BYTES), expected_proof)
+        _run_handshake(connection, handshake.prove_as_server(credentials, connection.getsockname()))
     except BaseException:
         connection.close()
         raise
     return connection
+
+
+def _run_handshake(connection: socket.socket, steps: handshake.Handshake) -> None:
+    data, size = next(steps)
+    with suppress(StopIteration):
+        while True:
+            connection.sendall(data)
+            data, size = steps.send(receive_exactly(connection, size))
 
 
 def receive_into(connection: socket.socket, buffer: memoryview) -> None:

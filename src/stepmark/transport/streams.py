@@ -4,7 +4,8 @@ import asyncio
 import logging
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from typing import Generic
+from contextlib import suppress
+from typing import Any, Generic
 
 import msgspec
 
@@ -22,6 +23,19 @@ class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.reader = reader
         self.writer = writer
+
+    def get_socket(self) -> Any:
+        # A TLS transport forgets its socket when the connection is lost.
+        if (connection := self.writer.get_extra_info("socket")) is None:
+            raise ConnectionResetError("the peer closed the connection")
+        return connection
+
+    async def run_handshake(self, steps: handshake.Handshake) -> None:
+        data, size = next(steps)
+        with suppress(StopIteration):
+            while True:
+                self.writer.write(data)
+                data, size = steps.send(await self.reader.readexactly(size))
 
     def send(self, message: object) -> None:
         """Queue message, or drop it if the peer has stopped reading. Senders retransmit."""
@@ -53,14 +67,13 @@ async def open_channel(address: Address, credentials: Credentials, timeout: floa
     async with asyncio.timeout(timeout):
         channel = Channel(*await asyncio.open_connection(*address, ssl=credentials.client_context))
         try:
-            connection = channel.writer.get_extra_info("socket")
+            connection = channel.get_socket()
             configure_socket(connection)
             # After a partition, a new connection is faster than TCP's retransmission backoff.
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(timeout * 1000))
-            hello = handshake.create_hello()
-            channel.writer.write(hello)
-            challenge = await channel.reader.readexactly(handshake.CHALLENGE_BYTES)
-            channel.writer.write(handshake.answer_challenge(credentials, hello, challenge))
+            await channel.run_handshake(
+                handshake.prove_as_client(credentials, connection.getpeername())
+            )
         except BaseException:
             channel.close()
             raise
@@ -68,27 +81,52 @@ async def open_channel(address: Address, credentials: Credentials, timeout: floa
 
 
 async def serve_channels(
-    listener: socket.socket, credentials: Credentials, handle: Callable[[Channel], Awaitable[None]]
+    listener: socket.socket,
+    credentials: Credentials,
+    handle: Callable[[Channel], Awaitable[None]],
+    tasks: asyncio.TaskGroup | None = None,
 ) -> asyncio.Server:
-    async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        channel = Channel(reader, writer)
+    """Run handle for each authenticated connection, as a member of tasks.
+
+    asyncio would only log a handler's exception. In the task group, it ends the node, whose state
+    the handler may have left half updated. Nothing that precedes authentication runs there.
+    """
+
+    async def serve(channel: Channel) -> None:
         try:
-            async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT_SECONDS):
-                configure_socket(writer.get_extra_info("socket"))
-                hello = await reader.readexactly(handshake.HELLO_BYTES)
-                challenge, expected_proof = handshake.answer_hello(credentials, hello)
-                writer.write(challenge)
-                proof = await reader.readexactly(handshake.PROOF_BYTES)
-                handshake.check_proof(proof, expected_proof)
-        except CONNECTION_ERRORS as error:
-            logger.debug("refused a connection: %r", error)
-        else:
             await handle(channel)
         finally:
             channel.close()
 
+    async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        channel = Channel(reader, writer)
+        try:
+            async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT_SECONDS):
+                connection = channel.get_socket()
+                configure_socket(connection)
+                await channel.run_handshake(
+                    handshake.prove_as_server(credentials, connection.getsockname())
+                )
+        except CONNECTION_ERRORS as error:
+            logger.debug("refused a connection: %r", error)
+            channel.close()
+            return
+        coroutine = serve(channel)
+        if tasks is None:
+            return await coroutine
+        try:
+            tasks.create_task(coroutine)
+        except RuntimeError:  # The task group is shutting down.
+            coroutine.close()
+            channel.close()
+
+    context = credentials.server_context
     return await asyncio.start_server(
-        accept, sock=listener, ssl=credentials.server_context, backlog=4096
+        accept,
+        sock=listener,
+        ssl=context,
+        ssl_handshake_timeout=handshake.HANDSHAKE_TIMEOUT_SECONDS if context else None,
+        backlog=4096,
     )
 
 

@@ -67,7 +67,7 @@ def test_every_port_refuses_unauthenticated_and_malformed_frames(scenario, nodes
         for data, reply_size in [
             (rng.randbytes(4096), 0),
             (request * 4, 0),
-            (create_hello() + bytes(32) + request, 48),
+            (create_hello() + bytes(32) + request, 72),
         ]:
             connection = socket.create_connection(node.address, TIMEOUT_SECONDS)
             assert len(send_until_closed(connection, data)) <= reply_size
