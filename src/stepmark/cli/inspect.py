@@ -13,6 +13,7 @@ from stepmark.cli.display import escape_controls, format_duration, format_status
 from stepmark.cli.options import open_job, use_options
 from stepmark.protocol.text import join_names
 from stepmark.reader.job import Job
+from stepmark.reader.output import iterate_job_output
 from stepmark.reader.verify import verify_job
 
 JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
@@ -58,10 +59,8 @@ def write_output(
     view = job.get_view()
     if rank is not None and view.record.world_size:
         view.check_rank(rank)
-    if checkpoint := view.record.get_newest_checkpoint():
-        for index, part in enumerate(checkpoint.parts):
-            if rank in (None, index):
-                sys.stdout.buffer.writelines(job.iterate_output(index, part.output_size))
+    ranks = range(view.record.world_size) if rank is None else (rank,)
+    sys.stdout.buffer.writelines(iterate_job_output(job, view.record, ranks))
     sys.stdout.buffer.flush()
 
 

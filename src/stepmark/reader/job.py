@@ -157,9 +157,8 @@ class Job:
                     raise StepmarkError(str(error)) from error
                 time.sleep(0.5)
 
-    def iterate_output(self, rank: int, size: int) -> Iterator[memoryview]:
-        """Yield the first size bytes of rank's output, which later commits never change."""
-        offset = 0
+    def iterate_output(self, rank: int, size: int, offset: int = 0) -> Iterator[memoryview]:
+        """Yield bytes offset to size of rank's output, which later commits never change."""
         while offset < size:
             data = self.read(partial(CommittedView.read_output, rank=rank, offset=offset))
             data = data[: size - offset]
