@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import UsageError
 from stepmark.files import replace_file
+from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
@@ -125,8 +126,15 @@ def _wait_for_end(
     is_created = False
     shown: JobStatus | None = None
     answer_time = progress_time = time.monotonic()
+    own_addresses = [node.address for node in plan.nodes if node.role == "coordinator"]
+    pause_monitor = PauseMonitor(_read_boot_time(), plan.job.failure_timeout)
     while True:
         supervisor.poll(POLL_SECONDS, is_terminating.is_set())
+        pause_monitor.check(
+            _read_boot_time(),
+            has_quorum=bool((latest := poller.status) and latest.has_quorum),
+            are_coordinators_refusing=poller.client.are_coordinators_refusing(own_addresses),
+        )
         status = poller.status and keep_progress(shown, poller.status)
         shown = status or shown
         if is_terminating.is_set():
@@ -159,6 +167,11 @@ def _wait_for_end(
         if status.state in FINAL_STATES:
             return status
         observer.show_status(status)
+
+
+def _read_boot_time() -> float:
+    """Unlike time.monotonic, it advances while the system is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def _linger(

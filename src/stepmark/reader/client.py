@@ -41,6 +41,7 @@ class ControlClient:
         self._leader_wait_seconds = leader_wait_seconds
         self._pool = ConnectionPool(credentials)
         self._busy: set[Address] = set()
+        self._is_refusing: dict[Address, bool] = {}
 
     def get_status(
         self, include_nodes: bool = True, commands: Sequence[Command] = ()
@@ -56,6 +57,11 @@ class ControlClient:
     def get_records(self) -> list[RecordReply]:
         replies = self._find_leader([RecordRequest()], RecordReply)
         return [reply for reply in replies if reply.encoded_record]
+
+    def are_coordinators_refusing(self, excluded: Iterable[Address]) -> bool:
+        """Whether others are known, and each refused the connection of its last request."""
+        addresses = self._addresses.difference(excluded)
+        return bool(addresses) and all(map(self._is_refusing.get, addresses))
 
     def close(self) -> None:
         self._pool.close()
@@ -76,7 +82,7 @@ class ControlClient:
         results: queue.SimpleQueue[ReplyT | None] = queue.SimpleQueue()
 
         def ask(address: Address) -> None:
-            reply = None
+            reply, is_refusing = None, False
             try:
                 with self._pool.borrow(address, self._timeout_seconds) as connection:
                     for message in messages:
@@ -84,9 +90,10 @@ class ControlClient:
                     reply = receive_message(connection, msgspec.msgpack.Decoder(reply_type))
             except AuthenticationError as error:
                 self.authentication_error = f"coordinator {address[0]}:{address[1]}: {error}"
-            except OSError:
-                pass
+            except OSError as error:
+                is_refusing = isinstance(error, ConnectionRefusedError)
             finally:
+                self._is_refusing[address] = is_refusing
                 self._busy.discard(address)
                 results.put(reply)
 
