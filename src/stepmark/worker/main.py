@@ -1,5 +1,6 @@
 """Entry point of the worker process. Its only argument is the descriptor of the agent's socket."""
 
+import ctypes
 import faulthandler
 import gc
 import os
@@ -8,7 +9,8 @@ import socket
 import sys
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 import msgspec
 
@@ -27,13 +29,15 @@ from stepmark.protocol.worker import (
 )
 from stepmark.transport.sockets import receive_message
 from stepmark.worker.agent_link import CLOSED, AgentLink
+from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import ProcessResources, Session
 from stepmark.worker.startup_watchdog import StartupWatchdog
 from stepmark.worker.user_code import describe_environment, load_function
 from stepmark.worker.worker import Worker, run_function
 
-MAX_ERROR_CHARACTERS = 8000
+LOAD_COLLECTION_THRESHOLD = 1_000_000
+"""Allocations between two collections while the job is imported; see journal/interrupts.md."""
 
 
 def main() -> None:
@@ -45,21 +49,41 @@ def main() -> None:
     job, link = resources.config.job, resources.link
     assert job.target
     try:
-        function, entry_file = load_function(job.target, job.args)
+        with _freeze_loaded_objects():
+            function, entry_file = load_function(job.target, job.args)
     except (Exception, SystemExit) as error:
-        link.send(WorkerLoaded({}, _describe_error(error)))
+        link.send(WorkerLoaded({}, describe_error(error)))
         link.wait_until(lambda _: False)
         return
     environment = describe_environment(job.target, job.args, entry_file)
     # CPU time, because the first start competes with every other node of the machine.
     link.send(WorkerLoaded(environment, load_seconds=time.process_time()))
-    gc.freeze()  # The collection after each rollback need not visit imported modules.
     watchdog = StartupWatchdog()
     while (directive := link.wait_until(lambda d: d.generation)) is not CLOSED:
         resources.page.set_activity(directive.generation, "idle")
         link.send(GenerationEntered(directive.generation))
         _run_generation(function, resources, watchdog, directive.generation)
-        gc.collect()  # Frees the unwound state before the function allocates it again.
+        _release_memory()
+
+
+@contextmanager
+def _freeze_loaded_objects() -> Iterator[None]:
+    """Collect once after the imports, and exempt what survives from every later collection."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(LOAD_COLLECTION_THRESHOLD)
+    yield
+    gc.collect()
+    gc.freeze()
+    if gc.get_threshold()[0] == LOAD_COLLECTION_THRESHOLD:  # The job may have set its own.
+        gc.set_threshold(*thresholds)
+
+
+def _release_memory() -> None:
+    """Free the unwound state before the function allocates it again."""
+    gc.collect()
+    # glibc keeps freed memory in per-thread arenas, and each generation has new threads.
+    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim_heap(ctypes.c_size_t(0))
 
 
 def _create_resources(connection: socket.socket) -> ProcessResources:
@@ -117,23 +141,15 @@ def _run_generation(
 
 
 def _create_failure(session: Session, error: BaseException) -> Failure:
-    generation, step, message = session.generation, session.step, _describe_error(error)
+    generation, step, message = session.generation, session.step, describe_error(error)
     if isinstance(error, StepReplayError):
         origin = session.assignment.rank if error.is_origin else NOT_WAITING
         return Failure(generation, "replay", step, str(error), origin)
-    if isinstance(error, StepmarkError):
+    is_starting = session.resources.page.read().activity == "starting"
+    if isinstance(error, StepmarkError) or (is_starting and is_usage_exit(error)):
         return Failure(generation, "fatal", step, message)
     print(message, file=sys.stderr)
     return Failure(generation, "exception", step, message)
-
-
-def _describe_error(error: BaseException) -> str:
-    """Return the error with a traceback of the user's frames."""
-    report = traceback.TracebackException.from_exception(error)
-    own_files = (os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen importlib")
-    report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(own_files)]
-    text = "".join(report.format()).rstrip()[-MAX_ERROR_CHARACTERS:]
-    return text.encode(errors="backslashreplace").decode()
 
 
 if __name__ == "__main__":

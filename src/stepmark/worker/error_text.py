@@ -1,0 +1,36 @@
+"""Describes an exception of the user's code for the job's status and log."""
+
+import argparse
+import os
+import traceback
+
+MAX_ERROR_CHARACTERS = 8000
+USAGE_EXIT_CODE = 2
+"""What argparse, optparse and Click exit with when they refuse an argument."""
+
+
+def is_usage_exit(error: BaseException) -> bool:
+    return isinstance(error, SystemExit) and error.code == USAGE_EXIT_CODE
+
+
+def describe_error(error: BaseException) -> str:
+    """Return argparse's own message, or the error with a traceback of the user's frames."""
+    text = _find_parser_message(error) or _format_traceback(error)
+    return text.rstrip()[-MAX_ERROR_CHARACTERS:].encode(errors="backslashreplace").decode()
+
+
+def _find_parser_message(error: BaseException) -> str | None:
+    """The SystemExit holds only a number. The text is an argument of the call that raised it."""
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        is_parser_exit = frame.f_code is argparse.ArgumentParser.exit.__code__
+        if is_parser_exit and is_usage_exit(error) and (message := frame.f_locals["message"]):
+            usage = frame.f_locals["self"].format_usage()
+            return f"the job refused its arguments (the strings after --):\n{usage}{message}"
+    return None
+
+
+def _format_traceback(error: BaseException) -> str:
+    report = traceback.TracebackException.from_exception(error)
+    own_files = (os.path.dirname(os.path.dirname(__file__)) + os.sep, "<frozen importlib")
+    report.stack[:] = [frame for frame in report.stack if not frame.filename.startswith(own_files)]
+    return "".join(report.format())
