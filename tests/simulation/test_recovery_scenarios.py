@@ -1,4 +1,4 @@
-"""The last directive of a generation: what may happen during the election, and what may not."""
+"""What may happen between a failure and the next assignment, and what may not."""
 
 from stepmark.protocol.agent import AgentDirective
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster
@@ -9,6 +9,7 @@ from tests.simulation.scenario_steps import (
     start_cluster,
     write_manifest_to_one_node,
 )
+from tests.simulation.worker_model import WorkerProcess
 
 
 def start_cluster_with_spare(**settings):
@@ -20,6 +21,12 @@ def start_cluster_with_spare(**settings):
 
 def get_newest_part(cluster: Cluster, rank: int):
     return cluster.checker.newest.get_newest_checkpoint().parts[rank]
+
+
+def delete_newest_part(cluster: Cluster, rank: int) -> None:
+    key = get_newest_part(cluster, rank).list_objects()[-1].key
+    for host in cluster.list_hosts("storage"):
+        cluster.delete_fragments(host.disk, (f for f in host.disk.fragments if f.key == key))
 
 
 def wait_for_assignment(cluster: Cluster, agent) -> None:
@@ -93,9 +100,7 @@ def test_preload_of_an_older_checkpoint_is_replaced_by_the_one_that_the_election
 def test_damage_that_a_preload_found_stops_the_job_after_the_assignment():
     cluster, spare = start_cluster_with_spare()
     drop_writes_to(cluster, cluster.hosts)
-    key = get_newest_part(cluster, 1).list_objects()[-1].key
-    for host in cluster.list_hosts("storage"):
-        cluster.delete_fragments(host.disk, (f for f in host.disk.fragments if f.key == key))
+    delete_newest_part(cluster, 1)
     cluster.crash(find_agent(cluster, 1))
     cluster.run_until(lambda: spare.machine.buffers.running_restore)
     cluster.run_until(lambda: not spare.machine.buffers.running_restore)
@@ -121,6 +126,42 @@ def test_preload_goes_on_until_the_ranks_are_assigned():
     cluster.start(*cluster.hosts)
     cluster.run_to_end()
     assert [event["rank"] for event in cluster.list_events("download")] == [1, 0]
+
+
+def restart_agent_with_loading_worker(cluster: Cluster, rank: int):
+    host = find_agent(cluster, rank).host
+    generation = cluster.checker.newest.version.generation
+    cluster.crash(host.processes["agent"])
+    cluster.run_until(lambda: cluster.checker.newest.version.generation > generation)
+    cluster.start(host)
+    agent = host.processes["agent"]
+    agent.worker.kill()  # It sends nothing, as during a long import.
+    return agent
+
+
+def finish_loading(agent) -> None:
+    agent.worker = WorkerProcess(agent)
+
+
+def test_restarted_agent_downloads_while_its_worker_imports_the_job():
+    cluster = start_cluster()
+    agent = restart_agent_with_loading_worker(cluster, 1)
+    cluster.run_until(lambda: agent.machine.buffers.restored)
+    assert not agent.machine.directive.has_group
+    finish_loading(agent)
+    cluster.run_to_end()
+    assert [event["rank"] for event in cluster.list_events("download")] == [1]
+
+
+def test_damage_that_a_preload_found_is_reported_within_the_same_generation():
+    cluster = start_cluster()
+    agent = restart_agent_with_loading_worker(cluster, 1)
+    delete_newest_part(cluster, 1)
+    cluster.run_until(lambda: cluster.list_events("download"))
+    cluster.run_until(lambda: not agent.machine.buffers.running_restore)
+    finish_loading(agent)
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert "damaged beyond repair" in cluster.checker.newest.outcome.message
 
 
 def test_no_preload_spares_leaves_the_spare_idle_during_the_election():

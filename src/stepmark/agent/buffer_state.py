@@ -7,7 +7,7 @@ Invariants:
 """
 
 from stepmark.agent.actions import AgentAction, Cancel, StartRestore, StartUpload
-from stepmark.protocol.agent import AgentDirective, Permit, Restore, Snapshot, Upload
+from stepmark.protocol.agent import AgentDirective, Assignment, Permit, Restore, Snapshot, Upload
 from stepmark.protocol.worker import RestoredPart
 
 
@@ -21,7 +21,8 @@ class BufferState:
         self.running_restore: StartRestore | None = None
         self._digests: list[bytes | None] = [None, None]
         self._restored_digest = b""
-        self._damaged: Restore | None = None
+        self._damaged: tuple[Restore, Assignment | None] | None = None
+        """A preload that found damage is repeated after the assignment, which then reports it."""
 
     def enter_generation(self) -> None:
         self.restored = self._damaged = None
@@ -69,7 +70,7 @@ class BufferState:
             self.restored = RestoredPart(index, part.size, part.step_digests)
             self._restored_digest = part.digest
         elif is_damaged:
-            self._damaged = directive.restore
+            self._damaged = (directive.restore, directive.assignment)
         return True
 
     def reconcile_upload(self, directive: AgentDirective) -> list[AgentAction]:
@@ -91,7 +92,7 @@ class BufferState:
                 restore.part == running.restore.part if restore else not directive.has_group
             )
             return [] if is_current else [Cancel("restore")]
-        if restore is None or self.restored or restore == self._damaged:
+        if restore is None or self.restored or (restore, directive.assignment) == self._damaged:
             return []
         if restore.part.digest in self._digests:
             index = self._digests.index(restore.part.digest)

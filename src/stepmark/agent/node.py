@@ -36,6 +36,7 @@ from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.streams import Channel, CoordinatorLinks
 
 ResultT = TypeVar("ResultT")
+LIBRARY_BYTES = 200 << 20
 
 
 class AgentNode:
@@ -138,7 +139,9 @@ class AgentNode:
         if directive.assignment:
             self._reserve.resize(0)
         elif size := directive.spare_buffer_size:
-            self._reserve.resize(size)
+            # A worker that is larger than its libraries holds a module-level state already.
+            excess = max(0, self._worker.read_private_bytes() - LIBRARY_BYTES)
+            self._reserve.resize(size - excess)
 
     def _post_notice(self, text: str) -> None:
         self._loop.call_soon_threadsafe(self._handle_worker_message, Notice(text))

@@ -65,10 +65,19 @@ class GroupFormation:
             for rank, process_id in enumerate(process_ids)
         }
 
-    def predict_ranks(self, now: float, record: Record, excluded: Collection[int]) -> list[int]:
-        """Return the process id that assign() would choose for each rank, and change nothing."""
-        fit = self._find_candidates(record, excluded).fit
-        return self._choose_ranks(now, record, fit) if len(fit) >= record.world_size else []
+    def list_preloads(
+        self, now: float, record: Record, excluded: Collection[int]
+    ) -> dict[int, int]:
+        """Return the rank that assign() is likely to give each agent that replaces another."""
+        if not self._context.config.preload_spares:
+            return {}
+        agents, environment, _, _ = self._find_candidates(record, excluded)
+        usable = [report for report in agents if not find_refusal(report, environment)]
+        new = {report.info.process_id for report in usable if report.last_rank is None}
+        if len(usable) < record.world_size or len(new) == len(usable):  # Or a cold start.
+            return {}
+        process_ids = self._choose_ranks(now, record, usable)
+        return {key: rank for rank, key in enumerate(process_ids) if key in new}
 
     def _find_candidates(self, record: Record, excluded: Collection[int]) -> _Candidates:
         agents = [
@@ -104,6 +113,9 @@ class GroupFormation:
             f"waiting for a node: {usable_count} agents are up for {record.world_size} workers, "
             "and there is no spare"
         )
+        if refusals:  # The first line of a load error is only the head of its traceback.
+            reason = refusals[0].splitlines()[-1]
+            self.message = f"{len(refusals)} of {len(agents)} agents cannot run the job; {reason}"
         is_refused = len(agents) >= record.world_size
         self._refusal_time = (self._refusal_time or now) if is_refused else None
         # An agent that is still on its way could make up for an unfit spare.

@@ -232,15 +232,13 @@ class Leader:
         proposer.propose(update_node_names(record, nodes), nodes)
 
     def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
-        if (group := self.group) is None:
-            return {}
-        if not is_last:
+        group = self.group
+        if group and not is_last:
             return group.list_restores(now, self._list_spares())
-        restores = group.list_restores(now, [])
-        if self._context.config.preload_spares:
-            process_ids = self.formation.predict_ranks(now, self.record, self.draining)
-            restores |= {k: r for r, k in enumerate(process_ids) if k not in group.assignments}
-        return restores
+        if self._outcome or self.record.outcome:
+            return {}
+        preloads = self.formation.list_preloads(now, self.record, self.draining)
+        return preloads | (group.list_restores(now, []) if group else {})
 
     def _send_directives(self, now: float, is_last: bool) -> None:
         """The last ones cancel uploads and start downloads, which need no election."""
