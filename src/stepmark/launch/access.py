@@ -54,8 +54,8 @@ def check_plaintext_host(host: str) -> None:
     with suppress(socket.gaierror):  # A pod's name may resolve only after it has started.
         if is_public_address(address := socket.gethostbyname(host)):
             raise UsageError(
-                f"--host {host} is the public address {address}, and traffic without TLS can be "
-                "read and changed; pass the TLS options, a private --host, or --trusted-network"
+                f"host {host} is the public address {address}, and traffic without TLS can be read "
+                "and changed; pass the TLS options, private addresses, or --trusted-network"
             )
 
 

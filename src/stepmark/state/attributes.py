@@ -12,17 +12,29 @@ from stepmark.state.foreign import UnsavedValue, get_package
 
 _MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
 _OPTIMIZER_FIELDS = frozenset({"state", "param_groups", "defaults"})
+_wrappers: weakref.WeakKeyDictionary[Any, weakref.ref[Any]] = weakref.WeakKeyDictionary()
 # The attribute names and hook counts of each module or optimizer when it was first seen.
 _initial_layouts: weakref.WeakKeyDictionary[Any, tuple[frozenset[str], dict[str, int]]] = (
     weakref.WeakKeyDictionary()
 )
 
 
+def register_wrapper(parent: torch.nn.Module, _name: str, child: torch.nn.Module | None) -> None:
+    """A module registration hook. A state may hold only the module that DDP wraps.
+
+    DDP's attributes record whether its next forward pass broadcasts the buffers.
+    """
+    if isinstance(parent, torch.nn.parallel.DistributedDataParallel) and child is not None:
+        _wrappers[child] = weakref.ref(parent)
+
+
 def list_owners(root: Any) -> dict[str, Any]:
     """Return the objects that have attributes, by the prefix of their qualified names."""
     if not isinstance(root, torch.nn.Module):
         return {"": root}
-    owners = {}
+    owners: dict[str, Any] = {}
+    if root in _wrappers and (wrapper := _wrappers[root]()) is not None:
+        owners["<wrapper>."] = wrapper
     for name, module in root.named_modules():
         prefix = f"{name}." if name else ""
         owners[prefix] = module

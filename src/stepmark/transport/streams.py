@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, Generic
 
@@ -111,13 +111,9 @@ async def serve_channels(
             logger.debug("refused a connection: %r", error)
             channel.close()
             return
-        coroutine = serve(channel)
         if tasks is None:
-            return await coroutine
-        try:
-            tasks.create_task(coroutine)
-        except RuntimeError:  # The task group is shutting down.
-            coroutine.close()
+            await serve(channel)
+        elif not _start_task(tasks, serve(channel)):
             channel.close()
 
     context = credentials.server_context
@@ -128,6 +124,30 @@ async def serve_channels(
         ssl_handshake_timeout=handshake.HANDSHAKE_TIMEOUT_SECONDS if context else None,
         backlog=4096,
     )
+
+
+def call_in_task_group(
+    loop: asyncio.AbstractEventLoop,
+    tasks: asyncio.TaskGroup,
+    function: Callable[..., object],
+    *arguments: object,
+) -> None:
+    """Like loop.call_soon_threadsafe, which would only log an exception. Keeps the call order."""
+
+    async def call_function() -> None:
+        function(*arguments)
+
+    loop.call_soon_threadsafe(lambda: _start_task(tasks, call_function()))
+
+
+def _start_task(tasks: asyncio.TaskGroup, coroutine: Coroutine[Any, Any, None]) -> bool:
+    """Return False if the task group is shutting down."""
+    try:
+        tasks.create_task(coroutine)
+    except RuntimeError:
+        coroutine.close()
+        return False
+    return True
 
 
 class CoordinatorLinks(Generic[MessageT]):

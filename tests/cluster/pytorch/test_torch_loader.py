@@ -111,3 +111,12 @@ def test_batches_beyond_max_batches_are_not_dropped():
 def test_loader_that_cannot_resume_is_refused(loader, message):
     with pytest.raises(UsageError, match=message):
         TorchLoader(loader)
+
+
+def test_fingerprint_changes_with_the_length_of_the_dataset():
+    first, second = (
+        open_source(TorchLoader(StatefulDataLoader(range(length), batch_size=4)), 0)
+        for length in (7, 8)
+    )
+    assert first.get_step_count() == second.get_step_count()
+    assert first.get_fingerprint() != second.get_fingerprint()

@@ -2,6 +2,7 @@
 
 import torch
 import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.integrations.torch import TorchLoader, init_process_group
@@ -63,12 +64,18 @@ def read_unequal_shares(worker):
     torch.manual_seed(worker.rank)
     records = [100 * worker.rank + index for index in range(10 + 7 * worker.rank)]
     loader = StatefulDataLoader(records, batch_size=3, shuffle=True, num_workers=2)
-    state = {"total": torch.zeros(())}
+    # The state holds the module and not its wrapper.
+    state = {"total": torch.zeros(()), "norm": torch.nn.BatchNorm1d(2)}
+    wrapper = DistributedDataParallel(state["norm"])
     for batch in worker.steps(state, TorchLoader(loader, epochs=3)):
         ids = [] if batch.records is None else batch.records.tolist()
         total = torch.rand(()) * sum(ids)
         dist.all_reduce(total)
         state["total"] += total
+        wrapper(torch.rand(4, 2)).sum().backward()
+        with torch.no_grad():  # The wrapper's next pass does not broadcast the buffers.
+            state["total"] += state["norm"].running_mean.sum()
+            wrapper(torch.rand(4, 2))
         worker.emit("".join(f"{batch.epoch} {record}\n" for record in ids).encode())
 
 

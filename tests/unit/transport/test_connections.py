@@ -11,7 +11,7 @@ from stepmark.transport import handshake
 from stepmark.transport.handshake import AuthenticationError, Credentials
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import authenticate_client, connect, create_listener
-from stepmark.transport.streams import open_channel, serve_channels
+from stepmark.transport.streams import call_in_task_group, open_channel, serve_channels
 
 CREDENTIALS = Credentials("a token of the unit tests")
 ADDRESS = ("10.0.0.1", 7451)
@@ -83,12 +83,27 @@ def test_exception_in_a_handler_ends_the_task_group():
 
     async def run():
         with create_listener("127.0.0.1", 0) as listener:
-            async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-                async with await serve_channels(listener, CREDENTIALS, raise_error, tasks):
-                    with pytest.raises(AuthenticationError):
-                        await open_channel(listener.getsockname(), Credentials("other"), 60)
-                    (await open_channel(listener.getsockname(), CREDENTIALS, 60)).close()
-                    await asyncio.Event().wait()
+            async with (
+                asyncio.timeout(60),
+                asyncio.TaskGroup() as tasks,
+                await serve_channels(listener, CREDENTIALS, raise_error, tasks),
+            ):
+                with pytest.raises(AuthenticationError):
+                    await open_channel(listener.getsockname(), Credentials("other"), 60)
+                (await open_channel(listener.getsockname(), CREDENTIALS, 60)).close()
+                await asyncio.Event().wait()
+
+    with pytest.raises(ExceptionGroup) as raised:
+        asyncio.run(run())
+    assert raised.group_contains(ZeroDivisionError)
+
+
+def test_exception_in_a_call_from_another_thread_ends_the_task_group():
+    async def run():
+        async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+            loop = asyncio.get_running_loop()
+            await asyncio.to_thread(call_in_task_group, loop, tasks, divmod, 1, 0)
+            await asyncio.Event().wait()
 
     with pytest.raises(ExceptionGroup) as raised:
         asyncio.run(run())

@@ -54,7 +54,7 @@ class TorchLoader:
         self._max_batches = check_integer(
             "max_batches", len(loader) if max_batches is None else max_batches, 0
         )
-        self._epoch_steps = self._step = 0
+        self._epoch_steps = self._step = self._total_length = 0
         self._seeds: list[int] = []
         self._iterator: Iterator[Any] | None = None
         self._saved_state: dict[str, Any] | None = None
@@ -72,12 +72,16 @@ class TorchLoader:
     def open(self, context: InputContext) -> None:
         self._report_progress = context.report_progress
         self._epoch_steps = max(map(int, context.all_gather(b"%d" % self._max_batches)))
+        dataset = self._loader.dataset
+        length = len(dataset) if hasattr(dataset, "__len__") else 0
+        self._total_length = sum(map(int, context.all_gather(b"%d" % length)))
 
     def get_fingerprint(self) -> dict[str, str]:
         return {
             "loader": "torchdata 1",
             "batch_size": str(self._loader.batch_size),
             "num_workers": str(self._loader.num_workers),
+            "dataset_lengths": str(self._total_length),
             "steps_per_epoch": str(self._epoch_steps),
         }
 

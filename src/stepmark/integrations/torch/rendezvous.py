@@ -5,10 +5,12 @@ from typing import Any
 
 import torch.distributed as dist
 from torch._C._distributed_c10d import HashStore
+from torch.nn.modules.module import register_module_module_registration_hook
 
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.collective_thread import CollectiveThread
 from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
+from stepmark.state.attributes import register_wrapper
 from stepmark.worker.session import Session
 from stepmark.worker.worker import Worker, get_session
 
@@ -29,6 +31,7 @@ def init_process_group(worker: Worker) -> None:
             )
         factory = _GroupFactory(session)
         session.cleanup.callback(factory.destroy_groups)
+        session.cleanup.enter_context(register_module_module_registration_hook(register_wrapper))
         dist.Backend.register_backend(
             BACKEND_NAME, factory.create_group, extended_api=True, devices=["cpu"]
         )
