@@ -145,14 +145,17 @@ def checkpoint(run, rng):
 
 @register_fault(FAULT_WEIGHTS, 1.5)
 def pin(run, rng):
-    """The checkpoint may be retired first. The command must then fail."""
+    """If the checkpoint is retired first, the command must fail, and a newer one is pinned."""
+    step = None
     with run.launcher_lock:  # With no launcher, the command starts one of its own.
-        checkpoints = run.clients.run_command("checkpoints", "--json").get("reply")
-        if not checkpoints:
-            return None
-        step = checkpoints[-1]["step"]
-        event = run.clients.run_command("pin", "--step", step, *COMMAND_TIMEOUT, step=step)
-    return step if event["error"] is None else None
+        while checkpoints := run.clients.run_command("checkpoints", "--json").get("reply"):
+            if any(row["step"] == step for row in checkpoints):
+                return None  # The refused step is retained, so the refusal was wrong.
+            step = checkpoints[-1]["step"]
+            event = run.clients.run_command("pin", "--step", step, *COMMAND_TIMEOUT, step=step)
+            if f"no checkpoint of step {step} is retained" not in (event["error"] or ""):
+                return step if event["error"] is None else None
+    return None
 
 
 @register_fault(LIFECYCLE_WEIGHTS, 4)

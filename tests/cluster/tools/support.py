@@ -23,6 +23,12 @@ def list_steps(run_dir):
     return [row["step"] for row in rows]
 
 
+def find_middle_step(run_dir):
+    """Return a step before the last. On a slow machine the job commits only two checkpoints."""
+    steps = list_steps(run_dir)[:-1]
+    return steps[len(steps) // 2]
+
+
 def assert_expected_state(state, rank, step):
     expected = counting_job.compute_state(rank, WORKERS, step)
     np.testing.assert_equal(flatten_state(state), flatten_state(expected))

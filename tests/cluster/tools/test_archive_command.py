@@ -25,7 +25,7 @@ from tests.cluster.tools.support import (
     assert_expected_export,
     assert_expected_state,
     copy_directory,
-    list_steps,
+    find_middle_step,
 )
 from tests.ports import allocate_port_ranges
 
@@ -35,11 +35,11 @@ EXPECTED_OUTPUT = b"".join(counting_job.compute_output(r, STEP_COUNT) for r in r
 @pytest.fixture(scope="module")
 def archive(finished_run_dir, tmp_path_factory):
     """An archive of a middle step that has replaced one of the last step."""
-    directory, steps = tmp_path_factory.mktemp("archive"), list_steps(finished_run_dir)
+    directory = tmp_path_factory.mktemp("archive")
     command = ("archive", directory, "--dir", finished_run_dir)
     run_command(*command)
     assert run_command(*command, check=False).returncode == 2
-    run_command(*command, "--step", steps[len(steps) // 2], "--overwrite")
+    run_command(*command, "--step", find_middle_step(finished_run_dir), "--overwrite")
     return directory
 
 

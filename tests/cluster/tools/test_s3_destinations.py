@@ -17,7 +17,7 @@ from tests.cluster.tools.support import (
     STEP_COUNT,
     TARGET,
     assert_expected_export,
-    list_steps,
+    find_middle_step,
 )
 from tests.s3_server import FaultProxy
 
@@ -50,8 +50,7 @@ def test_export_retries_transient_errors(s3_server, proxy, finished_run_dir, tmp
 
 
 def test_archive_resumes_through_transient_errors(s3_server, proxy, finished_run_dir, cluster):
-    url, steps = f"s3://{s3_server.bucket}/archive", list_steps(finished_run_dir)
-    step = steps[len(steps) // 2]
+    url, step = f"s3://{s3_server.bucket}/archive", find_middle_step(finished_run_dir)
     proxy.faults.extend(FAULTS)
     run_command("archive", url, "--dir", finished_run_dir, "--step", step)
     assert not proxy.faults
