@@ -8,12 +8,34 @@ pytest.register_assert_rewrite("tests.cluster.harness")
 from tests.cluster.harness import Cluster  # noqa: E402
 from tests.s3_server import s3_server as s3_server  # noqa: E402
 
+GROUPED_FIXTURES = ("s3_server", "local_run")
+"""One xdist worker runs all tests that use one of these, because their setup takes 10 to 20 s."""
+RUN_ORDER = ("pytorch", "audit", "acceptance", "faults", "cluster", "s3_server", "simulation")
+"""Directories and fixtures with long tests. The short tests run last, so all workers end together.
+
+The S3 server starts late because it uses CPU time until the session ends.
+"""
+
 
 def pytest_sessionstart():
     gc.set_threshold(50_000)  # The default of 700 allocations slows imports and the simulation.
     # A shell starts a background job with SIGINT ignored, which the Ctrl-C tests' processes
     # would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def get_run_order(item):
+    directories = item.path.relative_to(item.config.rootpath).parts
+    names = {"s3_server"}.intersection(item.fixturenames) or directories
+    return next((index for index, name in enumerate(RUN_ORDER) if name in names), len(RUN_ORDER))
+
+
+@pytest.hookimpl(tryfirst=True)  # Before xdist reads the markers.
+def pytest_collection_modifyitems(items):
+    for item in items:
+        for name in set(GROUPED_FIXTURES).intersection(item.fixturenames):
+            item.add_marker(pytest.mark.xdist_group(name))
+    items.sort(key=get_run_order)
 
 
 def pytest_collection_finish():
