@@ -4,6 +4,7 @@ The code was read against the installed sources of pyeclib, fsspec, s3fs, torchd
 against pyeclib's repository. Statements about the kernel and the standard library rest on their
 documented behaviour and were not tested by experiment, unless a test is named. Then each caveat in
 `docs/` was asked one question: can the default give a wrong result, lose data or admit a stranger?
+[defaults.md](defaults.md) continues with the cases that this pass left open.
 
 ## Defaults that changed
 
@@ -26,7 +27,7 @@ from torchdata's `Stateful` check. Saving the generators needs a patch of torchd
 loop, whose state has three fixed keys. The chosen one uses two public hooks: `worker_init_fn` seeds
 the first batch, and `collate_fn` the next. It relies on process `i` reading every `num_workers`-th
 batch, also after a resume, which the test checks. An `IterableDataset` breaks that rule once one
-process has run out, so it must still save its own generator.
+process has run out, and was left for the second pass.
 
 ### The initial array of a rebound key
 
@@ -45,8 +46,8 @@ the old behaviour, so the rule turns no correct job into a wrong one.
 
 The first version passed its unit test and still diverged under `stepmark check`: a reference cycle in
 `compute_state_digests` held the current array. This shows the limit of the rule. A loop that reads the
-initial array and also keeps the current one in a variable is ambiguous, and **still gives a wrong
-result** unless the state gets a copy. `stepmark check` finds it.
+initial array and also keeps the current one in a variable is ambiguous, and gave a wrong result
+until the second pass.
 
 ## Libraries and the kernel
 
@@ -57,7 +58,7 @@ result** unless the state gets a copy. `stepmark check` finds it.
 | `O_DIRECT` alignment | Buffers, offsets and lengths are multiples of 4096. A file system without it gets buffered writes. One that accepts the flag but needs larger blocks fails the write with an error |
 | Kernel | `pidfd_open` needs Linux 5.3. `MADV_POPULATE_WRITE` needs 5.14 and only saves time |
 | `PR_SET_PDEATHSIG` | It follows the starting thread, and both parents start children in their main thread. A parent that dies before the call is noticed as the end of the child's socket |
-| asyncio | Cancellation closes each channel. A handler of `start_server` is outside the `TaskGroup`: its exception is logged and closes one connection, and does not restart the coordinator |
+| asyncio | Cancellation closes each channel. See the next section |
 | Signal handler | `Rollback` can arrive between a lock's acquisition and its `try`, as `KeyboardInterrupt` can. A worker that then hangs is replaced after a timeout |
 | TLS with `poll` | The exchange polls only after `SSLWantRead` or `SSLWantWrite`, so no decrypted byte waits unseen. The handshake consumes the session tickets that would make a pooled socket readable |
 | pyeclib | It never releases the GIL, so threads may share a driver. Headers are rebuilt at run time and have no data checksum. The parity is the Cauchy code over GF(2^8) with polynomial 0x11D; `test_parity_format.py` computes it independently |
@@ -65,16 +66,38 @@ result** unless the state gets a copy. `stepmark check` finds it.
 | msgspec | Frames are limited to 64 MiB before decoding, and deep nesting is a protocol error |
 | Python 3.12.1, 3.13.0 | With `requirements.lock`, every module imports and `stepmark demo` passes |
 
+## asyncio, ssl, torchdata and Gloo, from their sources
+
+Read in the installed CPython 3.11.7: `StreamReaderProtocol`, the accept and write paths of
+`selector_events.py`, `TaskGroup`, the abort and buffer methods of `sslproto.py`, and
+`SSLSocket.sendfile`. In torchdata 0.11: the worker loop and both iterators. In Gloo's repository:
+`transport/tcp/listener.cc` and `device.cc`, at commits that may differ from the one in PyTorch 2.13.
+
+| Finding | Result |
+|---|---|
+| `start_server` runs each handler in a task of its own, and only logs its exception. The coordinator went on with a half-updated machine and a stale channel | `serve_channels` moves an authenticated handler into the node's task group. The handshake stays outside, so a peer without the token cannot end a node |
+| The loop only logs an exception from `call_soon_threadsafe`, which delivers relayed records and restore notices | `call_in_task_group` |
+| `TaskGroup.create_task` raises during shutdown, and leaves the coroutine unawaited | Both helpers close the coroutine |
+| A TLS transport returns `None` for its socket once the connection is lost. The `AttributeError` would have ended a connecting node. Not reproduced | A connection error |
+| The TLS handshake of `start_server` has its own timeout of 60 s, not the documented 10 s | Set |
+| A cancelled member of a `TaskGroup` does not cancel the group | As `CoordinatorLinks` assumes |
+| A handler's task is referenced by its protocol until the connection is lost | No task can be collected while it waits |
+| `write` after a lost connection drops the data; `abort` drops what is buffered | As `Channel` assumes. The server's refusal is written to an empty buffer, so it is sent before the abort |
+| Out of descriptors, the server pauses for 1 s and accepts again | No change |
+| `Executor.submit` keeps an exception in a future that nobody reads (commit clean-up, relay, event log) | Each catches `OSError` itself. Any other exception was lost |
+| Gloo's listener gives a pair to whoever first sends its sequence number, and stays open for the life of the device. A failed `accept` is fatal, so the socket cannot be shut down from outside | Gloo is no longer used |
+| torchdata seeds a process once, and calls `__iter__` again on resume | See [defaults.md](defaults.md#global-generators-in-a-loader) |
+
+No code uses `wait_for` or awaits `Server.wait_closed`, whose behaviour changed in Python 3.12.
+
 ## What stays, and why
 
 | Caveat | Reason |
 |---|---|
 | `node` binds 0.0.0.0 | A host name often resolves to 127.0.1.1, or not yet at all in a pod. Every connection must prove the token |
 | Plaintext on a private network | TLS needs certificates that only the operator can issue. Someone on the path can read and change traffic |
-| A weak token can be guessed offline | The server proves itself first. Generated tokens have 256 bits |
-| Gloo on loopback or a private network | It has no hook for authentication. Other users of the machine or network can reach its ports |
+| A weak token can be guessed offline | It takes a recorded handshake, or a listener that a client connects to. Generated tokens have 256 bits |
 | The metrics port has no authentication | It is read-only, and listens on loopback by default |
 | A shard edited with its size and mtime kept | Not a fault: the index compares ctime too, and each block is verified when read |
 | `--allow-change` | Explicit, for one named setting. Changing the data order within an epoch repeats or skips records, and any use drops the stored replay digests |
 | `--create` on wiped storage | The `created` marker refuses it while the run directory survives. If all directories are gone, nothing tells the job from a new one |
-| Private or non-scalar module attributes | They include handles and caches of the process, which must not be restored |

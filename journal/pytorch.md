@@ -3,6 +3,9 @@
 All figures are measured with PyTorch 2.13 over loopback, on a 32-core virtual machine whose load
 average was about 100. Treat times as rough.
 
+The first two sections describe the group on Gloo, which has since been replaced by one on the exchange
+([defaults.md](defaults.md#the-process-group)). The same entry covers the loader's global generators.
+
 ## Sums that survive a resume
 
 DDP rebuilds its buckets after its first iteration. A resumed run has a new DDP instance, so that
@@ -65,4 +68,4 @@ Reading torchdata 0.11 showed four ways in which a plain `state_dict` round trip
 
 So the adapter keys all generators by epoch, saves the state before any read that may end the epoch,
 and drains the loader when it resumes at an epoch boundary. The test resumes at every step, each time
-from a snapshot of the previous resumed run. The generators inside loader processes remain unsaved.
+from a snapshot of the previous resumed run.
