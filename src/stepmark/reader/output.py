@@ -23,7 +23,16 @@ class _Range(NamedTuple):
 
 def iterate_job_output(job: Job, record: Record, ranks: Collection[int]) -> Iterator[memoryview]:
     """Yield the output of ranks up to record's newest checkpoint, in rank order."""
-    waiting = deque(_list_ranges(record, ranks))
+    ranges = _list_ranges(record, ranks)
+    if job.local_dir is None:
+        yield from _read_concurrently(job, deque(ranges))
+        return
+    # Local files have no round trips to overlap, and threads would only contend for the GIL.
+    for rank, start, end in ranges:
+        yield from job.iterate_output(rank, end, start)
+
+
+def _read_concurrently(job: Job, waiting: deque[_Range]) -> Iterator[memoryview]:
     pending: deque[tuple[_Range, Iterator[memoryview], Future[memoryview]]] = deque()
     pending_bytes = 0
     executor = ThreadPoolExecutor(READ_THREAD_COUNT, "stepmark-output")

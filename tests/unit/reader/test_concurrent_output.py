@@ -27,6 +27,7 @@ class RecordingJob:
     """Yields each range in two chunks, and calls before_read(rank, offset) before each."""
 
     def __init__(self, before_read=lambda rank, offset: None):
+        self.local_dir = None
         self.requested_bytes = 0
         self._before_read = before_read
 
