@@ -129,7 +129,9 @@ def plan_machine(
     """The coordinator listens on `port`, the storage node on the next, then one per agent."""
     check_token_file(options.token_file)
     if options.credentials.tls is None and not options.is_network_trusted:
-        check_plaintext_host(options.host)
+        # A machine's own name may resolve to loopback although its peers reach it in public.
+        for host in (options.host, *(entry[0] for entry in options.join)):
+            check_plaintext_host(host)
     run_dir = _prepare_directory(resources, run_dir, job)
     job = replace(job, create=job.create and not (run_dir / CREATED_NAME).exists())
     host, port = options.host, options.port
