@@ -14,7 +14,7 @@ import msgspec
 
 from stepmark.protocol.agent import Progress
 from stepmark.protocol.config import NodeConfig
-from stepmark.protocol.process import is_suspended
+from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
 from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import WorkerDirective, WorkerMessage, WorkerSetup
 from stepmark.transport.streams import Channel
@@ -23,6 +23,8 @@ EXIT_TIMEOUT_SECONDS = 5.0
 DEFAULT_ENVIRONMENT = {
     # The default thread count depends on the machine, and changes floating-point sums.
     "OMP_NUM_THREADS": "1",
+    # A random seed changes hash() of strings, and the order of sets, with each process.
+    "PYTHONHASHSEED": "0",
 }
 MAX_LINE_BYTES = 64 << 10
 _DECODER: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
@@ -83,7 +85,7 @@ class WorkerProcess:
         setup = self._setup
         with theirs:
             self._process = process = subprocess.Popen(
-                [sys.executable, "-u", "-P", "-m", "stepmark.worker.main", str(theirs.fileno())],
+                [*PYTHON_COMMAND, "stepmark.worker.main", str(theirs.fileno())],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,

@@ -93,7 +93,3 @@ def main() -> None:
     config = receive_message(launcher, msgspec.msgpack.Decoder(NodeConfig))
     logging.basicConfig(format=f"[{config.name.replace('%', '%%')}] %(message)s")
     asyncio.run(_run_node(config, launcher))
-
-
-if __name__ == "__main__":
-    main()

@@ -5,7 +5,6 @@ import selectors
 import signal
 import socket
 import subprocess
-import sys
 import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
@@ -16,7 +15,7 @@ from msgspec.structs import replace
 from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import PERMANENT_FAILURE_EXIT_CODE
 from stepmark.protocol.config import NodeConfig, Role
-from stepmark.protocol.process import is_suspended
+from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
 from stepmark.transport.sockets import send_message
 
 EXIT_TIMEOUT_SECONDS = 6.0
@@ -92,7 +91,7 @@ class Supervisor:
         slot.connection, theirs = socket.socketpair()
         with theirs:
             slot.process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "stepmark.launch.node_main", config.name],
+                [*PYTHON_COMMAND, "stepmark.launch.node_main", config.name],
                 stdin=theirs.fileno(),
                 stdout=self._log_descriptor,
                 stderr=self._log_descriptor,

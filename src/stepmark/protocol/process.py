@@ -3,8 +3,11 @@
 import ctypes
 import os
 import signal
+import sys
 from pathlib import Path
 
+PYTHON_COMMAND = (sys.executable, "-u", "-P", "-m", "stepmark.protocol.entry_point")
+"""Takes the name of a module that has a main(), and its arguments."""
 _PR_SET_PDEATHSIG = 1
 
 

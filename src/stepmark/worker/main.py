@@ -150,7 +150,3 @@ def _create_failure(session: Session, error: BaseException) -> Failure:
         return Failure(generation, "fatal", step, message)
     print(message, file=sys.stderr)
     return Failure(generation, "exception", step, message)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,0 +1,13 @@
+"""Runs main() of the module that the first argument names. Nodes and workers start here."""
+
+import gc
+import importlib
+import sys
+
+if __name__ == "__main__":
+    # Collections take a tenth of the import time (journal/test-suite.md).
+    gc.disable()
+    module = importlib.import_module(sys.argv.pop(1))
+    gc.freeze()
+    gc.enable()
+    module.main()
