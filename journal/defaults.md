@@ -70,14 +70,16 @@ one. That was wrong for more loops than the review knew:
 | The same with a dict or list as the initial value | A new container | Wrong | Right |
 | `old = w; state["w"] = w = 2 * old` | Overwriting | Right | Right |
 | `w = initial`, then `state["w"] = w = w + initial` | Both | Wrong | Refused |
-| `w = initial`, then `state["w"] = w = w + 1` | Overwriting | Right | Refused |
+| `w = initial`, then `state["w"] = w = w + 1`, with a local `initial` | Overwriting | Right | Right |
+| The same with a global `initial`, or one in another object | Overwriting | Right | Refused |
 
 Comparing reference counts at the start and at the snapshot cannot tell the first row from the third:
 after one step, `old` has replaced `w` as the holder of the initial array. So the variables on the call
 stack are followed by name, and only other references are counted. Before Python 3.13, reading
 `f_locals` leaves a dict on the frame that would keep a 400 MB array alive; it is cleared again.
 
-The last row is the price. Nothing shows whether `initial` is read later, and the fix is one `.copy()`.
+The first version refused the last two rows. The bytecode shows that a local variable is not loaded again;
+nothing shows that for a global one. That refusal is the price, and its fix is one `.copy()`.
 Assigning to the caller's variables would serve every row, but needs a private C function before 3.13.
 
 ## The process group

@@ -9,11 +9,14 @@ The variables that referred to the initial object tell them apart. Those on the 
 followed by name. Other references, such as attributes and list items, are only counted.
 """
 
+import dis
+import functools
 import inspect
 import sys
 import weakref
 from collections import Counter
 from collections.abc import Callable
+from types import CodeType
 from typing import Any, NamedTuple
 
 from stepmark.errors import UsageError
@@ -31,11 +34,20 @@ _PARENT_KINDS = {*MAPPINGS, *COLLECTIONS, "namedtuple", "instance"}
 Variable = tuple[int, str]
 
 
+class _Binding(NamedTuple):
+    identity: int
+    cls: type
+    # For a variable that only its frame can read: the frame's code and position.
+    position: tuple[CodeType, int] | None = None
+
+
 class _Initial(NamedTuple):
     kind: str
     get_object: Callable[[], Any]
     fingerprint: object
     variables: list[Variable]
+    # The variables that no code after the start of the loop loads.
+    unused_variables: set[Variable]
     has_other_references: bool
 
 
@@ -51,16 +63,18 @@ class ConstantTracker:
             and graph.nodes[index].kind in _TRACKED_KINDS
             and (count := _count_outside_references(graph, index, parent_counts)) > 0
         }
-        variables = _group_by_object(_read_variables()) if reference_counts else {}
+        variables = _read_variables() if reference_counts else {}
+        variables_by_object = _group_by_object(variables)
         self._initials: dict[str, _Initial] = {}
         for path, count in reference_counts.items():
             value, kind = graph.objects[paths[path]], graph.nodes[paths[path]].kind
-            names = variables.get(id(value), [])
+            names = variables_by_object.get(id(value), [])
             self._initials[path] = _Initial(
                 kind,
                 create_reference(value),
                 _compute_fingerprint(kind, value),
                 names,
+                {name for name in names if not _is_loaded_later(name, variables[name])},
                 count > len(names),
             )
 
@@ -76,9 +90,9 @@ class ConstantTracker:
         for path in rebound:
             initial = self._initials[path]
             identity, cls = id(initial.get_object()), type(initial.get_object())
-            bound = {name: variables[name] for name in initial.variables if name in variables}
-            readers = [name for name, value in bound.items() if value[0] == identity]
-            followers = [name for name in bound if name not in readers and bound[name][1] is cls]
+            names = [n for n in initial.variables if n in variables and variables[n].cls is cls]
+            followers = [name for name in names if variables[name].identity != identity]
+            readers = [n for n in names if n not in followers and n not in initial.unused_variables]
             is_read = bool(readers) or path.startswith(
                 tuple(parent + separator for parent in constant_paths for separator in "/[")
             )
@@ -157,28 +171,46 @@ def _count_outside_references(graph: Graph, index: int, parent_counts: Counter[V
     return sys.getrefcount(graph.objects[index]) - parent_counts[index,] - 2
 
 
-def _group_by_object(variables: dict[Variable, tuple[int, type]]) -> dict[int, list[Variable]]:
+def _is_loaded_later(variable: Variable, binding: _Binding) -> bool:
+    return binding.position is None or variable[1] in _list_loaded_names(*binding.position)
+
+
+@functools.lru_cache(maxsize=64)
+def _list_loaded_names(code: CodeType, start_offset: int) -> set[str]:
+    """Return the local variables that the instructions from start_offset on may load."""
+    names: set[str] = set()
+    for instruction in dis.get_instructions(code):
+        if instruction.offset >= start_offset and "LOAD_FAST" in instruction.opname:
+            # From Python 3.13, one instruction may name two variables.
+            argument = instruction.argval
+            names.update(argument if isinstance(argument, tuple) else [argument])
+    return names
+
+
+def _group_by_object(variables: dict[Variable, _Binding]) -> dict[int, list[Variable]]:
     groups: dict[int, list[Variable]] = {}
-    for variable, (identity, _) in variables.items():
-        groups.setdefault(identity, []).append(variable)
+    for variable, binding in variables.items():
+        groups.setdefault(binding.identity, []).append(variable)
     return groups
 
 
-def _read_variables() -> dict[Variable, tuple[int, type]]:
-    """Return the id and type of each local and global variable of the calling frames."""
+def _read_variables() -> dict[Variable, _Binding]:
+    """Return the local and global variables of the calling frames."""
     variables = {}
     frame = inspect.currentframe()
     while frame := frame and frame.f_back:
         if frame.f_globals.get("__package__") == __package__:
             continue
         for name, value in frame.f_globals.copy().items():
-            variables[id(frame.f_globals), name] = id(value), type(value)
+            variables[id(frame.f_globals), name] = _Binding(id(value), type(value))
         code = frame.f_code
         if code.co_flags & inspect.CO_OPTIMIZED:
             local_values = frame.f_locals
             for name, value in local_values.items():
                 is_shared = name in code.co_cellvars or name in code.co_freevars
-                variables[0 if is_shared else id(frame), name] = id(value), type(value)
+                position = None if is_shared else (code, frame.f_lasti)
+                binding = _Binding(id(value), type(value), position)
+                variables[0 if is_shared else id(frame), name] = binding
             # Before Python 3.13 the frame keeps this dict, which would keep the values alive. A
             # fourth reference to it is a result of locals() that the program still uses.
             if type(local_values) is dict and sys.getrefcount(local_values) == 3:

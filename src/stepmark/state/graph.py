@@ -269,6 +269,10 @@ class Graph:
         classes = set(map(type, owners.values()))
         self._owner_ids = outer[0].union(map(id, owners.values()))
         self._owner_packages = outer[1].union(map(foreign.get_package, classes)) - {"torch"}
+        if self._is_target:  # Gives each submodule a key path, in case a step refers to it.
+            parts.append(
+                {key: owner for key, owner in owners.items() if hasattr(owner, "_modules")}
+            )
         added = self._add_values(parts, [None] * len(parts))
         self._owner_ids, self._owner_packages = outer
         return added

@@ -12,6 +12,8 @@ _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
 # Shared containers can have exponentially many paths. Only the first few are followed.
 _MAX_VISITS = 16
 _ATTRIBUTES = "<attributes>"
+# Only the module nodes of a restore target have this item.
+_SUBMODULES_INDEX = 5
 
 
 def join_path(path: str, key: object) -> str:
@@ -31,7 +33,12 @@ def list_children(
         if node.kind in STATE_DICT_KINDS:
             paths = (path, f"{path}<runtime>", f"{path}{_ATTRIBUTES}")
             yield from zip(paths, node.items, strict=False)
+            if len(node.items) > _SUBMODULES_INDEX:
+                yield f"{path}<submodules>{_ATTRIBUTES}", node.items[_SUBMODULES_INDEX]
             return
+        for position, key in enumerate(node.keys):
+            if type(key) is tuple and nodes[key[0]].kind in ("reference", "instance"):
+                yield f"{path}<key {position}>", key
         for key, item in zip(node.keys or range(len(node.items)), node.items, strict=False):
             if include_inline or type(item) is tuple:
                 yield join_path(path, _decode_key(nodes, key) if type(key) is tuple else key), item

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from stepmark.errors import CorruptionError, MismatchError
+from stepmark.errors import CorruptionError, MismatchError, UsageError
 from stepmark.state import containers, foreign
 from stepmark.state.capture import group_regions
 from stepmark.state.collector import suspend_garbage_collection
@@ -177,10 +177,13 @@ class _Builder:
         items = list(map(self.get_object, node.items))
         keys = list(map(self.get_object, node.keys))
         detail = self.get_object(node.detail)
-        if kind in containers.MAPPINGS:
-            return containers.build_mapping(kind, keys, items, detail, target)
-        if kind in containers.COLLECTIONS:
-            return containers.build_collection(kind, items, detail, target)
+        try:
+            if kind in containers.MAPPINGS:
+                return containers.build_mapping(kind, keys, items, detail, target)
+            if kind in containers.COLLECTIONS:
+                return containers.build_collection(kind, items, detail, target)
+        except UsageError:  # An UnsavedValue was hashed.
+            return foreign.UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
         if kind in GENERATORS:
             return build_generator(kind, items, target)
         if kind in STATE_DICT_KINDS:

@@ -194,6 +194,7 @@ def test_attributes_of_an_optimizer_are_restored():
         (lambda: torch.tanh, lambda value: value(torch.ones(1))),
         (Meter, lambda value: isinstance(value, Meter)),
         (random.SystemRandom, bool),
+        (lambda: {(Meter, 1): 2}, len),
     ],
 )
 def test_use_of_an_unsaved_attribute_names_it(create_value, use_value):
@@ -212,6 +213,16 @@ def test_initial_functions_are_restored_in_their_new_order():
 
     model = resume_after(lambda model: model.functions.reverse(), create_model)
     assert [function(0) for function in model.functions] == [2, 1]
+
+
+def test_submodules_and_initial_classes_stay_keys():
+    def create_model():
+        model = create_state()["model"]
+        model.counts = {nn.Linear: 0}
+        return model
+
+    model = resume_after(lambda model: model.counts.update({model[1]: 2}), create_model)
+    assert model.counts == {nn.Linear: 0, model[1]: 2}
 
 
 def test_iterator_does_not_restart_silently():

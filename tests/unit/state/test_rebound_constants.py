@@ -97,6 +97,15 @@ def keep_previous_value(library, snapshots):
     return current
 
 
+def leave_initial_variable_unused(library, snapshots):
+    initial = library.ones(3)
+    current = initial
+    state = {"w": current}
+    for _ in iterate_steps(state, snapshots):
+        state["w"] = current = current * 2
+    return current
+
+
 def rebind_container(library, snapshots):
     initial = {"w": library.ones(3)}
     state = {"layer": initial}
@@ -130,6 +139,7 @@ def rebind_buffer(_library, snapshots):
     [
         add_through_temporary_variable,
         keep_previous_value,
+        leave_initial_variable_unused,
         rebind_container,
         follow_container,
         rebind_buffer,
