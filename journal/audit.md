@@ -146,9 +146,9 @@ No schedule lost committed data, restored a wrong state or gave wrong bytes.
 | A finished job went back to `waiting` for good. The outcome named only the launches of live coordinators, so one that was restarting took itself for a resume and cleared it. | Seed 10204 | Fixed: it names every launch that the leader has seen. |
 | `load_state` on a local run went from step 14 back to 7. During a write-back the acceptors are split between two versions, and the files prove neither. | Seed 10253 | Fixed: the reader waits for the write-back, up to a timeout. |
 | During an import, `status --dir` alternated between 0 and the archive's step. | Reading that record, then 3 schedules with a new check | Fixed. |
-| A machine that is paused while the job ends never exits. | 2 directed schedules | Documented: it cannot tell this from a partition. |
+| A machine that is paused while the job ends never exits. | 2 directed schedules | Fixed later: it exits with code 1 once the other coordinators refuse connections. See [interrupts.md](interrupts.md). |
 | `stop --join` exited 1 at its first unanswered poll, and the job stopped all the same. | Seed 20107 | Fixed in `8904e9a` and `7ea4b67`; see below. |
-| After a worker was killed during a resume of an S3 job, the next generation waited for rank 0 before its first step. The recorder gave up after about 100 s; the product replaces such a rank after 5 minutes. | Seed 30155 | Open. The cause is unknown. An interrupt that left a lock of the S3 client held is one guess. |
+| After a worker was killed during a resume of an S3 job, the next generation waited for rank 0 before its first step. The recorder gave up after about 100 s; the product replaces such a rank after 5 minutes. | Seed 30155 | Fixed: an interrupt had left fsspec's event loop without its thread. See [interrupts.md](interrupts.md). |
 
 Since `8904e9a` a command waits out a failover. With the leader paused, 3 of 4 directed schedules still
 ended `stop` with exit code 1, now with the message that it was delivered. A poll blocks for up to 3 s
