@@ -8,7 +8,7 @@ from stepmark.parts import shared_buffer
 def test_prefault_allocates_pages_if_the_kernel_refuses_the_advice(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(shared_buffer, "_MADV_POPULATE_WRITE", 9999)  # Gives EINVAL.
+    monkeypatch.setattr(shared_buffer, "MADV_POPULATE_WRITE", 9999)  # Gives EINVAL.
     size = 3 << 20
     with os.fdopen(os.memfd_create("test-snapshot")) as file:
         buffer = shared_buffer.SharedBuffer(file.fileno())
