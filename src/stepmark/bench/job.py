@@ -42,6 +42,8 @@ def train(worker: Worker) -> None:
             host, cores = socket.gethostname(), sorted(os.sched_getaffinity(0))
             fields = (begin_time, call_time, worker.world_size, host, cores, spec)
             timing.append_entry(directory, timing.Start(rank, generation, batch.step, *fields))
+            # A spare's agent has freed its memory reserve before the worker allocated the state.
+            timing.reset_peak_memory(os.getppid())
         between_seconds = begin_time - end_time
 
         work_digest = workload.run_work(spec)

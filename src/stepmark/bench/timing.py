@@ -43,7 +43,7 @@ class Step(msgspec.Struct, frozen=True, tag="step"):
     peak_rss_bytes: int
     """Of the worker process, with the shared snapshot buffers."""
     agent_peak_bytes: int
-    """Of the agent process, without the shared snapshot buffers."""
+    """Of the agent process since the generation's first step, without the snapshot buffers."""
 
 
 class Copy(msgspec.Struct, frozen=True, tag="copy"):
@@ -75,6 +75,10 @@ def get_gate_path(directory: Path, step: int) -> Path:
 def append_entry(directory: Path, entry: Entry) -> None:
     with (directory / f"timing-{socket.gethostname()}-{os.getpid()}.jsonl").open("ab") as file:
         file.write(msgspec.json.encode(entry) + b"\n")
+
+
+def reset_peak_memory(pid: int) -> None:
+    Path(f"/proc/{pid}/clear_refs").write_text("5")
 
 
 def read_memory_bytes(pid: int) -> tuple[int, int]:
