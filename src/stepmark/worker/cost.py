@@ -5,6 +5,8 @@ from collections import deque
 
 SAMPLE_COUNT = 15
 MINIMUM_SAMPLE_COUNT = 5
+BACKGROUND_COPY_SHARE = 0.5
+"""This share of a copy after the pause counts as pause, so that noise cannot put C near zero."""
 
 
 class CostEstimator:
@@ -18,6 +20,9 @@ class CostEstimator:
 
     def add_pause(self, seconds: float) -> None:
         self._pauses.append(seconds)
+
+    def add_background_copy(self, seconds: float) -> None:
+        self._pauses[-1] += BACKGROUND_COPY_SHARE * seconds
 
     def add_collective(self, seconds: float) -> None:
         self._collective_seconds += seconds

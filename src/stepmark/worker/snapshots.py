@@ -100,6 +100,7 @@ class Snapshots:
         if error:  # The coordinator retries only the checkpoints that it has asked for.
             self._session.schedule.requested = True
         seconds = time.perf_counter() - pause_end_time
+        self._resources.cost.add_background_copy(seconds)
         self._resources.link.send(replace(snapshot, background_seconds=seconds, error=error))
 
     def observe_directive(self) -> bool:
