@@ -1,6 +1,6 @@
 """Runs `stepmark bench --fault kill` alternately with each variant, and prints the phases of R.
 
-python journal/experiments/recovery_time.py none cancel+preload+reserve+prefault+direct
+python journal/experiments/recovery_time.py none cancel+preload+reserve+prefault+fence+recycle
 """
 
 import argparse
@@ -17,7 +17,7 @@ BENCH_OPTIONS = (
 )
 
 
-def measure_variant(variant, seed):
+def measure_variant(variant, seed, spare_count):
     with tempfile.TemporaryDirectory() as directory:
         log_path = Path(directory) / "phases.jsonl"
         paths = [str(Path(__file__).with_name("recovery_variants")), *sys.path[1:]]
@@ -27,7 +27,7 @@ def measure_variant(variant, seed):
             "RECOVERY_LOG": str(log_path),
         }
         command = [sys.executable, "-m", "stepmark", "bench", *BENCH_OPTIONS.split()]
-        command += ["--seed", str(seed), "--dir", directory]
+        command += ["--seed", str(seed), "--spares", str(spare_count), "--dir", directory]
         report = json.loads(subprocess.check_output(command, env=environment))
         phases = [json.loads(line) for line in log_path.read_text().splitlines()]
     for fault in report["faults"]:
@@ -45,10 +45,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("variants", nargs="+")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--spares", type=int, default=1)
     options = parser.parse_args()
     for seed in options.seeds:
         for variant in options.variants:
-            measure_variant(variant, seed)
+            measure_variant(variant, seed, options.spares)
 
 
 if __name__ == "__main__":

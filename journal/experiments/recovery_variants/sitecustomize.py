@@ -1,10 +1,11 @@
 """Turns the changes of journal/recovery.md off, and logs the phases of each restore.
 
 recovery_time.py puts this directory on PYTHONPATH. RECOVERY_VARIANT joins the changes that stay on
-with "+": cancel, preload (which needs cancel), reserve, prefault, direct.
+with "+": cancel, preload (which needs cancel), reserve, prefault, fence, recycle, direct.
 """
 
 import json
+import mmap
 import os
 import sys
 import time
@@ -33,7 +34,7 @@ def patch_coordinator(changes):
             is_last or send_directives(self, now, is_last)
         )
     if "preload" not in changes:
-        GroupFormation.predict_ranks = lambda *_: []
+        GroupFormation.list_preloads = lambda *_: {}
 
 
 def patch_agent(changes):
@@ -44,16 +45,41 @@ def patch_agent(changes):
         memory_reserve.MemoryReserve.resize = lambda *_: None
 
 
+def read_with_direct_io(server, connection, fragment):
+    """Rejected: it avoids the page cache, but has no readahead."""
+    from stepmark.storage import fragment_server, fragment_store
+
+    buffer = memoryview(mmap.mmap(-1, fragment_store.IO_BYTES))
+    with fragment_store.open_fragment(server._store.data_dir, fragment) as (file, header):
+        fragment_server.send_message(connection, header)
+        fragment_store._enable_direct_io(file.fileno())
+        for offset in range(0, header.size, len(buffer)):
+            os.preadv(file.fileno(), [buffer], offset)
+            connection.sendall(buffer[: header.size - offset])
+
+
 def patch_storage(changes):
-    from stepmark.storage import fragment_server
+    from stepmark.storage.fragment_server import FragmentServer, FragmentStore, receive_into
 
-    def read_with_sendfile(self, connection, fragment):
-        with fragment_server.open_fragment(self._store.data_dir, fragment) as (file, header):
-            fragment_server.send_message(connection, header)
-            connection.sendfile(file, 0, header.size)
+    write = FragmentStore.write
 
-    if "direct" not in changes:
-        fragment_server.FragmentServer._read = read_with_sendfile
+    def write_without_recycling(store, fragment, size, begin, receive_into, receive_digest):
+        def receive(buffer):
+            try:
+                receive_into(buffer)
+            except ConnectionError as error:
+                raise TimeoutError from error  # The store deletes the file.
+
+        write(store, fragment, size, begin, receive, receive_digest)
+
+    if "direct" in changes:
+        FragmentServer._read = read_with_direct_io
+    if "fence" not in changes:
+        FragmentServer._receive_unless_fenced = lambda _server, connection, _request, buffer: (
+            receive_into(connection, buffer)
+        )
+    if "recycle" not in changes:
+        FragmentStore.write = write_without_recycling
 
 
 def patch_worker(changes):

@@ -24,12 +24,7 @@ from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import NodeConfig
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import FragmentId
-from stepmark.storage.fragment_store import (
-    FragmentStore,
-    get_fragment_path,
-    iterate_file_data,
-    open_fragment,
-)
+from stepmark.storage.fragment_store import FragmentStore, get_fragment_path, open_fragment
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.sockets import (
@@ -113,17 +108,13 @@ class FragmentServer:
         return self._write(connection, request)
 
     def _read(self, connection: socket.socket, fragment: FragmentId) -> Refusal | None:
-        is_sending = False
         try:
             with open_fragment(self._store.data_dir, fragment) as (file, header):
                 send_message(connection, header)
-                is_sending = True
-                for data in iterate_file_data(file, header.size):
-                    connection.sendall(data)
+                if header.size and connection.sendfile(file, 0, header.size) != header.size:
+                    raise ConnectionAbortedError(f"{fragment} was truncated during the read")
         except (FileNotFoundError, CorruptionError) as error:
             self._discard(fragment)
-            if is_sending:  # The reader would take a Refusal for data.
-                raise ConnectionAbortedError(str(error)) from error
             return Refusal("lost", str(error))
         return None
 
@@ -135,7 +126,7 @@ class FragmentServer:
                 request.fragment,
                 request.size,
                 begin=partial(send_message, connection, Accepted()),
-                receive_into=partial(receive_into, connection),
+                receive_into=partial(self._receive_unless_fenced, connection, request),
                 receive_digest=lambda: receive_message(connection, _END_DECODER).digest,
             )
         except (ConnectionError, TimeoutError):
@@ -150,6 +141,16 @@ class FragmentServer:
         if refusal is None:
             send_message(connection, Accepted())
         return refusal
+
+    def _receive_unless_fenced(
+        self, connection: socket.socket, request: WriteFragment, buffer: memoryview
+    ) -> None:
+        """Writing what the sockets still hold would delay the syncs of the election."""
+        with self._lock:
+            refusal = self._machine.check_access(request.job_id, request.generation)
+        if refusal:
+            raise ConnectionAbortedError(refusal.message)
+        receive_into(connection, buffer)
 
     def _scrub_periodically(self) -> None:
         """Check each fragment that has outlived one interval. Newer ones were just verified."""

@@ -56,17 +56,6 @@ def open_fragment(
         yield file, header
 
 
-def iterate_file_data(file: io.FileIO, size: int) -> Iterator[memoryview]:
-    """Yield the first size bytes, in one reused buffer. The page cache would need fresh memory."""
-    _enable_direct_io(file.fileno())
-    buffer = memoryview(mmap.mmap(-1, min(IO_BYTES, _round_up(size) + BLOCK_BYTES)))
-    for offset in range(0, size, IO_BYTES):
-        length = min(IO_BYTES, size - offset)
-        if os.preadv(file.fileno(), [buffer], offset) < length:
-            raise CorruptionError(f"{file.name} was truncated below {offset + length} bytes")
-        yield buffer[:length]
-
-
 class FragmentStore:
     """Thread-safe."""
 
@@ -121,6 +110,9 @@ class FragmentStore:
                 os.close(descriptor)
             path = path.replace(final_path)
             sync_directory(self._fragments_dir)
+        except ConnectionError:  # Freeing the blocks of cancelled uploads would delay an election.
+            self._add_free_files([(path.stat().st_size, path)])
+            raise
         except BaseException:
             path.unlink(missing_ok=True)  # No inventory lists the file, so nothing would delete it.
             raise
@@ -129,9 +121,11 @@ class FragmentStore:
         """Read the whole fragment from the disk, not from the page cache, and check it."""
         try:
             with open_fragment(self.data_dir, fragment) as (file, header):
-                hasher = xxhash.xxh3_64()
-                for data in iterate_file_data(file, header.size):
-                    hasher.update(data)
+                _enable_direct_io(file.fileno())
+                buffer, hasher = memoryview(mmap.mmap(-1, IO_BYTES)), xxhash.xxh3_64()
+                for offset in range(0, header.size, IO_BYTES):
+                    count = os.preadv(file.fileno(), [buffer], offset)
+                    hasher.update(buffer[: min(count, header.size - offset)])
                 return hasher.intdigest() == header.digest
         except (CorruptionError, FileNotFoundError):
             return False
@@ -154,9 +148,8 @@ class FragmentStore:
                     path.unlink(missing_ok=True)
                 raise
         with self._lock:
-            self._free_files += freed
             self._largest_deletion_count = max(self._largest_deletion_count, len(freed))
-        self.release_free_files(keep_count=self._largest_deletion_count)
+        self._add_free_files(freed)
 
     def release_free_files(self, keep_count: int = 0) -> None:
         with self._lock:
@@ -164,6 +157,11 @@ class FragmentStore:
             del self._free_files[: len(excess)]
         for _, path in excess:
             path.unlink(missing_ok=True)
+
+    def _add_free_files(self, files: list[tuple[int, Path]]) -> None:
+        with self._lock:
+            self._free_files += files
+        self.release_free_files(keep_count=self._largest_deletion_count)
 
     def _create_incoming_path(self) -> Path:
         return self._incoming_dir / str(next(self._file_numbers))

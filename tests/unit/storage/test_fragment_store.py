@@ -158,3 +158,18 @@ def test_restart_removes_partial_files_and_ignores_foreign_names(store):
     (store.data_dir / "fragments" / "notes.txt").write_bytes(b"")
     assert FragmentStore(store.data_dir).list_fragments() == [create_id(1)]
     assert not any((store.data_dir / "incoming").iterdir())
+
+
+def test_file_of_a_cancelled_write_is_reused(store):
+    def reset_connection():
+        raise ConnectionResetError
+
+    inode = write_fragment(store, 1, 2 * IO_BYTES).stat().st_ino
+    store.delete([create_id(1)])
+    for attempt in (2, 3):
+        with pytest.raises(ConnectionResetError):
+            write_fragment(store, attempt, 2 * IO_BYTES, begin=reset_connection)
+        assert [path.stat().st_ino for path in (store.data_dir / "incoming").iterdir()] == [inode]
+    assert write_fragment(store, 4, IO_BYTES).stat().st_ino == inode
+    assert has_expected_data(store, 4, IO_BYTES)
+    assert store.list_fragments() == [create_id(4)]
