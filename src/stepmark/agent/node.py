@@ -33,7 +33,7 @@ from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.worker import Notice, WorkerDirective, WorkerMessage
 from stepmark.quorum.messages import NodeInfo
-from stepmark.transport.streams import Channel, CoordinatorLinks
+from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
 
 ResultT = TypeVar("ResultT")
 LIBRARY_BYTES = 200 << 20
@@ -144,7 +144,7 @@ class AgentNode:
             self._reserve.resize(size - excess)
 
     def _post_notice(self, text: str) -> None:
-        self._loop.call_soon_threadsafe(self._handle_worker_message, Notice(text))
+        call_in_task_group(self._loop, self._tasks, self._handle_worker_message, Notice(text))
 
     def _start(
         self,

@@ -6,7 +6,7 @@ import os
 import random
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -58,7 +58,7 @@ class CoordinatorNode:
         )
 
     async def run(self, listener: socket.socket) -> None:
-        await serve_channels(listener, self._config.credentials, self._serve)
+        await serve_channels(listener, self._config.credentials, self._serve, self._tasks)
         self._tasks.create_task(self._send_heartbeats())
         while True:
             self._wake.clear()
@@ -77,7 +77,8 @@ class CoordinatorNode:
         for action in self._machine.advance(now):
             if isinstance(action, LogEvent):
                 entry = {"time": time.time(), "event": action.name}
-                self._event_writer.submit(self._append_event, entry | action.fields)
+                future = self._event_writer.submit(self._append_event, entry | action.fields)
+                future.add_done_callback(Future.result)  # Logs an unexpected exception.
             elif channel := self._channels.get(action.process_id):
                 channel.send(action.message)
 

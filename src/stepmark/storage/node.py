@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -41,7 +41,7 @@ from stepmark.storage.validation import find_write_problem
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.pool import ConnectionPool
 from stepmark.transport.sockets import send_message
-from stepmark.transport.streams import Channel, CoordinatorLinks
+from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +70,7 @@ class StorageNode:
             self._store,
             self._machine,
             self._lock,
-            lambda write: loop.call_soon_threadsafe(self._handle_message, write, None),
+            lambda write: call_in_task_group(loop, tasks, self._handle_message, write, None),
         )
         self._links: CoordinatorLinks[MessageToStorage | CoordinatorList] = CoordinatorLinks(
             tasks,
@@ -136,9 +136,11 @@ class StorageNode:
                 case PersistState():
                     self._tasks.create_task(self._persist(action.state))
                 case ApplyCommit():
-                    self._collector.submit(self._apply_commit, action)
+                    future = self._collector.submit(self._apply_commit, action)
+                    future.add_done_callback(Future.result)  # Logs an unexpected exception.
                 case Relay():
-                    self._relay_senders.submit(self._relay, action, time.monotonic())
+                    future = self._relay_senders.submit(self._relay, action, time.monotonic())
+                    future.add_done_callback(Future.result)
 
     async def _persist(self, state: AcceptorState) -> None:
         persisted = await asyncio.wrap_future(self._state_writer.submit(self._write_state, state))
