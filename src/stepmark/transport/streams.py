@@ -84,7 +84,7 @@ async def serve_channels(
     listener: socket.socket,
     credentials: Credentials,
     handle: Callable[[Channel], Awaitable[None]],
-    tasks: asyncio.TaskGroup | None = None,
+    tasks: asyncio.TaskGroup,
 ) -> asyncio.Server:
     """Run handle for each authenticated connection, as a member of tasks.
 
@@ -111,9 +111,7 @@ async def serve_channels(
             logger.debug("refused a connection: %r", error)
             channel.close()
             return
-        if tasks is None:
-            await serve(channel)
-        elif not _start_task(tasks, serve(channel)):
+        if not _start_task(tasks, serve(channel)):
             channel.close()
 
     context = credentials.server_context

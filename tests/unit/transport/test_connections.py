@@ -145,7 +145,10 @@ def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
 
     async def run():
         listener = create_listener("127.0.0.1", 0)
-        async with await serve_channels(listener, CREDENTIALS, greet):
+        async with (
+            asyncio.TaskGroup() as tasks,
+            await serve_channels(listener, CREDENTIALS, greet, tasks),
+        ):
             reader, writer = await asyncio.open_connection(*listener.getsockname())
             channel = await open_channel(listener.getsockname(), CREDENTIALS, 60)
             assert await channel.receive(msgspec.msgpack.Decoder(str)) == "hello"
