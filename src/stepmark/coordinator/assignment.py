@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
-from stepmark.protocol.fingerprint import describe_differences
+from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, describe_differences
 from stepmark.protocol.text import get_natural_order
 from stepmark.quorum.record import Checkpoint, Record
 
@@ -28,6 +28,8 @@ def choose_environment(
     common = dict(counts.most_common(1)[0][0]) if counts else {}
     if not record.checkpoints:
         return common
+    if ARITHMETIC_SETTING not in record.environment:
+        allowed_changes = {*allowed_changes, ARITHMETIC_SETTING}
     fixed = {
         name: value for name, value in record.environment.items() if name not in allowed_changes
     }

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Mapping
 
+ARITHMETIC_SETTING = "arithmetic"
+
 
 def describe_differences(
     expected: Mapping[str, str],

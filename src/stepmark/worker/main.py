@@ -18,6 +18,7 @@ from stepmark.errors import Rollback, StepmarkError
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
 from stepmark.protocol.agent import NOT_WAITING, Failure
+from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
 from stepmark.protocol.process import bind_to_parent
 from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import (
@@ -29,6 +30,7 @@ from stepmark.protocol.worker import (
 )
 from stepmark.transport.sockets import receive_message
 from stepmark.worker.agent_link import CLOSED, AgentLink
+from stepmark.worker.arithmetic import compute_arithmetic_digest
 from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import ProcessResources, Session
@@ -56,6 +58,9 @@ def main() -> None:
         link.wait_until(lambda _: False)
         return
     environment = describe_environment(job.target, job.args, entry_file)
+    # With --allow-change, this setting may differ between the ranks too.
+    if ARITHMETIC_SETTING not in job.allowed_changes:
+        environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
     # CPU time, because the first start competes with every other node of the machine.
     link.send(WorkerLoaded(environment, load_seconds=time.process_time()))
     watchdog = StartupWatchdog()
