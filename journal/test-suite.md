@@ -1,0 +1,80 @@
+# The test suite on 2 cores
+
+`scripts/test` must pass in under 10 minutes on 2 cores. It took 11:43 there. The aim was 8 minutes,
+with every check and every fault test's limits, timing, workload and seed unchanged.
+
+All figures are measured on 2 of the 32 vCPUs of an AMD EPYC VM, with `taskset`, from a frozen copy.
+Other work kept the remaining vCPUs busy, and that slows these two: one import took 118 ms of CPU time
+at best and 156 ms in the median. Only two runs made at the same time can be compared. The suite has
+not been timed on an idle machine, and each configuration ran once, not three times.
+
+## Runs
+
+| Pair | Commit | Tests | Scheduling | Wall time | Load average | Failures |
+|---|---|---|---|---|---|---|
+| | `94689eb` | 903 | 2 workers, work stealing | 11:43 | 1 to 29 | None |
+| 1 | `94689eb` | 903 | 2 workers, long tests first | 12:27 | 22 to 59 | None |
+| 1 | `94689eb` | 903 | 3 workers, long tests first | 11:21 | 22 to 52 | Two races; see below |
+| 2 | `ac2406f` | 1,022 | 3 workers, long tests first | 9:15 | 37 to 81 | A renamed constant and a broken link |
+| 2 | `ac2406f`, a fresh clone without SeaweedFS | 1,002 | The same | 9:21, of which 0:29 is the installation | 37 to 81 | The same two |
+| 3 | `e87f62f` | 1,027 | 2 workers, work stealing | 9:22 | 27 to 55 | The same two |
+| 3 | `e87f62f` | 1,027 | 3 workers, long tests first | 9:01 | 33 to 55 | The same two |
+
+The limit is met, and the aim of 8 minutes is missed. The new scheduling gains 4% (pair 3). It does not
+explain the 2 minutes between the early and the late runs: many source files changed between them, and so
+did the other work on the machine. That cause was not isolated, so a slower machine may exceed the limit.
+
+## Where the time goes
+
+A sampler read the CPU time of every descendant process in the first run. It missed the first minute,
+and saw 1,118 core-seconds.
+
+| Processes | Count | Core-seconds |
+|---|---|---|
+| Storage nodes, agents and coordinators | 1,193 | 397 |
+| Workers | 443 | 198 |
+| Workers of the PyTorch tests | 36 | 127 |
+| pytest, with the simulator and the loader processes that it forks | 166 | 174 |
+| `stepmark run` and `stepmark node` | 174 | 110 |
+| SeaweedFS | 1 | 20 |
+
+The suite is bound by process starts. A node uses 0.33 s in its whole life, and 0.16 s of that for its
+imports. Stepmark's own modules are 14 to 18% of those; most of the rest is `asyncio` and what it imports.
+
+## Options
+
+| Option | Gain by itself | Decision |
+|---|---|---|
+| 3 workers instead of 2 | 9% in pair 1. Idle time fell from about 175 to 45 core-seconds. | Taken |
+| Long tests first, and one worker for all S3 tests | Not measured alone. With 2 workers it raised the idle time, from about 100 core-seconds: no CPU-bound test is left to run beside one that waits. | Taken with 3 workers; SeaweedFS starts once |
+| No garbage collection during imports | 156 to 141 ms for a node and 319 to 281 ms for a worker, in medians of 20 alternating runs. Projected: 35 core-seconds. | Taken: `protocol/entry_point.py` |
+| `PYTHONMALLOC=malloc` with huge pages; `PYTHONNODEBUGRANGES` | Between -5% and +5% of the import time | Rejected |
+| No 15 s warm-up of SeaweedFS | Version 4.18 has no option for it. The other workers use the cores meanwhile. | Left |
+| Precompiled libraries | The fresh clone, which compiles on first import, was no slower, with 20 tests fewer. | Left |
+| Fork the nodes from a server that has imported them | Projected: up to 170 core-seconds | Not built |
+
+The fork server is the largest gain that is left. A node would no longer be the launcher's child, which
+the parent-death signal and the safe kill of its process group rely on, and `ps` would not show its name.
+A real machine starts three nodes in parallel, and would gain nothing at launch.
+
+## Races in tests
+
+With 3 workers on slow cores, two tests failed although the system was right.
+
+- The audit lists the checkpoints and pins the newest. The `pin` command took 4 s, three more checkpoints
+  retired that one, and the fault never fired. It now pins a newer one, but only after a listing has
+  confirmed that the refused step is gone.
+- The archive tests take a middle checkpoint of a short job. That job committed only steps 2 and 40, and
+  the middle of two was the last. They now choose among the steps before the last.
+
+## A second reading of `064c751`
+
+The monitoring test pauses a rank, kills the whole job later, and checked the detection time of the last
+loss in the log. After a failure it was changed to check the first.
+
+The system was not at fault. The kernel kills the nodes one by one, so a coordinator can see an agent's
+connection close before its own end. In 25 kills of a healthy job, one logged a loss, 9 ms after the kill
+and with a detection time of 0. That agent was really dead. The log of the original failure was not kept.
+
+The changed test was weaker: it accepted any later loss, such as a spare that exits after it takes the rank.
+Since `651ca84` the test requires exactly one failure, the loss of rank 1, outside the interval of the kill.
