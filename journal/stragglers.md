@@ -38,6 +38,33 @@ replace the threshold in `FailureDetector._get_timeout` with
 only silence, as from a dead machine, which is the commoner fault. Waiting 45 s for silent machines
 whenever R is above 35 s would save 8 s here and add 40 s to every such death.
 
+## Waiting for a stopped process group
+
+The rule stays as it is. These figures are calculated, not measured. The best alternative waits 45 s
+for a silent rank whenever R is above 35 s. It saves R - 35 s if the stall ends after 40 s, and
+loses 40 s if the rank never returns. For a fault at a uniform point of the interval, with 2 s of
+recovery:
+
+| Interval (C) | Mean gain for a stall | Mean loss for a death | Share of stalls that breaks even |
+|---|---|---|---|
+| 33 s (50 ms) | 0 | 0 | The rule never applies |
+| 46 s (0.1 s) | 1.8 s | 11.3 s | 86% |
+| 100 s (0.46 s) | 22 s | 27 s | 54% |
+| 190 s (1.67 s) | 65 s | 33 s | 34% |
+
+- **Waiting for every silent machine** breaks the limit of 8 s, whatever the share.
+- **Waiting only on evidence** keeps that limit: the launcher can see that a signal has stopped its
+  agent, and could tell the leader. With a long interval that would gain per event. But the evidence
+  exists only if someone stops that one process group. A scheduler's suspension, a frozen container
+  and a paused VM stop the launcher too. A worker that a debugger or a signal stops, and a slow step,
+  are waited for already. So the case is rare outside tests, and its gain in lost time is the rate
+  times the figure above: 0.02% at a 46 s interval, even if it were as frequent as deaths.
+- **A kernel that still acknowledges TCP** would cover frozen containers. It does so on a machine
+  that hangs in swap or on its disk too, which must be replaced in 8 s.
+
+Where whole machines pause more often than the last column says, a `--failure-timeout` above the
+pause has that effect.
+
 ## What went wrong on the way
 
 - **An eviction just after the stall had ended.** With option 1, the stopped worker at age 43 s was
