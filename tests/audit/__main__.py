@@ -20,6 +20,7 @@ PROJECT_ROOT = Path(__file__).parents[2]
 SUMMARY_TITLES = {
     "features": "schedules by feature",
     "faults": "faults that fired",
+    "paths": "paths that ran",
     "events": "events checked",
 }
 
@@ -45,7 +46,9 @@ def freeze_source(revision, directory):
 
 
 def run_seed(source_directory, output_directory, environment, seed):
-    directory, start_time = output_directory / f"seed-{seed}", time.monotonic()
+    """seed is a number, or the path of a scenario."""
+    name = Path(str(seed)).stem
+    directory, start_time = output_directory / f"seed-{name}", time.monotonic()
     shutil.rmtree(directory, ignore_errors=True)
     python_path = f"{source_directory / 'src'}{os.pathsep}{source_directory}"
     process = subprocess.run(
@@ -59,7 +62,7 @@ def run_seed(source_directory, output_directory, environment, seed):
     if process.returncode == 0:
         result = json.loads((directory / "result.json").read_text())
     verdict = f"FAILED, see {directory}" if result["violations"] else "passed"
-    lines = [f"seed {seed} ({time.monotonic() - start_time:.0f} s): {verdict}"]
+    lines = [f"seed {name} ({time.monotonic() - start_time:.0f} s): {verdict}"]
     lines += [f"  {name} x{len(m)}: {m[0][:700]}" for name, m in result["violations"].items()]
     print("\n".join(lines), flush=True)
     if not result["violations"]:

@@ -1,13 +1,14 @@
 """Tests each promise against a history. To add one, register a generator of violations."""
 
 import bisect
-import functools
 import math
 from collections import Counter, defaultdict
 
 import xxhash
 
+from tests.audit import process_checks  # noqa: F401 (registers its checks)
 from tests.audit.history import select_events
+from tests.audit.registry import CHECKS, register_check, register_period_check
 from tests.audit.scenario import EPOCH_COUNT
 from tests.audit.timeline import (
     compute_lineage,
@@ -16,29 +17,13 @@ from tests.audit.timeline import (
     list_final_reads,
     list_rewinds,
     overlaps_rewind,
+    select_logged,
     select_replies,
     split_periods,
 )
 
-CHECKS = {}
 READS = ("status", "output", "checkpoints", "verify", "state")
 NO_CHECKPOINT = "the job has no committed checkpoint"
-
-
-def register_check(function):
-    CHECKS[function.__name__.removeprefix("check_")] = function
-    return function
-
-
-def register_period_check(function):
-    """The function checks each period between rewinds by itself."""
-
-    @functools.wraps(function)
-    def check_periods(scenario, history, model):
-        for rewind, events in split_periods(history):
-            yield from function(scenario, events, model, rewind)
-
-    return register_check(check_periods)
 
 
 def find_violations(scenario, history, model):
@@ -88,7 +73,8 @@ def check_commits_complete(scenario, history, model):
     apply_times = {}
     for event in select_events(history, "apply"):
         apply_times.setdefault((event["rank"], event["step"] + 1), event["time"])
-    for event, step, _ in list_commit_reports(scenario, history, model):
+    logged = [(event, event["step"], None) for event in select_logged(history, "commit")]
+    for event, step, _ in list_commit_reports(scenario, history, model) + logged:
         times = [apply_times.get((rank, step), float("inf")) for rank in range(len(model.ranks))]
         if step and max(times) > event["time"]:
             yield f"step {step} was reported before every rank had applied it: {event}"
@@ -97,6 +83,7 @@ def check_commits_complete(scenario, history, model):
 @register_period_check
 def check_restores_newest(scenario, history, model, rewind):
     reports = list_commit_reports(scenario, history, model)
+    reports += [(event, event["step"], None) for event in select_logged(history, "commit")]
     entry_times = {}
     for event in select_events(history, "enter"):
         entry_times.setdefault(event["generation"], event["time"])

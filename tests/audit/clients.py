@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+import threading
 import time
 
 import msgspec
@@ -17,11 +18,26 @@ COMMAND_TIMEOUT_SECONDS = 100
 STATUS_FIELDS = ("state", "message", "generation", "step", "committed_step", "is_leader")
 
 
+def describe_placement(record, checkpoint, rank):
+    """An object without holders is still in an archive."""
+
+    def list_holders(stored):
+        return sorted({record.node_names[node_id] for node_id in stored.holders})
+
+    objects = [stored for stored in record.iterate_objects() if stored.holders]
+    return {
+        "is_delta": checkpoint.parts[rank].delta is not None,
+        "holders": [list_holders(part.delta or part.base) for part in checkpoint.parts],
+        "parity_counts": sorted({len(list_holders(o)) - o.data_count for o in objects}),
+    }
+
+
 class Clients:
     """An event's `error` is None if the request succeeded."""
 
     def __init__(self, deployment, log, world_size):
         self.last_status = None
+        self.reader_lock = threading.Lock()
         self._deployment = deployment
         self._log = log
         self._world_size = world_size
@@ -49,6 +65,15 @@ class Clients:
             name, start=start_time, arguments=list(arguments), error=error, **fields
         )
 
+    def run_forbidden_command(self, name, *arguments):
+        """The command must fail, so its message is not logged as an `error`."""
+        command = [*COMMAND, name, *self._deployment.get_client_options(), *map(str, arguments)]
+        result = subprocess.run(
+            command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+        )
+        message = result.stdout + result.stderr
+        self._log.append("forbidden", name=name, code=result.returncode, message=message)
+
     def read_output(self, rank):
         return self.run_command("output", "--rank", rank, rank=rank)
 
@@ -65,8 +90,8 @@ class Clients:
     def read_state(self, rank, step=None):
         def read(job):
             reply = describe_state(read_rank_state(job, rank, step))
-            part = job.get_view().find_checkpoint(step).parts[rank]
-            return reply | {"is_delta": part.delta is not None}
+            view = job.get_view()
+            return reply | describe_placement(view.record, view.find_checkpoint(step), rank)
 
         return self._log.append("state", rank=rank, **self._call_library(read))
 
@@ -97,7 +122,8 @@ class Clients:
             lambda _: self.run_command(rng.choice(["status", "checkpoints", "verify"]), "--json"),
         ]
         while not is_closed.wait(rng.uniform(0.1, 0.8)):
-            rng.choice(requests)(rng.randrange(self._world_size))
+            with self.reader_lock:
+                rng.choice(requests)(rng.randrange(self._world_size))
 
     def _call_library(self, read):
         start_time, reply, error = time.monotonic(), None, None

@@ -13,11 +13,13 @@ import psutil
 
 from stepmark.reader.job import Job
 from stepmark.transport.handshake import Credentials
+from tests.audit.probes import DIRECTORY_VARIABLE
 from tests.audit.scenario import STORAGE_NODE_COUNT
 from tests.tls_files import create_tls_files
 
 COMMAND = [sys.executable, "-m", "stepmark"]
 PROJECT_ROOT = Path(__file__).parents[2]
+STARTUP_DIRECTORY = Path(__file__).with_name("startup")
 FIRST_PORT = 21340
 PORTS_PER_MACHINE = 4
 COORDINATOR_COUNT = 3
@@ -66,7 +68,7 @@ class Deployment:
         self._tls = create_tls_files(directory / "tls") if scenario.uses_tls else None
 
     def get_machine_name(self, machine):
-        return "{}:{}".format(*self._get_address(machine))
+        return "{}:{}".format(*self.get_address(machine))
 
     def get_run_directory(self, machine=0):
         return self._directory / f"machine-{machine}"
@@ -91,21 +93,25 @@ class Deployment:
     def open_job(self):
         if self.is_local:
             return closing(Job.open_directory(self.get_run_directory()))
-        addresses = [self._get_address(machine) for machine in range(COORDINATOR_COUNT)]
+        addresses = [self.get_address(machine) for machine in range(COORDINATOR_COUNT)]
         return closing(Job(addresses, Credentials(self._token, "default", self._tls), None))
 
-    def start(self, machines, serve_only=False):
-        python_path = os.pathsep.join(filter(None, [os.getenv("PYTHONPATH"), str(PROJECT_ROOT)]))
+    def start(self, machines, serve_only=False, extra_arguments=()):
+        paths = [os.getenv("PYTHONPATH"), str(PROJECT_ROOT), str(STARTUP_DIRECTORY)]
+        environment = {
+            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+            DIRECTORY_VARIABLE: str(self._directory),
+        }
         for machine in machines:
             with (self._directory / f"launcher-{machine}.log").open("ab") as output:
                 output.write(f"--- started at {time.monotonic():.3f}\n".encode())
                 output.flush()
                 self.launchers[machine] = launcher = psutil.Popen(
-                    self._create_command(machine, serve_only),
+                    [*self._create_command(machine, serve_only), *extra_arguments],
                     stdin=subprocess.DEVNULL,
                     stdout=output,
                     stderr=output,
-                    env=os.environ | {"PYTHONPATH": python_path},
+                    env=os.environ | environment,
                     start_new_session=True,
                 )
             self._unreaped.append(launcher)
@@ -155,7 +161,7 @@ class Deployment:
         """A launcher handles SIGTERM from before it starts its nodes."""
         return all(list_children(launcher) for launcher in self.launchers.values())
 
-    def _get_address(self, machine):
+    def get_address(self, machine):
         return self._host, FIRST_PORT + PORTS_PER_MACHINE * machine
 
     def _create_command(self, machine, serve_only):
@@ -166,7 +172,7 @@ class Deployment:
         options = [*self.get_client_options(), *self._scenario.options]
         if self.is_local:
             return [*COMMAND, "run", *options, *job]
-        host, port = self._get_address(machine)
+        host, port = self.get_address(machine)
         options += ["--dir", str(self.get_run_directory(machine)), "--create"]
         options += ["--host", host, "--bind", host, "--port", str(port)]
         return [*COMMAND, "node", *options, "--storage-nodes", str(STORAGE_NODE_COUNT), *job]

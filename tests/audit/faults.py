@@ -78,6 +78,15 @@ for _role in ("worker", "agent", "storage", "coordinator", "leader"):
     register_fault(FAULT_WEIGHTS, 2, f"pause_{_role}")(partial(pause_processes, _role))
 
 
+@register_fault(FAULT_WEIGHTS, 1.5)
+def terminate_node(run, rng):
+    """SIGTERM to a node or worker alone, which its launcher answers with a restart."""
+    chosen = choose_processes(run, rng, rng.choice(["worker", "agent", "coordinator"]))
+    send_signal([processes[0] for processes in chosen.values()], signal.SIGTERM)
+    time.sleep(1.5)  # The fault lasts until the launcher kills the node.
+    return list(chosen) or None
+
+
 @register_fault(FAULT_WEIGHTS, 1)
 def pause_machine(run, rng):
     launchers = list(run.deployment.launchers.values())
@@ -169,14 +178,17 @@ def kill_everything(run, rng):
 
 @register_fault(LIFECYCLE_WEIGHTS, 3)
 def kill_launcher(run, rng):
-    """The nodes must end with their launcher."""
+    """The nodes must end with their launcher, after SIGKILL or Ctrl-C."""
     run.wait_until_restart_is_tolerated()
     deployment = run.deployment
     machines = rng.sample(deployment.machines, min(len(deployment.machines), rng.randint(1, 2)))
     with run.restart_launchers(machines):
         launchers = [deployment.launchers[machine] for machine in machines]
-        send_signal(launchers, signal.SIGKILL)
-        run.collect_exits(machines, -signal.SIGKILL)
+        number, code = rng.choice([(signal.SIGKILL, -signal.SIGKILL), (signal.SIGINT, 130)])
+        if number == signal.SIGINT:
+            run.wait_until(deployment.are_all_started, "every launcher's nodes")
+        send_signal(launchers, number)
+        run.collect_exits(machines, code, is_terminating=True)
         time.sleep(rng.uniform(0, 4 * (not deployment.is_local)))
     return machines
 

@@ -3,7 +3,12 @@
 import ctypes
 import json
 import os
+import random
+import secrets
+import threading
 import time
+import traceback
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -12,10 +17,15 @@ import numpy as np
 import stepmark
 from tests.audit import computation
 from tests.audit.history import EventLog
+from tests.audit.probes import log_probe
 from tests.audit.scenario import EPOCH_COUNT, Workload
 
 THROTTLE_SECONDS = 12.0
 """Divided by the remaining steps, the delay of each step past the recorder's step limit."""
+SLOW_RANK_FACTOR = 1.6
+PROCESS_ID = secrets.token_hex(4)
+CACHE = {"open_entry_count": 0}
+"""Half filled while the count is not 0, which it is at every step boundary."""
 
 
 def create_loader(workload, directory, batch_size, allow_s3=False):
@@ -45,15 +55,36 @@ def train(worker, prepare=prepare_without_network):
     # The offset keeps the generations of a job from an archive apart from those of its source.
     generation = worker.generation + int((directory / "generation_offset").read_text())
     log = EventLog(directory / "workers.jsonl", generation=generation, rank=worker.rank)
-    log.append("enter")
+    log.append(
+        "enter",
+        process=PROCESS_ID,
+        pid=os.getpid(),
+        string_hash=hash("stepmark"),
+        is_cache_complete=not CACHE["open_entry_count"],
+    )
+    restores = []
+    try:
+        _run_steps(worker, prepare, workload, directory, generation, log, restores)
+    except stepmark.Rollback as rollback:
+        _log_rollback(rollback, has_restored=bool(restores))
+        raise
+
+
+def _run_steps(worker, prepare, workload, directory, generation, log, restores):
+    if (directory / f"block-{PROCESS_ID}").exists():
+        log.append("user_fault", mode="block")
+        threading.Event().wait()
     state = computation.create_state(workload, worker.rank)
     # The generation that computed each step. It affects neither the digest nor the output.
     state["generations"] = np.zeros(workload.step_count, np.int64)
     loader, train_network = prepare(worker, workload, directory, state)
     batches = worker.steps(state, loader)
-    log.append("restore", **describe_state(state))
+    restores.append(log.append("restore", **describe_state(state)))
     for batch in batches:
-        _throttle_step(directory, batch.step, workload.step_count)
+        with _write_early(workload, worker.rank, generation, batch.step, state):
+            _delay_step(directory, workload, worker.rank, batch.step)
+        if json.loads((directory / "failing_step").read_text()) == [worker.rank, batch.step]:
+            raise RuntimeError("an exception that the audit injects at each attempt")
         records = batch.records or []
         gradient = computation.compute_gradient(state, records)
         _run_requested_fault(directory / f"request-{worker.rank}", log)
@@ -67,14 +98,48 @@ def train(worker, prepare=prepare_without_network):
     log.append("return", **describe_state(state))
 
 
-def _throttle_step(directory, step, step_count):
-    """Keep the job from ending before the fault schedule does."""
+def _log_rollback(rollback, has_restored):
+    """An interrupt is raised by a handler that runs on top of the interrupted frames."""
+    frames = traceback.walk_tb(rollback.__traceback__)
+    modules = [frame.f_globals["__name__"] for frame, _ in frames]
+    if modules[-1] == "stepmark.worker.interrupter":
+        interrupted = modules[: modules.index(modules[-1])]
+        log_probe("interrupt", modules=interrupted, has_restored=has_restored)
+    else:
+        log_probe("unwind", has_restored=has_restored)
+
+
+@contextmanager
+def _write_early(workload, rank, generation, step, state):
+    """Negate values during the wait only, so that a snapshot with them differs from the model."""
+    rng = random.Random(f"early {workload.seed} {generation} {step}")
+    is_largest = workload.state_bytes[rank] == max(workload.state_bytes)
+    is_early = is_largest and rng.random() < workload.early_write_probability
+    values = state["weights"][-20_000:][: 10_000 * is_early]
+    np.negative(values, out=values)
+    yield
+    np.negative(values, out=values)
+
+
+def _wait_in_three_ways(seconds):
+    """Rollback may interrupt only the first: the others are in a library and change a cache."""
+    time.sleep(seconds / 3)
+    threading.Event().wait(seconds / 3)
+    CACHE["open_entry_count"] += 1
+    time.sleep(seconds / 3)
+    CACHE["open_entry_count"] -= 1
+
+
+def _delay_step(directory, workload, rank, step):
+    """Past the step limit, keep the job from ending before the fault schedule does."""
+    step_count = workload.step_count
 
     def is_past_limit():
         return step >= int((directory / "step_limit").read_text())
 
-    if is_past_limit():
-        time.sleep(min(1.0, THROTTLE_SECONDS / (step_count - step)))
+    seconds = min(1.0, THROTTLE_SECONDS / (step_count - step)) * is_past_limit()
+    factor = SLOW_RANK_FACTOR if rank == workload.slow_rank else 1.0
+    _wait_in_three_ways(factor * max(seconds, workload.step_seconds))
     while step == step_count - 1 and is_past_limit():
         time.sleep(0.01)
 

@@ -4,6 +4,7 @@ Only each epoch's permutation of the ids comes from Stepmark, from a loader that
 The records, their division into ranks and steps, and the order of the sums are computed here.
 """
 
+import random
 from contextlib import closing
 from dataclasses import dataclass
 
@@ -56,13 +57,33 @@ def compute_model(workload, directory):
 
 
 def _read_epoch_orders(workload, directory):
+    context = InputContext(0, 1, directory / "model-cache", lambda value: [value], lambda *_: None)
+    if workload.draws_in_loader:
+        return _read_drawn_orders(workload, context)
     if workload.framework == "ddp":
         return [computation.shuffle_ids(workload, epoch) for epoch in range(EPOCH_COUNT)]
-    context = InputContext(0, 1, directory / "model-cache", lambda value: [value], lambda *_: None)
     with closing(create_loader(workload, directory, workload.record_count)) as loader:
         loader.open(context)
         loader.start(0, None)
         return [loader.fetch_batch().ids.tolist() for _ in range(EPOCH_COUNT)]
+
+
+def _read_drawn_orders(workload, context):
+    import torch
+
+    from tests.audit.torch_job import create_torch_loader
+
+    orders = [[] for _ in range(EPOCH_COUNT)]
+    for rank in range(workload.world_size):
+        torch.manual_seed(workload.seed + 1 + rank)  # As in the job; it seeds loader processes.
+        with closing(create_torch_loader(workload, rank)) as loader:
+            loader.open(context)
+            loader.start(0, None)
+            for _ in range(loader.get_step_count()):
+                batch = loader.fetch_batch()
+                orders[batch.epoch] += [record["id"] for record in batch.records]
+                random.random()  # As in each step of the job.
+    return orders
 
 
 def _sum_in_rank_order(terms):

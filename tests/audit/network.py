@@ -6,11 +6,29 @@ from torch import nn
 FEATURE_COUNT = 24
 
 
+class RunningShift(nn.Module):
+    """Its result depends on attributes that no state_dict holds."""
+
+    def __init__(self):
+        super().__init__()
+        self._call_count = 0
+        self.hidden = torch.zeros(())
+        self.recent_means = []
+
+    def forward(self, values):
+        shift = 0.1 * self.hidden.detach() + 0.01 * (self._call_count % 7 + sum(self.recent_means))
+        self._call_count += 1
+        self.hidden = values.mean()
+        self.recent_means = [*self.recent_means[-2:], self.hidden.item()]
+        return values + shift
+
+
 def add_network(workload, rank, state):
     """Also seed the global generator, from which dropout draws."""
     torch.set_num_threads(1)
     torch.manual_seed(workload.seed)
     layers = [nn.Linear(FEATURE_COUNT, 64), nn.LayerNorm(64), nn.ReLU(), nn.Dropout(0.3)]
+    layers.append(RunningShift())
     state["network"] = nn.Sequential(*layers, nn.Linear(64, 64), nn.Tanh(), nn.Linear(64, 1))
     state["optimizer"] = torch.optim.Adam(state["network"].parameters(), lr=0.01)
     torch.manual_seed(workload.seed + 1 + rank)

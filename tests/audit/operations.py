@@ -19,6 +19,7 @@ from tests.audit.faults import (
     LIFECYCLE_WEIGHTS,
     register_fault,
 )
+from tests.audit.history import copy_event_logs
 
 GENERATION_STRIDE = 1000
 KILLS = ("kill_worker", "kill_agent", "kill_storage", "kill_coordinator")
@@ -93,6 +94,7 @@ def resume_from_archive(run, rng):
     with run.restart_launchers(deployment.machines):
         start_time = time.monotonic()
         deployment.kill(deployment.machines)
+        copy_event_logs(run.directory)
         for machine in deployment.machines:
             shutil.rmtree(deployment.get_run_directory(machine))
         deployment.archive_options = ["--from-archive", url]
@@ -143,3 +145,26 @@ def terminate_launchers(run, rng):
         send_signal(deployment.launchers.values(), signal.SIGTERM)
         run.collect_exits(deployment.machines, os.EX_TEMPFAIL, is_terminating=True)
     return "all"
+
+
+@register_fault(LIFECYCLE_WEIGHTS, 2)
+def terminate_machine(run, rng):
+    """SIGTERM to one launcher drains its machine. Without a spare it would stop the job."""
+    deployment = run.deployment
+    if deployment.is_local:
+        return None
+    run.wait_until_restart_is_tolerated()
+    run.wait_for_other_faults()
+
+    def has_all_agents():
+        agents = [node for node in run.clients.last_status.nodes if node.role == "agent"]
+        return {a.pid for a in agents} == {p.pid for p in deployment.find_nodes("agent").values()}
+
+    run.wait_until(has_all_agents, "every agent", 0.1)
+    machine = rng.choice(deployment.machines)
+    with run.restart_launchers([machine]):
+        if run.is_at_last_step():
+            return None
+        send_signal([deployment.launchers[machine]], signal.SIGTERM)
+        run.collect_exits([machine], os.EX_TEMPFAIL, is_terminating=True)
+    return machine

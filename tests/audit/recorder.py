@@ -1,50 +1,30 @@
-"""Runs one scenario on real processes and writes its history. It judges nothing."""
+"""One scenario in progress: its episodes, and what a fault may wait for. It judges nothing."""
 
 import random
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 
-import msgspec
-
-from tests.audit import operations  # noqa: F401 (registers its faults)
 from tests.audit.clients import Clients
-from tests.audit.computation import write_dataset
-from tests.audit.damage import DAMAGE_WEIGHTS
 from tests.audit.deployment import Deployment, get_exit_code, send_signal
-from tests.audit.faults import FAULT_WEIGHTS, FAULTS, LIFECYCLE_WEIGHTS
+from tests.audit.faults import FAULTS, LIFECYCLE_WEIGHTS
 from tests.audit.history import EventLog, parse_events, select_events
-from tests.audit.scenario import PARITY_COUNT, STORAGE_NODE_COUNT, create_scenario
+from tests.audit.scenario import (
+    PARITY_COUNT,
+    PLANNED_STOPS,
+    SETTLING_SECONDS,
+    STORAGE_NODE_COUNT,
+)
 
 PROGRESS_TIMEOUT_SECONDS = 90
 STORAGE_WRITE_TIMEOUT_SECONDS = 1.5
-TAIL_BYTES = 4096
+TAIL_BYTES = 16384
 
 
 class RunAborted(Exception):
     """The history holds the reason."""
-
-
-def create_random_scenario(seed):
-    return create_scenario(seed, FAULT_WEIGHTS, LIFECYCLE_WEIGHTS, DAMAGE_WEIGHTS)
-
-
-def record_scenario(scenario, directory):
-    directory.mkdir(parents=True, exist_ok=True)
-    write_dataset(scenario.workload, directory / "data")
-    (directory / "scenario.json").write_bytes(msgspec.json.encode(scenario))
-    (directory / "workload.json").write_bytes(msgspec.json.encode(scenario.workload))
-    (directory / "workers.jsonl").touch()
-    run = Run(scenario, directory)
-    with ExitStack() as resources, suppress(RunAborted):
-        if scenario.workload.uses_s3:
-            from tests.audit.object_store import open_object_store  # Its imports are slow.
-
-            run.s3_url, run.s3_proxy = resources.enter_context(open_object_store(directory))
-        resources.callback(run.deployment.close)
-        run.execute()
 
 
 class Run:
@@ -68,6 +48,7 @@ class Run:
     def execute(self):
         self.write_control_file("step_limit", "0")
         self.write_control_file("generation_offset", "0")
+        self.write_control_file("failing_step", "null")
         self.deployment.start(self.deployment.machines)
         self.wait_until(lambda: self.clients.get_status()["error"] is None, "the first status")
         with self._poll_in_background():
@@ -77,6 +58,7 @@ class Run:
                     self._wait_for_repair()
                     self._is_damaged = True
                     self._inject_fault(episode.damage, f"{index} damage", 0)
+                time.sleep(SETTLING_SECONDS * set(episode.faults).issubset(PLANNED_STOPS))
                 self._inject_faults(episode.faults, index, 0.6)
             if self._is_damaged:
                 self._wait_for_repair()
@@ -86,8 +68,8 @@ class Run:
             self.collect_exits(self.deployment.machines, 0)
         self.log.append("end")
 
-    def wait_until(self, condition, description, interval=0.02):
-        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+    def wait_until(self, condition, description, interval=0.02, timeout=PROGRESS_TIMEOUT_SECONDS):
+        deadline = time.monotonic() + timeout
         while not self._is_aborted and not condition():
             if time.monotonic() > deadline:
                 status = repr(self.clients.last_status)
@@ -103,9 +85,20 @@ class Run:
         path.write_text(text)
         path.rename(self.directory / name)
 
+    def read_step(self):
+        """Return the count of steps that the last worker to log has completed."""
+        with (self.directory / "workers.jsonl").open("rb") as file:
+            file.seek(max(0, file.seek(0, 2) - TAIL_BYTES))
+            events = select_events(parse_events(file.read().decode()), "apply", "restore", "return")
+        return events[-1]["step"] + (events[-1]["kind"] == "apply") if events else 0
+
+    def allow_last_step(self):
+        self.may_finish = True
+        self.write_control_file("step_limit", str(self._step_count))
+
     def is_at_last_step(self):
         """There the job waits for the schedule to end, and reaches no further boundary."""
-        return self._read_step() >= self._step_count - 3
+        return self.read_step() >= self._step_count - 3
 
     def wait_until_running(self):
         def is_running():
@@ -139,7 +132,7 @@ class Run:
             yield
             self.deployment.start([m for m in machines if m not in self.deployment.launchers])
 
-    def collect_exits(self, machines, expected_code, is_terminating=False):
+    def collect_exits(self, machines, expected_code, is_terminating=False, **options):
         """A launcher with --keep-serving gets SIGTERM once it has ended its agent."""
         deployment = self.deployment
         with self.launcher_lock:
@@ -152,16 +145,18 @@ class Run:
             for machine in machines:
                 del deployment.launchers[machine]
             for machine, launcher in launchers.items():
-                self._collect_exit(machine, launcher, expected_code)
+                self._collect_exit(machine, launcher, expected_code, **options)
 
     def _are_only_serving(self, machines):
         agents, storage = map(self.deployment.find_nodes, ("agent", "storage"))
         names = map(self.deployment.get_machine_name, machines)
         return all(f"{n}/storage" in storage and f"{n}/agent-0" not in agents for n in names)
 
-    def _collect_exit(self, machine, launcher, expected_code):
+    def _collect_exit(self, machine, launcher, expected_code, **options):
         self.wait_until(
-            lambda: get_exit_code(launcher) is not None, f"the exit of launcher {machine}"
+            lambda: get_exit_code(launcher) is not None,
+            f"the exit of launcher {machine}",
+            **options,
         )
         self.log.append(
             "exit", machine=machine, code=get_exit_code(launcher), expected=expected_code
@@ -197,19 +192,12 @@ class Run:
                 for poller in pollers:
                     poller.result()
 
-    def _read_step(self):
-        """Return the count of steps that the last worker to log has completed."""
-        with (self.directory / "workers.jsonl").open("rb") as file:
-            file.seek(max(0, file.seek(0, 2) - TAIL_BYTES))
-            events = select_events(parse_events(file.read().decode()), "apply", "restore", "return")
-        return events[-1]["step"] + (events[-1]["kind"] == "apply") if events else 0
-
     def _advance_job(self, fraction):
-        step = self._read_step()
+        step = self.read_step()
         limit = step + int(fraction * (self._step_count - 1 - step))
         self.write_control_file("step_limit", str(min(limit + 3, self._step_count - 1)))
         if limit > step:
-            self.wait_until(lambda: self._read_step() >= limit, f"step {limit}", 0.005)
+            self.wait_until(lambda: self.read_step() >= limit, f"step {limit}", 0.005)
 
     def _inject_faults(self, names, label, spread_seconds):
         self._other_faults = []
@@ -266,13 +254,14 @@ class Run:
         self._advance_job(1.0)
         if not deployment.is_local:
             self._wait_for_all_nodes()
-        self.may_finish = True
-        self.write_control_file("step_limit", str(self._step_count))
-        # Without --keep-serving, a machine that misses the end has nobody left to learn it from.
-        if deployment.is_local or deployment.keeps_serving:
+        is_paused = self.scenario.final_faults == ("pause_machine_until_end",)
+        if not is_paused:
+            self.allow_last_step()
+        # Without --keep-serving, a machine that restarts has nobody left to learn the end from.
+        if deployment.is_local or deployment.keeps_serving or is_paused:
             self._inject_faults(self.scenario.final_faults, "final", 0.3)
         if not deployment.keeps_serving:
-            self.collect_exits(deployment.machines, 0)
+            self.collect_exits(list(deployment.launchers), 0)
 
     def _read_final_results(self):
         if not self.deployment.is_local:

@@ -9,6 +9,11 @@ from msgspec.structs import replace
 EPOCH_COUNT = 2
 STORAGE_NODE_COUNT = 5
 PARITY_COUNT = 2
+PLANNED_STOPS = ("stop", "drain", "terminate_launchers", "terminate_machine")
+SETTLING_SECONDS = 2.0
+"""A planned stop within this time after another fault may repeat steps."""
+LARGE_STATE_BYTES = (19_000_000, 24_000_000)
+"""Above the thresholds of the background copy and of streamed repairs."""
 
 
 class Workload(Struct, frozen=True):
@@ -22,6 +27,13 @@ class Workload(Struct, frozen=True):
     framework: Literal["numpy", "torch", "ddp"] = "numpy"
     uses_s3: bool = False
     """For the dataset, unless the framework is ddp, and for archives."""
+    step_seconds: float = 0.0
+    """Each step waits this long before it changes the state."""
+    slow_rank: int | None = None
+    early_write_probability: float = 0.0
+    """Of a step of the largest rank changing its arrays for a moment, before its wait."""
+    draws_in_loader: bool = False
+    """With ddp: an IterableDataset shuffles with the global generator of `random`."""
 
     @property
     def world_size(self):
@@ -80,6 +92,13 @@ def create_workload(seed, world_size, steps_per_epoch=36):
     )
 
 
+def _enlarge_state(workload, rng):
+    sizes = list(workload.state_bytes)
+    sizes[rng.randrange(len(sizes))] = rng.randint(*LARGE_STATE_BYTES)
+    probability = rng.choice([0.0, 0.2, 0.4])
+    return replace(workload, state_bytes=tuple(sizes), early_write_probability=probability)
+
+
 def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     """An episode has at most one lifecycle fault, since each ends and starts launchers."""
     rng = random.Random(f"scenario {seed}")
@@ -88,12 +107,14 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
         return tuple(rng.choices(list(weights), list(weights.values()), k=count))
 
     is_local = rng.random() < 0.5
+    has_large_state, has_slow_rank = rng.random() < 0.3, not is_local and rng.random() < 0.35
     options = ["--failure-timeout", str(rng.choice([1.0, 1.5, 2.0])), "--scrub-seconds", "1"]
     options += rng.choice(
         [["--checkpoint-steps", str(rng.choice([2, 5, 7, 12]))], ["--checkpoint-seconds", "0.4"]]
     )
     options += rng.choice([[], ["--step-timeout", "2.5"]])
-    options += rng.choice([[], [], [], ["--data-fragments", "1"]])
+    # Only a code that is narrower than the cluster can leave a machine out.
+    options += rng.choice([["--data-fragments", "1"], *[[]] * (0 if has_slow_rank else 3)])
     options += rng.choice([[], [], ["--upload-mb-per-second", str(rng.choice([5, 20]))]])
     options += rng.choice([[], ["--no-replay-check"]])
     if is_local:
@@ -103,15 +124,32 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     episodes = []
     for _ in range(rng.randint(2, 4)):
         faults = draw(fault_weights, rng.choice([1, 1, 2, 3, 4]))
-        faults += draw(lifecycle_weights) if rng.random() < 0.45 else ()
-        damage = draw(damage_weights)[0] if rng.random() < 0.25 else None
+        faults += draw(lifecycle_weights) if rng.random() < 0.55 else ()
+        damage = (
+            draw(damage_weights)[0] if rng.random() < (0.45 if has_large_state else 0.25) else None
+        )
         episodes.append(Episode(rng.choice([0.0, rng.uniform(0, 0.2), 0.1]), faults, damage))
     final_faults = draw({n: w for n, w in fault_weights.items() if n.startswith("kill")}, 2)
     if is_local and rng.random() < 0.3:
         final_faults = ("kill_everything",)
-    workload = create_workload(seed, rng.randint(3, 5 if is_local else 4))
-    framework = rng.choices(["numpy", "torch", "ddp"], [8, 1, 1])[0]
-    workload = replace(workload, framework=framework, uses_s3=rng.random() < 0.15)
+    if not is_local and rng.random() < 0.15:
+        final_faults = ("pause_machine_until_end",)
+    workload = create_workload(seed, 4 if has_slow_rank else rng.randint(3, 5 if is_local else 4))
+    framework = rng.choices(["numpy", "torch", "ddp"], [8, 1, 1.5])[0]
+    workload = replace(
+        workload,
+        framework=framework,
+        uses_s3=rng.random() < 0.2,
+        step_seconds=0.09 if has_large_state else 0.03 if has_slow_rank else 0.0,
+        slow_rank=rng.randrange(4) if has_slow_rank else None,
+        draws_in_loader=framework == "ddp" and rng.random() < 0.6,
+    )
+    if has_large_state:
+        workload = _enlarge_state(workload, rng)
+    if workload.uses_s3 and framework != "ddp":
+        episodes.insert(rng.randrange(len(episodes)), Episode(0.1, ("kill_during_startup",)))
+    if rng.random() < 0.4:
+        episodes.insert(rng.randrange(len(episodes)), Episode(0.1, (rng.choice(PLANNED_STOPS),)))
     uses_tls = not is_local and rng.random() < 0.4
     return Scenario(
         seed, workload, is_local, tuple(options), tuple(episodes), final_faults, uses_tls

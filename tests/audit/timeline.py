@@ -8,8 +8,12 @@ import math
 import re
 
 from tests.audit.history import select_events
+from tests.audit.scenario import PLANNED_STOPS, SETTLING_SECONDS
 
 COMMIT_REPORTS = ("status", "checkpoints", "checkpoint", "output", "state", "exported", "archive")
+READ_ONLY_FAULTS = ("export", "pin", "checkpoint", "connect_with_wrong_credentials")
+SILENCE_SECONDS = 0.9
+"""Just below the shortest failure timeout of any scenario."""
 
 
 def list_rewinds(history):
@@ -40,6 +44,35 @@ def split_periods(history):
 
 def select_replies(history, *kinds):
     return [event for event in select_events(history, *kinds) if event["error"] is None]
+
+
+def select_logged(history, name):
+    """Return the entries of the coordinators' event logs that have this name."""
+    return [event for event in select_events(history, "logged") if event["event"] == name]
+
+
+def list_undisturbed_stops(history):
+    """Return the stops and drains during which no other fault struck and no timeout expired."""
+    faults = select_events(history, "fault")
+    disturbances = [f for f in faults if f["name"] not in READ_ONLY_FAULTS]
+    disturbances += select_events(history, "user_fault")
+    disturbances += [
+        event
+        for event in select_logged(history, "failure")
+        if event["detection_seconds"] > SILENCE_SECONDS
+    ]
+    return [
+        fault
+        for fault in faults
+        if fault["name"] in PLANNED_STOPS
+        and fault["target"] is not None
+        and not any(
+            other is not fault
+            and other.get("start", other["time"]) < fault["time"]
+            and other["time"] > fault["start"] - SETTLING_SECONDS
+            for other in disturbances
+        )
+    ]
 
 
 def list_final_reads(history, kind):

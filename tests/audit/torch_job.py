@@ -1,12 +1,16 @@
 """The audited job with a PyTorch network: by worker.all_reduce, or by DistributedDataParallel."""
 
+import random
 from functools import partial
 
+import torch
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils.data import IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.integrations.torch import TorchLoader, init_process_group
 from tests.audit import computation, job, network
+from tests.audit.probes import log_probe
 from tests.audit.scenario import EPOCH_COUNT
 
 
@@ -29,6 +33,34 @@ class RankSampler:
         return len(self._ids)
 
 
+class ShufflingDataset(IterableDataset):
+    """This rank's share, in an order that is drawn from the global generator record by record."""
+
+    def __init__(self, workload, rank):
+        self._workload = workload
+        self._sampler = RankSampler(workload, rank)
+        self.set_epoch = self._sampler.set_epoch
+
+    def __iter__(self):
+        ids = list(self._sampler)
+        while ids:
+            yield computation.create_record(self._workload, ids.pop(random.randrange(len(ids))))
+
+    def __len__(self):
+        return len(self._sampler)
+
+
+def create_torch_loader(workload, rank):
+    options = {"num_workers": workload.seed % 2, "collate_fn": list}
+    if workload.draws_in_loader:
+        random.seed(workload.seed + rank)
+        dataset = ShufflingDataset(workload, rank)
+    else:
+        dataset = [computation.create_record(workload, i) for i in range(workload.record_count)]
+        options["sampler"] = RankSampler(workload, rank)
+    return TorchLoader(StatefulDataLoader(dataset, workload.batch_size, **options), EPOCH_COUNT)
+
+
 def train(worker):
     job.train(worker, prepare_network)
 
@@ -40,14 +72,8 @@ def prepare_network(worker, workload, directory, state):
         return loader, partial(run_reduced_step, worker, state)
     init_process_group(worker)
     wrapper = DistributedDataParallel(state["network"], bucket_cap_mb=0.005)
-    loader = StatefulDataLoader(
-        [computation.create_record(workload, i) for i in range(workload.record_count)],
-        workload.batch_size,
-        sampler=RankSampler(workload, worker.rank),
-        num_workers=workload.seed % 2,
-        collate_fn=list,
-    )
-    return TorchLoader(loader, EPOCH_COUNT), partial(run_ddp_step, wrapper, state)
+    log_probe("path", name=f"DDP started on the backend {torch.distributed.get_backend()}")
+    return create_torch_loader(workload, worker.rank), partial(run_ddp_step, wrapper, state)
 
 
 def run_reduced_step(worker, state, records):
@@ -58,6 +84,7 @@ def run_reduced_step(worker, state, records):
 
 
 def run_ddp_step(wrapper, state, records):
+    random.random()  # The job's own draws must not change the loader's order after a resume.
     loss = network.backpropagate(wrapper, records)
     network.update_parameters(state)
     return loss

@@ -1,0 +1,190 @@
+"""Changes to a correct history, each with the check that must then reject it."""
+
+import math
+
+from tests.audit.history import select_events
+from tests.audit.timeline import select_logged
+
+
+def find_last(history, kind):
+    return select_events(history, kind)[-1]
+
+
+def change_output(history):
+    find_last(history, "output")["digest"] = "0" * 16
+
+
+def retract_commit(history):
+    find_last(history, "status")["reply"]["committed_step"] -= 1
+
+
+def report_commit_early(history):
+    event = next(e for e in select_events(history, "status") if e["error"] is None)
+    event["reply"]["committed_step"] = 5
+
+
+def restore_older_checkpoint(history):
+    find_last(history, "restore").update(step=0, generations=[])
+
+
+def restore_wrong_state(history):
+    find_last(history, "restore")["digest"] = "0" * 16
+
+
+def change_step_result(history):
+    find_last(history, "apply")["digest"] = "0" * 16
+
+
+def repeat_record(history):
+    event = [e for e in select_events(history, "apply") if e["ids"]][-1]
+    event["ids"].append(event["ids"][0])
+
+
+def skip_record(history):
+    [e for e in select_events(history, "apply") if e["ids"]][-1]["ids"].pop()
+
+
+def save_step_of_old_generation(history):
+    find_last(history, "state")["reply"]["generations"][-1] -= 1
+
+
+def lose_final_checkpoint(history):
+    history.remove(find_last(history, "state"))
+
+
+def change_exported_array(history):
+    find_last(history, "exported")["reply"]["ranks"][0]["array_digest"] = "0" * 16
+
+
+def lose_export_manifest(history):
+    history.remove(find_last(history, "exported"))
+
+
+def insert_rewind(history, is_new_job):
+    """Claim a rewind to step 0 at the last launch."""
+    launch = find_last(history, "launch")
+    rewind = {"kind": "rewind", "start": launch["time"], "time": launch["time"], "step": 0}
+    history.insert(history.index(launch), rewind | {"is_new_job": is_new_job})
+    return rewind
+
+
+def ignore_rollback(history):
+    insert_rewind(history, is_new_job=False)
+
+
+def retract_imported_step(history):
+    rewind, status = insert_rewind(history, is_new_job=True), find_last(history, "status")
+    for index, step in enumerate([5, 0], 1):
+        time = rewind["time"] + index * 1e-6
+        reply = status["reply"] | {"committed_step": step}
+        history.append(status | {"start": time, "time": time, "reply": reply})
+    history.sort(key=lambda event: event["time"])
+
+
+def lose_pin(history):
+    del find_last(history, "checkpoints")["reply"][0]
+
+
+def fail_verification(history):
+    find_last(history, "verify")["error"] = "1 cannot be read"
+
+
+def time_out_command(history):
+    find_last(history, "pin")["error"] = "error: pin is pending after 60 s"
+
+
+def stop_job(history):
+    find_last(history, "exit")["code"] = 75
+
+
+def leave_process(history):
+    find_last(history, "end").update(kind="timeout", waiting_for="the end of every process")
+
+
+def retract_generation(history):
+    find_last(history, "status")["reply"]["generation"] -= 1
+
+
+def forget_logged_commit(history):
+    """Only the event log shows a commit that the last generation did not restore."""
+    commit = select_logged(history, "commit")[0]
+    commit["step"] = find_last(history, "restore")["step"] + 1
+
+
+def lower_parity(history):
+    find_last(history, "state")["reply"]["parity_counts"].append(1)
+
+
+def commit_void_snapshot(history):
+    history.append(select_logged(history, "commit")[-1] | {"kind": "void_snapshot"})
+
+
+def interrupt_library(history):
+    history.append({"kind": "interrupt", "modules": ["tests.audit.job", "fsspec.asyn"]})
+
+
+def interrupt_cache_update(history):
+    find_last(history, "enter")["is_cache_complete"] = False
+
+
+def change_hash_seed(history):
+    find_last(history, "enter")["string_hash"] += 1
+
+
+def reuse_process_without_checkpoint(history):
+    for event in select_events(history, "enter"):
+        event["process"] = "the same"
+    find_last(history, "restore")["step"] = 0
+
+
+def repeat_step_after_stop(history):
+    """Claim that the kill of every process was a stop, and that it alone struck."""
+    kill, restore = find_last(history, "fault"), find_last(history, "restore")
+    applies = [
+        e for e in select_events(history, "apply") if e["generation"] < restore["generation"]
+    ]
+    history[:] = select_events(history, "apply", "restore")
+    history.append(kill | {"name": "stop", "start": 0, "time": restore["time"]})
+    applies[-1]["step"] = restore["step"]
+
+
+def accept_wrong_token(history):
+    history.append({"kind": "forbidden", "name": "status", "code": 0, "message": ""})
+
+
+def run_despite_refusal(history):
+    history.append({"kind": "refused_launch", "start": 0, "time": math.inf, "reason": "a change"})
+
+
+EXPECTED_CHECKS = {
+    change_output: "output_prefix",
+    retract_commit: "commits_monotonic",
+    report_commit_early: "commits_complete",
+    restore_older_checkpoint: "restores_newest",
+    restore_wrong_state: "restores_whole",
+    change_step_result: "states_match_model",
+    repeat_record: "exactly_once",
+    skip_record: "exactly_once",
+    save_step_of_old_generation: "fencing",
+    lose_final_checkpoint: "final_result",
+    change_exported_array: "exports_match_model",
+    lose_export_manifest: "exports_match_model",
+    ignore_rollback: "rewinds_exact",
+    retract_imported_step: "imports_monotonic",
+    lose_pin: "retention",
+    fail_verification: "readable",
+    time_out_command: "commands_complete",
+    stop_job: "unattended",
+    leave_process: "unattended",
+    retract_generation: "generations_monotonic",
+    forget_logged_commit: "restores_newest",
+    lower_parity: "parity_kept",
+    commit_void_snapshot: "void_snapshots_aborted",
+    interrupt_library: "interrupts_safe",
+    interrupt_cache_update: "interrupts_safe",
+    change_hash_seed: "processes_alike",
+    reuse_process_without_checkpoint: "processes_alike",
+    repeat_step_after_stop: "planned_stops_exact",
+    accept_wrong_token: "refusals_hold",
+    run_despite_refusal: "refusals_hold",
+}

@@ -1,0 +1,166 @@
+"""Plants each bug in a copy of HEAD, and runs a schedule that must expose it.
+
+python -m tests.audit.planted_bugs [NAME ...]
+"""
+
+import os
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from tests.audit.__main__ import freeze_source, run_seed
+from tests.audit.scenario import Episode, Scenario, create_workload
+
+OPTIONS = ("--failure-timeout", "2", "--scrub-seconds", "1", "--checkpoint-steps", "5")
+LARGE_STATE = {
+    "state_bytes": (80_000_000, 300_000, 300_000),  # The copy must outlast the start of a step.
+    "frozen_fractions": (0.0, 0.0, 0.0),
+    "step_seconds": 0.3,
+    "early_write_probability": 0.4,
+}
+
+
+class PlantedBug(NamedTuple):
+    path: str
+    original: str
+    replacement: str
+    expected_check: str
+    scenario: Scenario
+
+
+def create_directed_scenario(faults, damage=None, is_local=True, final_faults=(), **workload):
+    """Each fault is an episode of its own."""
+    episodes = tuple(Episode(0.12, (fault,), damage) for fault in faults)
+    workload = replace(create_workload(2, world_size=3), **workload)
+    return Scenario(2, workload, is_local, OPTIONS, episodes, final_faults)
+
+
+KILLS = create_directed_scenario(["kill_worker"] * 10, step_seconds=0.17)
+EARLY_WRITES = replace(
+    create_directed_scenario(["kill_worker"] * 6, **LARGE_STATE), options=(*OPTIONS[:-1], "2")
+)
+BUGS = {
+    "untracked_write": PlantedBug(
+        "worker/background_copy.py",
+        "None if is_read and not written else WRITE_ERROR",
+        "self._written_indexes.clear()",
+        "states_match_model",
+        EARLY_WRITES,
+    ),
+    "void_snapshot_uploaded": PlantedBug(
+        "agent/transfers.py",
+        "if snapshot.error:",
+        "if False:",
+        "void_snapshots_aborted",
+        EARLY_WRITES,
+    ),
+    "repair_drops_pages": PlantedBug(
+        "agent/workspaces.py",
+        "mmap.mmap(file.fileno(), size)",
+        "mmap.mmap(file.fileno(), size, mmap.MAP_PRIVATE)",
+        "unattended",
+        create_directed_scenario(["pin", "pin"], "flip_fragment_bits", **LARGE_STATE),
+    ),
+    "library_interrupted": PlantedBug(
+        "worker/interrupt_points.py",
+        "return self._is_job_module(module_name) and",
+        "return not module_name.startswith('stepmark') and",
+        "interrupts_safe",
+        KILLS,
+    ),
+    "cache_ignored": PlantedBug(
+        "worker/interrupter.py",
+        "if points.are_modules_unchanged():",
+        "if True:",
+        "interrupts_safe",
+        KILLS,
+    ),
+    "no_watchdog": PlantedBug(
+        "worker/main.py",
+        "watchdog.watch(session)",
+        "pass",
+        "unattended",
+        create_directed_scenario(["block_reused_worker"]),
+    ),
+    "random_hash_seed": PlantedBug(
+        "agent/worker_process.py",
+        "PYTHONHASHSEED",
+        "UNUSED",
+        "processes_alike",
+        create_directed_scenario([]),
+    ),
+    "attributes_not_restored": PlantedBug(
+        "state/attributes.py",
+        "vars(owner)[key] = value",
+        "pass",
+        "states_match_model",
+        create_directed_scenario(["kill_worker"], framework="torch"),
+    ),
+    "loader_keys_not_restored": PlantedBug(
+        "integrations/torch/loader.py",
+        'cursor.get("keys")',
+        "None",
+        "states_match_model",
+        create_directed_scenario(["kill_worker"] * 2, framework="ddp", draws_in_loader=True),
+    ),
+    "address_not_checked": PlantedBug(
+        "transport/handshake.py",
+        "if stated and expected and stated != expected:",
+        "if False:",
+        "refusals_hold",
+        create_directed_scenario(["connect_with_wrong_credentials"] * 5, is_local=False),
+    ),
+    "stop_without_checkpoint": PlantedBug(
+        "coordinator/leader.py",
+        "self._must_stop and (is_held or not group.is_running)",
+        "self._must_stop",
+        "planned_stops_exact",
+        create_directed_scenario(["stop"] * 3, step_seconds=0.3),
+    ),
+    "lower_parity": PlantedBug(
+        "coordinator/placement.py",
+        "tuple(candidates.values()), self.parity_count,",
+        "tuple(candidates.values()), 1,",
+        "parity_kept",
+        create_directed_scenario([]),
+    ),
+    "paused_machine_waits": PlantedBug(
+        "launch/pause_monitor.py",
+        "if self._resume_time is None:",
+        "if True:",
+        "unattended",
+        create_directed_scenario([], is_local=False, final_faults=("pause_machine_until_end",)),
+    ),
+}
+
+
+def is_bug_detected(name):
+    bug = BUGS[name]
+    with tempfile.TemporaryDirectory(prefix="audit-bug-") as directory_name:
+        directory = Path(directory_name)
+        freeze_source("HEAD", directory)
+        path = directory / "src" / "stepmark" / bug.path
+        if bug.original not in (text := path.read_text()):
+            raise ValueError(f"{bug.path} does not contain {bug.original!r}")
+        path.write_text(text.replace(bug.original, bug.replacement))
+        scenario_path = directory / f"{name}.json"
+        scenario_path.write_bytes(msgspec.json.encode(bug.scenario))
+        return bug.expected_check in run_seed(directory, directory, {}, scenario_path)["violations"]
+
+
+def main():
+    names = sys.argv[1:] or list(BUGS)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        results = dict(zip(names, executor.map(is_bug_detected, names), strict=True))
+    missed_names = [name for name, is_detected in results.items() if not is_detected]
+    print(f"{len(names) - len(missed_names)} of {len(names)} detected; missed: {missed_names}")
+    return 1 if missed_names else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,104 @@
+"""The checks of interrupts, planned stops, refusals and placement. checker.py runs them too."""
+
+from collections import defaultdict
+
+from tests.audit.history import select_events
+from tests.audit.registry import register_check, register_period_check
+from tests.audit.scenario import PARITY_COUNT
+from tests.audit.timeline import (
+    find_start_steps,
+    list_undisturbed_stops,
+    select_logged,
+    select_replies,
+)
+
+FORWARD_PASS_MODULES = ("torch.nn.", "torch.utils._contextlib")
+
+
+@register_period_check
+def check_generations_monotonic(scenario, history, model, rewind):
+    """A standby's reply to the internal call is left out, as in commits_monotonic."""
+    replies = [
+        event
+        for event in select_replies(history, "status")
+        if scenario.is_local or event["reply"]["is_leader"] or "arguments" in event
+    ]
+    first_replies = {}
+    for event in replies:
+        generation = event["reply"]["generation"]
+        for earlier_generation, earlier in first_replies.items():
+            if earlier_generation > generation and earlier["time"] < event["start"]:
+                yield f"generation {earlier_generation} was reported by {earlier}, and then {event}"
+                break
+        first_replies.setdefault(generation, event)
+
+
+@register_check
+def check_parity_kept(scenario, history, model):
+    """Every committed object has PARITY_COUNT more distinct holders than data fragments."""
+    for event in select_replies(history, "state"):
+        if any(count < PARITY_COUNT for count in event["reply"]["parity_counts"]):
+            yield f"an object was committed with less than {PARITY_COUNT} parity: {event}"
+
+
+@register_check
+def check_void_snapshots_aborted(scenario, history, model):
+    commits = {(e["generation"], e["attempt"]) for e in select_logged(history, "commit")}
+    for event in select_events(history, "void_snapshot"):
+        if (event["generation"], event["attempt"]) in commits:
+            yield f"a void snapshot was committed: {event}"
+
+
+@register_check
+def check_interrupts_safe(scenario, history, model):
+    """No interrupt strikes a library, or leaves a module-level object half changed."""
+    for event in select_events(history, "interrupt"):
+        if any(not m.startswith(("tests.", *FORWARD_PASS_MODULES)) for m in event["modules"]):
+            yield f"Rollback was raised inside a library: {event}"
+    for event in select_events(history, "enter"):
+        if not event["is_cache_complete"]:
+            yield f"a reused process has a half-filled cache: {event}"
+
+
+@register_check
+def check_processes_alike(scenario, history, model):
+    """All processes hash alike, and one that has run steps is not reused without a checkpoint."""
+    entries = select_events(history, "enter")
+    if len(hashes := {event["string_hash"] for event in entries}) > 1:
+        yield f"the hash of one string has the values {hashes}"
+    if any(event["step"] == 0 for event in select_logged(history, "commit")):
+        return
+    processes = {(event["generation"], event["rank"]): event["process"] for event in entries}
+    used_processes = set()
+    for event in select_events(history, "restore", "apply"):
+        process = processes[event["generation"], event["rank"]]
+        if event["kind"] == "apply":
+            used_processes.add(process)
+        elif event["step"] == 0 and process in used_processes:
+            yield f"a process that had run steps started again from step 0: {event}"
+
+
+@register_check
+def check_planned_stops_exact(scenario, history, model):
+    """After `stop`, `drain` or SIGTERM, no step is repeated."""
+    start_steps, applies = find_start_steps(history), defaultdict(list)
+    for event in select_events(history, "apply"):
+        applies[event["generation"]].append(event)
+    for fault in list_undisturbed_stops(history):
+        for generation, events in applies.items():
+            next_step = next((s for g, s in start_steps.items() if g > generation), None)
+            is_during_fault = fault["start"] < events[-1]["time"] < fault["time"]
+            if is_during_fault and next_step is not None and events[-1]["step"] >= next_step:
+                yield f"step {events[-1]['step']} was repeated from {next_step} after {fault}"
+
+
+@register_check
+def check_refusals_hold(scenario, history, model):
+    """A wrong token, a forwarded connection, other arguments and a lost part are all refused."""
+    for event in select_events(history, "forbidden"):
+        if event["code"] not in (1, 2) or "Traceback" in event["message"]:
+            yield f"a command was not refused with an error message: {event}"
+    for launch in select_events(history, "refused_launch"):
+        for event in select_events(history, "apply"):
+            if launch["start"] < event["time"] < launch["time"]:
+                yield f"a step ran despite {launch['reason']}: {event}"
