@@ -42,7 +42,7 @@ class Clients:
         self._log = log
         self._world_size = world_size
 
-    def run_command(self, name, *arguments, **fields):
+    def run_command(self, name, *arguments, kind=None, **fields):
         command = [*COMMAND, name, *self._deployment.get_client_options(), *map(str, arguments)]
         start_time = time.monotonic()
         try:
@@ -62,7 +62,7 @@ class Clients:
         if name == "status" and error is None:
             fields["reply"] = {field: fields["reply"][field] for field in STATUS_FIELDS}
         return self._log.append(
-            name, start=start_time, arguments=list(arguments), error=error, **fields
+            kind or name, start=start_time, arguments=list(arguments), error=error, **fields
         )
 
     def run_forbidden_command(self, name, *arguments):
@@ -76,6 +76,9 @@ class Clients:
 
     def read_output(self, rank):
         return self.run_command("output", "--rank", rank, rank=rank)
+
+    def read_all_output(self):
+        return self.run_command("output", kind="all_output")
 
     def get_status(self):
         """Use the library call behind the command, which is fast enough to see every commit."""
@@ -119,6 +122,7 @@ class Clients:
         requests = [
             *[self.stream_output, self.read_state] * 4,
             self.read_output,
+            lambda _: self.read_all_output(),
             lambda _: self.run_command(rng.choice(["status", "checkpoints", "verify"]), "--json"),
         ]
         while not is_closed.wait(rng.uniform(0.1, 0.8)):

@@ -111,6 +111,10 @@ def forget_logged_commit(history):
     commit["step"] = find_last(history, "restore")["step"] + 1
 
 
+def change_all_output(history):
+    find_last(history, "all_output")["digest"] = "0" * 16
+
+
 def lower_parity(history):
     find_last(history, "state")["reply"]["parity_counts"].append(1)
 
@@ -178,6 +182,7 @@ EXPECTED_CHECKS = {
     leave_process: "unattended",
     retract_generation: "generations_monotonic",
     forget_logged_commit: "restores_newest",
+    change_all_output: "all_output_consistent",
     lower_parity: "parity_kept",
     commit_void_snapshot: "void_snapshots_aborted",
     interrupt_library: "interrupts_safe",

@@ -1,12 +1,15 @@
-"""The checks of interrupts, planned stops, refusals and placement. checker.py runs them too."""
+"""More checks that checker.py runs: of interrupts, planned stops, refusals and placement."""
 
 from collections import defaultdict
+
+import xxhash
 
 from tests.audit.history import select_events
 from tests.audit.registry import register_check, register_period_check
 from tests.audit.scenario import PARITY_COUNT
 from tests.audit.timeline import (
     find_start_steps,
+    list_final_reads,
     list_undisturbed_stops,
     select_logged,
     select_replies,
@@ -31,6 +34,25 @@ def check_generations_monotonic(scenario, history, model, rewind):
                 yield f"generation {earlier_generation} was reported by {earlier}, and then {event}"
                 break
         first_replies.setdefault(generation, event)
+
+
+@register_check
+def check_all_output_consistent(scenario, history, model):
+    """Without --rank, the output is that of every rank up to one step: at the end, the last."""
+    final_reads = list_final_reads(history, "all_output")
+    last_step = scenario.workload.step_count
+    for event in select_events(history, "all_output"):
+        if event["error"] and event not in final_reads:
+            continue
+        digests = (
+            xxhash.xxh3_64_hexdigest(
+                b"".join(r.output[: r.output_sizes[step]] for r in model.ranks)
+            )
+            for step in ([last_step] if event in final_reads else range(last_step + 1))
+            if sum(rank.output_sizes[step] for rank in model.ranks) == event["size"]
+        )
+        if event["error"] or event["digest"] not in digests:
+            yield f"the output of all ranks is not that of one step: {event}"
 
 
 @register_check

@@ -271,6 +271,7 @@ class Run:
         self.log.append("final_reads")
         self.clients.get_status()
         self.clients.run_command("verify", "--json")
+        self.clients.read_all_output()
         checkpoints = self.clients.run_command("checkpoints", "--json").get("reply") or ()
         for rank in range(self.scenario.workload.world_size):
             (self.clients.stream_output if rank else self.clients.read_output)(rank)
