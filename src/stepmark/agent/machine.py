@@ -28,6 +28,9 @@ from stepmark.protocol.worker import (
 )
 from stepmark.quorum.messages import NodeInfo
 
+EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+"""Another process sends these, so they say nothing about the job's code."""
+
 
 class AgentMachine:
     def __init__(self, info: NodeInfo, failure_timeout: float) -> None:
@@ -100,7 +103,7 @@ class AgentMachine:
         if worker.assigned_generation == generation > 0:
             failure = Failure(generation, "exit", self._progress.step, message)
             self._failure = self._failure or failure
-        elif not worker.ready and exit_code != -signal.SIGKILL:
+        elif not worker.ready and -exit_code not in EXTERNAL_SIGNALS:
             self._load_error = self._load_error or f"{message} while importing the job"
         self._worker = WorkerState(start_generation=generation)
         self._progress = Progress()
