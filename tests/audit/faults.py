@@ -17,6 +17,8 @@ LIFECYCLE_WEIGHTS = {}
 FOREVER_SECONDS = 100_000
 SUCCESSOR_TIMEOUT_SECONDS = 8
 TARGET_TIMEOUT_SECONDS = 30
+SIGTERM_SECONDS = 1.5
+"""A fault by SIGTERM lasts until the launcher has killed the node."""
 COMMAND_TIMEOUT = ("--timeout", 60)
 
 
@@ -83,7 +85,7 @@ def terminate_node(run, rng):
     """SIGTERM to a node or worker alone, which its launcher answers with a restart."""
     chosen = choose_processes(run, rng, rng.choice(["worker", "agent", "coordinator"]))
     send_signal([processes[0] for processes in chosen.values()], signal.SIGTERM)
-    time.sleep(1.5)  # The fault lasts until the launcher kills the node.
+    time.sleep(SIGTERM_SECONDS)
     return list(chosen) or None
 
 

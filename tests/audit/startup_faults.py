@@ -5,7 +5,14 @@ import time
 from functools import partial
 
 from tests.audit.deployment import send_signal
-from tests.audit.faults import FAULT_WEIGHTS, LIFECYCLE_WEIGHTS, find_targets, register_fault
+from tests.audit.faults import (
+    FAULT_WEIGHTS,
+    LIFECYCLE_WEIGHTS,
+    SIGTERM_SECONDS,
+    SUCCESSOR_TIMEOUT_SECONDS,
+    find_targets,
+    register_fault,
+)
 from tests.audit.history import parse_events, select_events
 
 PAUSED_EXIT_TIMEOUT_SECONDS = 180
@@ -52,6 +59,22 @@ def block_reused_worker(run, rng):
     entry = entries.pop(rng.randrange(len(entries)))
     (run.directory / f"block-{entry['process']}").touch()
     return entry["process"] if kill_entered_worker(run, rng, entries) else None
+
+
+@register_fault(FAULT_WEIGHTS, 1.5)
+def terminate_starting_worker(run, rng):
+    """SIGTERM reaches the successor of a killed worker before it has installed a handler."""
+    workers = find_targets(run, "worker")
+    if not workers:
+        return None
+    name, deadline = rng.choice(list(workers)), time.monotonic() + SUCCESSOR_TIMEOUT_SECONDS
+    send_signal([workers[name]], signal.SIGKILL)
+    while time.monotonic() < deadline:
+        if (successor := find_targets(run, "worker").get(name, workers[name])) != workers[name]:
+            send_signal([successor], signal.SIGTERM)
+            time.sleep(SIGTERM_SECONDS)
+            break
+    return name
 
 
 @register_fault({}, 0)
