@@ -135,3 +135,11 @@ The file's pages stay in the page cache until the kernel needs them. A repair th
 that, but a narrower code needs the fragments at other offsets, and so ranged reads that no digest covers. An import
 from an archive still maps a whole part, while no worker has a state. A spare's reserve takes the place of the state,
 and shrinks by what its worker holds beyond 200 MiB.
+
+## On real machines, with the early download and the reserve
+
+Measured on 17 two-core VMs at `dbad82d`, which still had the holders' direct reads: 16 workers and a spare, with an
+upload in flight most of the time. Five agents killed with their workers gave an R of 1.6 to 2.2 s, against 1.7 to
+4.0 s in earlier small clusters. Two killed workers gave 1.0 and 1.2 s, and a silent machine 5.6 s. The run was read
+at step 72 of 75, and that output matched the model. It reported a peak of 1,769 MB, which added a spare's reserve to
+the state that later took its place; the benchmark now restarts the agent's peak at the first step.

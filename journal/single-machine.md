@@ -1,8 +1,9 @@
 # Where C goes on one machine
 
 The targets with 2 cores per worker are a C of at most 50 ms, half the C and R of PyTorch's `async_save` with
-`torchrun` (the peer), and a pause below one plain copy. **R meets its target in the median. C and the pause
-miss theirs, and no change tried here improved them** beyond the noise.
+`torchrun` (the peer), and a pause below one plain copy. **No change tried here improved C or the pause**
+beyond the noise. [Write tracking](snapshot-pause.md#write-tracking) later did, and [recovery.md](recovery.md)
+removed the slow mode of R.
 
 Figures are measured on otherwise idle 32-vCPU AMD EPYC VMs, a fresh one for each group of runs: 8 workers of
 400 MB and 8 storage nodes (a 6+2 code) that share the workers' cores and one disk. Steps are shorter than the

@@ -4,7 +4,8 @@ The job stands still while a worker copies its state. The floor is one copy of 4
 1.2 times that with one thread and less than 1.0 with two. All figures are measured on 2 cores of a shared
 32-core AMD EPYC VM (glibc 2.36), where the same code varies by up to 2x from minute to minute.
 
-**Choice:** copy directly at the boundary, one `memmove` per array, with a second thread if there is a core.
+**Choice:** with a spare core, copy large arrays after the pause and let the kernel report writes
+([below](#write-tracking)). Otherwise copy directly, one `memmove` per array.
 
 ## Moving the copy out of the pause
 
@@ -28,8 +29,54 @@ gives no lost-time figure.
 - Write protection is the only design with a real gain, and only the bound was built. Its snapshots were
   right because the sleep outlasted the copy. A correct version needs a SIGSEGV handler, which cannot be
   written safely in Python, and writes by the kernel never reach such a handler: `readinto` a protected array
-  fails with EFAULT, which the experiment shows. That changes what user code may do. `userfaultfd` write
-  protection was not tried.
+  fails with EFAULT, which the experiment shows. That changes what user code may do.
+
+## Write tracking
+
+I had taken for granted that a write must be *stopped* until its page is copied. It only has to be *noticed*,
+because a checkpoint may be aborted. That removes every objection above.
+
+| Design | Verdict |
+|---|---|
+| Blocking `userfaultfd` protection | Not built. The faulting thread may hold the GIL, so the copier must be another process. Without a privilege, writes by the kernel fail with EFAULT. |
+| Asynchronous protection, then `PAGEMAP_SCAN` | Chosen. No write blocks or fails, no privilege is needed, and every error leaves a page marked as written. |
+
+The steps for 25 arrays of 16 MB, in ms, as the range of four runs on a loaded machine:
+
+| | Huge pages | 4 KiB pages |
+|---|---|---|
+| Protect, which is the pause | 4.1-4.8 | 14-19 |
+| Copy with `process_vm_readv` (chosen) | 68-81 | 101-128 |
+| Copy with `pwrite` | 100-172 | 93-124 |
+| Copy with `memmove`, which would crash on an array that the step frees | 59-80 | 58-76 |
+| Scan and unprotect | 4.5-7.5 | 24-34 |
+| The next update, before and after | 39-48, 33-47 | 29-41, 24-46 |
+
+By itself, against the commit before (8 workers with 2 cores each on an idle machine, 1.2 s steps, 6 checkpoints,
+three alternating runs, ms):
+
+| | Direct | Write tracking |
+|---|---|---|
+| Pause | 72, 77, 77 | 3.9, 2.4, 3.0 |
+| C, raw | 165, 110, 97 | 90, 49, 54 |
+| C, drift-corrected | 109, 119, 102 | 46, 23, 46 |
+| Of that, a slower state update | 30, 41, 33 | 33, 16, 35 |
+| L | 1,350, 1,527, 1,517 | 1,765, 1,513, 1,688 |
+
+On 2-core VMs the pause fell from 39 to 3.4 ms within one run, with no abort in 22 checkpoints of 16 ranks. That
+is 3% of C there, so it does not show in their lost time.
+
+- **The rehearsal compares contents instead of tracking.** The kernel splits a tracked huge page at its first
+  write, which would slow the user's steps for minutes in exactly the jobs that gain nothing.
+- **All ranks back off after an abort,** not only the one at fault. Otherwise 512 ranks that each fail once
+  would cost 512 uploads. Now the number of aborts grows with the logarithm of the number of checkpoints.
+- **Tensors are kept alive and NumPy arrays are not.** `zero_grad` frees a quarter of the state at the start of a
+  step. A reference to an ndarray would make its `resize` fail.
+- **What the page tables cannot see** is copied directly: shared or file-backed pages, and a device that writes
+  to pinned memory. The second is inferred from the process's mappings, and was tested only with a stand-in.
+- **A 3 ms pause broke the automatic interval.** Its estimate of C is at least the pause, and noise can pull the
+  measured delay down to that bound, which gives an interval of 8 s. Half of the background copy's duration now
+  counts as pause. That share is a guess from the table above, not a fit.
 
 ## The direct copy
 
