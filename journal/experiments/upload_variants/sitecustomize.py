@@ -91,9 +91,9 @@ def patch_launcher():
 
 
 if "stepmark.launch.node_main" in sys.orig_argv:
-    if sys.orig_argv[-1].startswith("agent"):
+    if "agent" in sys.orig_argv[-1]:
         patch_agent()
-    elif sys.orig_argv[-1].startswith("storage"):
+    elif "storage" in sys.orig_argv[-1]:
         patch_storage()
 elif "bench" in sys.orig_argv and "UPLOAD_TLS_FILES" in os.environ:
     patch_launcher()
