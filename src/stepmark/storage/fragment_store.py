@@ -110,11 +110,14 @@ class FragmentStore:
                 os.close(descriptor)
             path = path.replace(final_path)
             sync_directory(self._fragments_dir)
-        except ConnectionError:  # Freeing the blocks of cancelled uploads would delay an election.
-            self._add_free_files([(path.stat().st_size, path)])
-            raise
-        except BaseException:
-            path.unlink(missing_ok=True)  # No inventory lists the file, so nothing would delete it.
+        except BaseException as error:
+            # Freeing the blocks of cancelled uploads would delay an election. A network file system
+            # raises ConnectionError too, perhaps after the rename.
+            is_cancelled = isinstance(error, ConnectionError) and path != final_path
+            if is_cancelled and (allocated := path.stat().st_size) >= IO_BYTES:
+                self._add_free_files([(allocated, path)])
+            else:  # No inventory lists the file, so nothing else would delete it.
+                path.unlink(missing_ok=True)
             raise
 
     def is_intact(self, fragment: FragmentId) -> bool:

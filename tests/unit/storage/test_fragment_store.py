@@ -173,3 +173,26 @@ def test_file_of_a_cancelled_write_is_reused(store):
     assert write_fragment(store, 4, IO_BYTES).stat().st_ino == inode
     assert has_expected_data(store, 4, IO_BYTES)
     assert store.list_fragments() == [create_id(4)]
+
+
+def test_small_cancelled_write_does_not_displace_a_free_file(store):
+    def reset_connection():
+        raise ConnectionResetError
+
+    inode = write_fragment(store, 1, IO_BYTES).stat().st_ino
+    store.delete([create_id(1)])
+    with pytest.raises(ConnectionResetError):
+        write_fragment(store, 2, 100, begin=reset_connection)
+    assert [path.stat().st_ino for path in (store.data_dir / "incoming").iterdir()] == [inode]
+
+
+def test_file_is_not_reused_under_a_fragment_name(store, monkeypatch):
+    def abort_connection(_directory):
+        raise ConnectionAbortedError  # As from a FUSE file system.
+
+    write_fragment(store, 1, IO_BYTES)
+    store.delete([create_id(1)])
+    monkeypatch.setattr("stepmark.storage.fragment_store.sync_directory", abort_connection)
+    with pytest.raises(ConnectionAbortedError):
+        write_fragment(store, 2, IO_BYTES)
+    assert store.list_fragments() == []
