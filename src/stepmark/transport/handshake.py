@@ -118,4 +118,5 @@ def _format_address(credentials: Credentials, address: tuple[str, int]) -> bytes
     """Return no bytes if the address is not checked. With TLS a relay lacks the certificate."""
     if credentials.tls or credentials.allows_forwarding:
         return b""
-    return f"{address[0]}:{address[1]}".encode()
+    host = address[0].removeprefix("::ffff:")  # How an IPv6 socket shows an IPv4 peer.
+    return f"{host}:{address[1]}".encode()

@@ -69,8 +69,9 @@ def test_every_port_refuses_unauthenticated_and_malformed_frames(scenario, nodes
             (request * 4, 0),
             (create_hello() + bytes(32) + request, 72),
         ]:
-            connection = socket.create_connection(node.address, TIMEOUT_SECONDS)
-            assert len(send_until_closed(connection, data)) <= reply_size
+            reply = send_until_closed(socket.create_connection(node.address, TIMEOUT_SECONDS), data)
+            assert len(reply) <= reply_size
+            assert not any(reply[40:])  # After the challenge, a refusal and never a proof.
         for credentials in (Credentials("the token of another job"), Credentials(token, "other")):
             with pytest.raises(AuthenticationError):
                 connect(node.address, credentials, TIMEOUT_SECONDS)

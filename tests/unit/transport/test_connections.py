@@ -68,6 +68,12 @@ def test_forwarded_connection_is_refused_unless_either_end_allows_it():
             client.send(server.send(proof)[0])
 
 
+def test_ipv4_mapped_address_is_not_a_forwarded_connection():
+    client, server, _, _, proof = start_handshake(dialed=("::ffff:10.0.0.1", 7451, 0, 0))
+    with pytest.raises(StopIteration):
+        client.send(server.send(proof)[0])
+
+
 def test_proof_covers_the_stated_address():
     client = handshake.prove_as_client(CREDENTIALS, ("10.0.0.2", 7451))
     server = handshake.prove_as_server(CREDENTIALS, ADDRESS)
