@@ -103,6 +103,7 @@ class Job:
         self._leader_status: JobStatus | None = None
         self._remote_source = RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)
         self._view: CommittedView | None = None
+        self._view_error: StepmarkError | None = None
         self._lock = threading.RLock()
 
     @classmethod
@@ -134,11 +135,18 @@ class Job:
         return status
 
     def get_view(self, refresh: bool = False) -> CommittedView:
+        """Threads that wait during a failed refresh share its error, and so its timeout."""
+        earlier_error = self._view_error
         with self._lock:
+            if self._view_error and self._view_error is not earlier_error:
+                raise self._view_error
             if self._view is None or refresh:
-                self._view = (
-                    self._read_local_view(self.local_dir) if self.local_dir else self._fetch_view()
-                )
+                run_dir = self.local_dir
+                try:
+                    self._view = self._read_local_view(run_dir) if run_dir else self._fetch_view()
+                except StepmarkError as error:
+                    self._view_error = error
+                    raise
             return self._view
 
     def read(self, read_view: Callable[[CommittedView], ResultT]) -> ResultT:
@@ -149,7 +157,7 @@ class Job:
             try:
                 return read_view(view)
             except (CorruptionError, TransferError) as error:
-                if self.get_view(refresh=True).record.version != view.record.version:
+                if self._has_newer_record(view):
                     continue
                 if isinstance(error, CorruptionError):
                     raise
@@ -164,6 +172,13 @@ class Job:
             data = data[: size - offset]
             offset += len(data)
             yield data
+
+    def _has_newer_record(self, view: CommittedView) -> bool:
+        """Refresh the view, unless another thread has already fetched a newer record."""
+        return any(
+            self.get_view(refresh).record.version != view.record.version
+            for refresh in (False, True)
+        )
 
     def _keep_progress(self, status: JobStatus) -> JobStatus:
         """A standby, or a leader without a quorum, may know less than an earlier reply showed."""

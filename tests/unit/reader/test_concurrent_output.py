@@ -1,11 +1,14 @@
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 
-from stepmark.errors import StepmarkError
+from stepmark.errors import CorruptionError, StepmarkError
 from stepmark.reader import output
+from stepmark.reader.job import Job
 from stepmark.reader.output import iterate_job_output
+from stepmark.transport.handshake import Credentials
 
 SEGMENT_BYTES = 10
 OUTPUTS = [bytes(range(35)), b"", bytes(range(100, 120)), b"x"]
@@ -74,3 +77,46 @@ def test_error_is_raised_after_every_byte_that_precedes_it():
     with pytest.raises(StepmarkError, match="rolled back"):
         received.extend(iterate_job_output(RecordingJob(fail_read), create_record(), range(4)))
     assert b"".join(received) == OUTPUTS[0] + OUTPUTS[2][:15]
+
+
+class CountingLock:
+    def __init__(self):
+        self.arrivals = threading.Semaphore(0)
+        self._lock = threading.RLock()
+
+    def __enter__(self):
+        self.arrivals.release()
+        self._lock.acquire()
+
+    def __exit__(self, *_):
+        self._lock.release()
+
+
+def test_threads_share_one_timeout_when_the_job_has_no_leader():
+    job, thread_count = Job((), Credentials(""), None), 4
+    job._lock, errors = CountingLock(), [StepmarkError("no leader")]
+
+    def fetch_view():
+        if not errors:
+            return "a view"
+        assert all(job._lock.arrivals.acquire(timeout=60) for _ in range(thread_count))
+        raise errors.pop()
+
+    job._fetch_view = fetch_view
+    with ThreadPoolExecutor(thread_count) as executor:
+        futures = [executor.submit(job.get_view, refresh=True) for _ in range(thread_count)]
+    assert [str(future.exception()) for future in futures] == ["no leader"] * thread_count
+    assert job.get_view() == "a view"
+
+
+def test_read_uses_the_record_that_another_thread_has_fetched():
+    job, versions = Job((), Credentials(""), None), iter(range(9))
+    job._fetch_view = lambda: SimpleNamespace(record=SimpleNamespace(version=next(versions)))
+
+    def read_version(view):
+        if view.record.version == 0:
+            job.get_view(refresh=True)
+            raise CorruptionError("the segment was retired")
+        return view.record.version
+
+    assert job.read(read_version) == 1
