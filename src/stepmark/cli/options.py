@@ -15,7 +15,7 @@ from stepmark.protocol.config import JobConfig
 from stepmark.reader.job import Job
 from stepmark.reader.run_directory import read_token
 from stepmark.transport.handshake import Credentials, TlsFiles
-from stepmark.transport.sockets import Address
+from stepmark.transport.sockets import Address, check_host
 
 DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
@@ -116,7 +116,7 @@ def create_job_config(
         Option(help="Send only changed blocks if most are unchanged.", rich_help_panel="Tuning"),
     ] = True,
     preload_spares: Annotated[
-        bool, Option(help="Load a suspected rank's part into a spare.", rich_help_panel="Tuning")
+        bool, Option(help="Load a part before its rank is assigned.", rich_help_panel="Tuning")
     ] = True,
     relay_record: Annotated[
         bool, Option(help="Spread the control record through a tree.", rich_help_panel="Tuning")
@@ -195,13 +195,21 @@ def create_credentials(
     return credentials
 
 
+def parse_host(host: str) -> str:
+    try:
+        check_host(host)
+    except OSError as error:
+        raise UsageError(str(error)) from error
+    return host
+
+
 def parse_hosts(hosts: str, default_port: int = DEFAULT_PORT) -> tuple[Address, ...]:
     addresses = []
     for entry in hosts.replace(",", " ").split():
         host, _, port = entry.partition(":")
         if not host or (port and not (port.isdecimal() and 0 < int(port) < 65536)):
             raise UsageError(f"--join entry {entry!r} must be HOST or HOST:PORT")
-        addresses.append((host, int(port or default_port)))
+        addresses.append((parse_host(host), int(port or default_port)))
     if not addresses:
         raise UsageError("--join names no host")
     return tuple(dict.fromkeys(addresses))

@@ -18,6 +18,7 @@ from stepmark.cli.options import (
     MAX_WORKERS,
     create_credentials,
     create_job_config,
+    parse_host,
     parse_hosts,
     use_options,
 )
@@ -133,7 +134,7 @@ def run_machine(
         storage_nodes=storage_nodes or max(MINIMUM_VOTERS, workers // max(1, agents)),
         create=create or job.archive_url is not None,
     )
-    host = host or socket.gethostname()
+    host = parse_host(host or socket.gethostname())
     run_dir = Path(str(run_dir).replace("{host}", host))
     options = MachineOptions(
         parse_hosts(join, port)[:coordinators],
@@ -144,7 +145,7 @@ def run_machine(
         agents,
         storage,
         failure_domain,
-        bind,
+        parse_host(bind),
         trusted_network,
     )
     with ExitStack() as resources:

@@ -109,7 +109,7 @@ def run_launch(
                     # No record holds this failure: it shows only while all storage nodes run.
                     time.sleep(max(MINIMUM_FAILURE_NOTICE_SECONDS, plan.job.failure_timeout))
                 supervisor.stop(["storage"])
-                _linger(plan, supervisor, poller, status)
+                _wait_for_other_machines(plan, supervisor, poller, status)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
             supervisor.stop(["agent", "coordinator", "storage"], exit_timeout)
@@ -166,6 +166,9 @@ def _wait_for_end(
             return replace(status, state="stopped", message=f"machine {plan.machine} is drained")
         if status.state in FINAL_STATES:
             return status
+        if (error := poller.client.authentication_error) and not is_created:
+            # This machine's own coordinator answers, but only knows that nodes are missing.
+            status = replace(status, message=f"{status.message}; {error}")
         observer.show_status(status)
 
 
@@ -174,7 +177,7 @@ def _read_boot_time() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
-def _linger(
+def _wait_for_other_machines(
     plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller, final: JobStatus
 ) -> None:
     """A machine ends its agents and storage node once it has seen the final state."""
