@@ -26,6 +26,7 @@ _COMMIT_GAUGES = {
     "max_pause_seconds": "Snapshot pause of the slowest rank in the last commit.",
     "checkpoint_cost_seconds": "Estimated delay that one checkpoint causes.",
     "commit_latency_seconds": "Time from the snapshot to the commit in the last commit.",
+    "slow_machine_count": "Machines on which the next checkpoint stores no fragments of others.",
     "part_bytes": "Size of all parts of the last commit.",
     "sent_bytes": "Bytes sent to other machines for the last commit.",
     "stored_bytes": "Bytes stored for the last commit, parity included.",

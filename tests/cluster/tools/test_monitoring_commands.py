@@ -54,6 +54,7 @@ def test_metrics_and_report_follow_a_failure_and_a_relaunch(cluster, tmp_path):
         metrics = wait_for_metrics(lambda m: m["live_nodes:agent"] == WORKERS + 1)
         assert metrics["commits_total"] > 0 and metrics["live_nodes:storage"] == 3
         assert metrics["pause_seconds"] > 0 and metrics["part_bytes"] > 7_000_000
+        assert metrics["slow_machine_count"] == 0
         assert metrics["redundancy"] == metrics["up"] == 1
 
         signal_node(cluster.find_node(rank=1), signal.SIGSTOP)
