@@ -34,22 +34,22 @@ COMMIT_WAIT_SECONDS = 3.0
 
 def run_demo(directory: Path) -> bool:
     """Return whether every check passed."""
-    _narrate(
+    _print_progress(
         f"Job: {JOB.workers} workers, {SPEC.records} records in {SPEC.shards} shards, "
         f"{SPEC.steps} steps, a checkpoint every {JOB.checkpoint_steps} steps.\n"
         "Run 1, without failures"
     )
     reference = LocalRun(directory / "reference", SPEC, JOB)
     reference.run_job(lambda: None, spare_count=0)
-    _narrate(f"  finished {SPEC.steps} steps\nRun 2, with failures")
+    _print_progress(f"  finished {SPEC.steps} steps\nRun 2, with failures")
     run = LocalRun(directory / "faults", SPEC, JOB)
     for step in (KILL_STEP, PAUSE_STEP, WAKE_STEP):
         run.close_gate(step)
     run.run_job(lambda: _inject_faults(run), spare_count=1)
-    _narrate(f"  finished {SPEC.steps} steps\nChecks")
+    _print_progress(f"  finished {SPEC.steps} steps\nChecks")
     results = compare_runs(reference, run)
     for claim, holds in results.items():
-        _narrate(f"  {'ok' if holds else 'FAILED'}: {claim}")
+        _print_progress(f"  {'ok' if holds else 'FAILED'}: {claim}")
     return all(results.values())
 
 
@@ -86,9 +86,11 @@ def _inject_faults(run: LocalRun) -> None:
     run.open_gate(PAUSE_STEP)
     status = _wait_at_gate(run, WAKE_STEP)
     os.killpg(paused.pid, signal.SIGCONT)
-    _narrate(f"  step {status.step}: woke {paused.name}, which is still in generation {generation}")
+    _print_progress(
+        f"  step {status.step}: woke {paused.name}, which is still in generation {generation}"
+    )
     run.find_node(lambda node: node.pid == paused.pid and node.rank is None)
-    _narrate(f"    its generation is fenced, and {paused.name} rejoins as a spare")
+    _print_progress(f"    its generation is fenced, and {paused.name} rejoins as a spare")
     run.open_gate(WAKE_STEP)
 
 
@@ -111,18 +113,18 @@ def _signal_rank(
     status = _wait_at_gate(run, step)
     node = run.find_node(lambda node: node.rank == rank)
     os.killpg(node.pid, number)
-    _narrate(f"  step {status.step}: {verb} rank {rank} on {node.name} with {number.name}")
+    _print_progress(f"  step {status.step}: {verb} rank {rank} on {node.name} with {number.name}")
     return node, status.generation
 
 
 def _wait_for_replacement(run: LocalRun, failed: NodeStatus, generation: int) -> None:
     node = run.find_node(lambda node: node.rank == failed.rank and node.pid != failed.pid)
     status = run.wait_for_step(0, generation + 1)
-    _narrate(
+    _print_progress(
         f"    generation {status.generation}: {node.name} takes rank {node.rank}, and all ranks "
         f"resume from the checkpoint of step {status.committed_step}"
     )
 
 
-def _narrate(text: str) -> None:
+def _print_progress(text: str) -> None:
     print(text, flush=True)

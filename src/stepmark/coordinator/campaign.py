@@ -29,7 +29,7 @@ class Campaign:
     ) -> None:
         """The coordinator of priority 0 stands first, and is the only one that creates a job."""
         self.message = "waiting for storage nodes"
-        self.is_hopeless = False
+        self.is_unrecoverable = False
         """No election can succeed without an operator."""
         self._id = coordinator_id
         self._priority = priority
@@ -41,7 +41,7 @@ class Campaign:
         self._may_create = config.create
         self._start_time: float | None = None
         self._contested_time: float | None = None
-        self._hopeless_time: float | None = None
+        self._unrecoverable_time: float | None = None
         self._loss_count = 0
 
     def advance(self, now: float, may_stand: bool) -> None:
@@ -63,8 +63,10 @@ class Campaign:
             self._loss_count = 0
         if proposer.phase is not Phase.STANDBY:
             self.message = self.describe_missing_quorum() or "electing a leader"
-        self._hopeless_time = (self._hopeless_time or now) if problem else None
-        self.is_hopeless = now - (self._hopeless_time or now) > self._config.failure_timeout
+        self._unrecoverable_time = (self._unrecoverable_time or now) if problem else None
+        self.is_unrecoverable = (
+            now - (self._unrecoverable_time or now) > self._config.failure_timeout
+        )
         self.message = problem or self.message
 
     def describe_missing_quorum(self) -> str:

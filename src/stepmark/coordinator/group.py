@@ -22,7 +22,8 @@ class _Candidates(NamedTuple):
     agents: list[AgentReport]
     environment: dict[str, str]
     refusals: list[str]
-    fit: list[AgentReport]
+    usable: list[AgentReport]
+    """The agents that are not refused, although their workers may still be loading."""
 
 
 class GroupFormation:
@@ -38,12 +39,13 @@ class GroupFormation:
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""
         config, history = self._context.config, self._history
-        agents, environment, refusals, fit = self._find_candidates(record, excluded)
+        agents, environment, refusals, usable = self._find_candidates(record, excluded)
+        fit = [report for report in usable if report.environment is not None]
         if len(fit) < record.world_size:
             self._explain_shortage(now, record, agents, refusals)
             return {}
         busy = self._list_busy_machines(record)
-        is_loading = len(fit) + len(refusals) < len(agents)
+        is_loading = len(fit) < len(usable)
         if is_loading and sum(r.info.machine not in busy for r in fit) < record.world_size:
             self._loading_time = self._loading_time or now
             if now - self._loading_time < config.failure_timeout:
@@ -71,8 +73,7 @@ class GroupFormation:
         """Return the rank that assign() is likely to give each agent that replaces another."""
         if not self._context.config.preload_spares:
             return {}
-        agents, environment, _, _ = self._find_candidates(record, excluded)
-        usable = [report for report in agents if not find_refusal(report, environment)]
+        usable = self._find_candidates(record, excluded).usable
         new = {report.info.process_id for report in usable if report.last_rank is None}
         if len(usable) < record.world_size or len(new) == len(usable):  # Or a cold start.
             return {}
@@ -87,8 +88,8 @@ class GroupFormation:
         ]
         environment = choose_environment(record, agents, self._context.config.allowed_changes)
         refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
-        fit = [r for r in agents if r.environment is not None and not refusals[r.info.process_id]]
-        return _Candidates(agents, environment, list(filter(None, refusals.values())), fit)
+        usable = [report for report in agents if not refusals[report.info.process_id]]
+        return _Candidates(agents, environment, list(filter(None, refusals.values())), usable)
 
     def _choose_ranks(self, now: float, record: Record, fit: list[AgentReport]) -> list[int]:
         checkpoint, history = record.get_newest_checkpoint(), self._history

@@ -129,7 +129,7 @@ class CoordinatorMachine:
         state: JobState = "waiting" if missing_quorum else "recovering" if record else "starting"
         counters = {f"{name}_count": float(n) for name, n in context.event_counts.items()}
         status = JobStatus(
-            state="failed" if campaign.is_hopeless else state,
+            state="failed" if campaign.is_unrecoverable else state,
             message=campaign.message,
             generation=record.version.generation if record else 0,
             step=checkpoint.step if checkpoint else 0,
