@@ -27,7 +27,7 @@ _UFFDIO_WRITEPROTECT = 0xC018AA06
 _UFFDIO_WRITEPROTECT_MODE_WP = 1
 _PAGEMAP_SCAN = 0xC0606610
 _PM_SCAN_ARG_BYTES = 96
-_PAGE_IS_WPALLOWED, _PAGE_IS_WRITTEN, _PAGE_IS_FILE = 1, 2, 4
+_PAGE_IS_WPALLOWED, _PAGE_IS_WRITTEN, _PAGE_IS_FILE, _PAGE_IS_PRESENT = 1, 2, 4, 8
 _DEVICE_MAPPING = re.compile(rb" (/dev/(?!shm/|zero)|anon_inode:|/\[aio\])")
 _MAX_VECTOR_COUNT = 1024
 _MAX_READ_BYTES = 1 << 30
@@ -59,11 +59,15 @@ class WriteTracker:
         _run_ioctl(descriptor, _UFFDIO_WRITEPROTECT, address, size, _UFFDIO_WRITEPROTECT_MODE_WP)
 
     def is_unchanged(self, address: int, size: int) -> bool:
-        """Whether every page is still tracked, unwritten, and neither shared nor a file's."""
+        """Whether every page is present, still tracked, unwritten, and neither shared nor a file's.
+
+        Call it after the range was read. An absent page proves nothing: older kernels report a
+        page that was written and then discarded as unwritten, and an evicted one as private.
+        """
         found = (ctypes.c_uint64 * 3)()
-        excluded = _PAGE_IS_WRITTEN | _PAGE_IS_FILE
+        required, excluded = _PAGE_IS_WPALLOWED | _PAGE_IS_PRESENT, _PAGE_IS_WRITTEN | _PAGE_IS_FILE
         search = (_PM_SCAN_ARG_BYTES, 0, address, address + size, 0, ctypes.addressof(found), 1, 0)
-        categories = (excluded, excluded | _PAGE_IS_WPALLOWED, 0, _PAGE_IS_WPALLOWED)
+        categories = (excluded, excluded | required, 0, _PAGE_IS_WPALLOWED)
         _run_ioctl(self._pagemap, _PAGEMAP_SCAN, *search, *categories)
         return found[:2] == [address, address + size]
 

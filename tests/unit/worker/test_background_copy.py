@@ -142,6 +142,14 @@ def test_untouched_memory_is_tracked():
         assert not tracker.is_unchanged(get_address(state[0]), ARRAY_BYTES)
 
 
+def test_absent_page_is_not_taken_for_unchanged():
+    array = map_array(mmap.MAP_SHARED)
+    with closing(write_tracking.WriteTracker()) as tracker:
+        tracker.track(get_address(array), ARRAY_BYTES)
+        array.base.obj.madvise(mmap.MADV_DONTNEED)  # Another process can still write the pages.
+        assert not tracker.is_unchanged(get_address(array), ARRAY_BYTES)
+
+
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 def test_forked_child_neither_voids_a_snapshot_nor_blocks_the_next():
     state, (reader, writer), children = [create_array(0)], os.pipe(), []
