@@ -12,6 +12,7 @@ from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.generated import Dataset, compute_layout
+from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.data.layout import IntArray, Layout, divide_up
 from stepmark.data.order import SAMPLER_VERSION, EpochOrder, compute_rank_range
 from stepmark.data.permutation import create_record_generators
@@ -22,6 +23,7 @@ from stepmark.errors import DataError, MismatchError, UsageError
 Transform = Callable[[Any, np.random.Generator], Any]
 
 MAX_PREFETCH = 65536
+_SYNCHRONOUS = "synchronous"
 _NO_IDS = np.empty(0, np.int64)
 
 
@@ -43,7 +45,8 @@ class Loader:
         batch_size: Records per rank and step.
         prefetch: Batches that a background thread keeps ready; 0 reads in the calling thread.
         transform: Called in prefetch as transform(record, rng), where `rng` is keyed by (seed,
-            epoch, record id). `Batch.records` is then the list of its results.
+            epoch, record id). `Batch.records` is then the list of its results. If it draws from a
+            global generator for the first batch, nothing is prefetched.
         skip_steps: Steps of the data order to omit at the start. `Batch.step` still starts at 0.
         max_steps: An upper limit on the step count.
         shuffle_blocks: Blocks whose records are mixed in memory. The default is 4 to 64, chosen
@@ -83,7 +86,11 @@ class Loader:
             None if shuffle_blocks is None else check_integer("shuffle_blocks", shuffle_blocks, 1)
         )
         self._schedule: _Schedule | None = None
-        self._prefetcher: Prefetcher[Batch] | None = None
+        self._prefetcher: Prefetcher[tuple[Batch, set[str]]] | None = None
+        self._is_synchronous = False
+        """The transform or dataset draws from a global generator, so it must run between steps."""
+        self._watched_names: frozenset[str] = frozenset()
+        """The global generators that no step is known to draw from."""
         self._batch: Batch | None = None
         self._next_step: int | None = None
 
@@ -134,7 +141,7 @@ class Loader:
 
     def start(self, step: int, cursor: object) -> None:
         schedule = self._get_schedule()
-        if cursor is not None and cursor != step:
+        if cursor not in (None, step, [step, _SYNCHRONOUS]):
             raise MismatchError(f"the saved input cursor {cursor!r} does not match step {step}")
         if not 0 <= step <= schedule.step_count:
             raise MismatchError(
@@ -143,9 +150,9 @@ class Loader:
             )
         self.close()
         self._next_step = step
+        self._set_synchronous(isinstance(cursor, list))
         cancelled = threading.Event()
-        batches = self._generate_batches(schedule, step, cancelled)
-        self._prefetcher = Prefetcher(batches, self._prefetch, cancelled)
+        self._start_prefetcher(self._generate_batches(step, cancelled), cancelled)
 
     def fetch_batch(self) -> Batch:
         self._invalidate_batch()
@@ -153,12 +160,13 @@ class Loader:
             raise UsageError("fetch_batch was called before start or after close")
         if self._next_step == self.get_step_count():
             raise UsageError(f"fetch_batch was called after all {self._next_step} steps")
-        self._batch = self._prefetcher.fetch_item()
+        batch, drawn_names = self._prefetcher.fetch_item()
+        self._batch = self._handle_draws(batch, drawn_names) if drawn_names else batch
         self._next_step += 1
         return self._batch
 
-    def get_cursor(self) -> int | None:
-        return self._next_step
+    def get_cursor(self) -> object:
+        return [self._next_step, _SYNCHRONOUS] if self._is_synchronous else self._next_step
 
     def close(self) -> None:
         self._invalidate_batch()
@@ -179,9 +187,45 @@ class Loader:
             self._batch.invalidate()
             self._batch = None
 
+    def _set_synchronous(self, is_synchronous: bool) -> None:
+        has_user_code = self._transform is not None or not isinstance(self._dataset, FileDataset)
+        self._is_synchronous = is_synchronous
+        self._watched_names = (
+            GENERATOR_NAMES if has_user_code and not is_synchronous else frozenset()
+        )
+
+    def _start_prefetcher(
+        self, batches: Iterator[tuple[Batch, set[str]]], cancelled: threading.Event
+    ) -> None:
+        self._prefetcher = Prefetcher(
+            batches, 0 if self._is_synchronous else self._prefetch, cancelled
+        )
+
+    def _handle_draws(self, batch: Batch, drawn_names: set[str]) -> Batch:
+        """Find out whether the loader or a concurrent step drew, and start the next batches."""
+        self.close()
+        cancelled = threading.Event()
+        if batch.step == 0 or not self._prefetch:  # No step ran at the same time.
+            self._set_synchronous(True)
+            self._start_prefetcher(self._generate_batches(batch.step + 1, cancelled), cancelled)
+            return batch
+        batches = self._generate_batches(batch.step, cancelled)
+        batch, own_names = next(batches)
+        if own_names:
+            raise UsageError(
+                f"the loader's transform or dataset drew from the global generator of "
+                f"{min(own_names)} for step {batch.step}. It runs ahead of the steps, so a resume "
+                "would not repeat that draw; use the transform's rng argument, or pass prefetch=0"
+            )
+        self._watched_names -= drawn_names
+        self._start_prefetcher(batches, cancelled)
+        return batch
+
     def _generate_batches(
-        self, schedule: _Schedule, first_step: int, cancelled: threading.Event
-    ) -> Iterator[Batch]:
+        self, first_step: int, cancelled: threading.Event
+    ) -> Iterator[tuple[Batch, set[str]]]:
+        """Yield each batch with the watched generators that changed. End after such a change."""
+        schedule = self._get_schedule()
         read_records = schedule.layout.create_reader(cancelled)
         shuffle_seed = self._seed if self._shuffle else None
         order = None
@@ -192,10 +236,16 @@ class Loader:
             start = epoch_step * self._batch_size
             segments = order.compute_segments(schedule.positions[start : start + self._batch_size])
             ids = np.concatenate([_NO_IDS, *(segment.ids for segment in segments)])
-            records = read_records(ids, segments)
-            if self._transform is not None:
-                records = self._transform_records(self._transform, records, ids, epoch, cancelled)
-            yield Batch(step, epoch, ids, records)
+            # The retries of a file system's client may draw from `random`.
+            is_file = isinstance(self._dataset, FileDataset)
+            records = read_records(ids, segments) if is_file else None
+            with record_draws(self._watched_names) as drawn_names:
+                records = records if is_file else read_records(ids, segments)
+                if (transform := self._transform) is not None:
+                    records = self._transform_records(transform, records, ids, epoch, cancelled)
+            yield Batch(step, epoch, ids, records), drawn_names
+            if drawn_names:
+                return
 
     def _transform_records(
         self,
