@@ -141,5 +141,25 @@ repeats, so not after a stop or a drain, and then hours into the job.
 | Each worker had a random `PYTHONHASHSEED`, so `enumerate(set(words))` differed between ranks and restarts | Fixed at 0 |
 | The check for a public address missed a host name that resolves to 127.0.1.1 | It covers `--join` too |
 | `TorchLoader` resumed a dataset that had gained a few records | Its length is compared |
-| A set's order after a restore | Stays. It depends on the table's history, which cannot be rebuilt, and normalizing it at a snapshot would make results depend on when checkpoints fall |
-| A `transform` that uses the global generators, or a counter in a local variable | Stays. Neither can be told from correct code; the replay check and `stepmark check` find them |
+| A set's order after a restore, and a `transform` that uses the global generators | Left at first, and fixed in the review below |
+| A counter in a local variable | Stays. It cannot be told from correct code; the replay check and `stepmark check` find it |
+
+## Review with ordinary programs
+
+About 50 new training programs ran under `stepmark check`, four of them with `transformers` 5.27 models.
+Figures are CPU time of single runs at a load average above 200.
+
+| Problem | Cause | Fix, and the rejected options |
+|---|---|---|
+| Wrong: DDP with `find_unused_parameters` and `no_sync` | The reducer's map of used parameters was lost, so a gradient stayed unreduced | Hooks keep a copy, which a restore replays. `_get_local_used_map` returns the reduced copy, not the live map. Marking every parameter with a gradient fails if the next step drops it |
+| Wrong: `state = {"w": w, "best": w}` with `w = w - g` | The initial array went to the key that still had it, not to the key that `w` follows | The holders decide, and two holders are refused. Liveness follows the control flow, so a variable that is assigned before its use does not count |
+| Wrong: iteration over a set | Adding the members again builds another table | The slots are saved and written back through `ctypes`. Refusing sets would refuse every `seen` set. For 200,000 integers the pause goes from about 100 to 150 ms |
+| Wrong: global draws in a `transform` | It runs ahead of the step | The generators are compared around each batch. A change may be the step's, so that batch is computed again while no step runs. Never prefetching user code would slow every correct transform |
+| Wrong: `model.args` undid `--allow-change args` | Its fields were restored | Unchanged scalars keep their new values if the program differs. Doing so always would lose a random initial value |
+| Wrong: a `SobolEngine` attribute started again | A library object | Its fields are saved |
+| Refused: `transformers` with `output_hidden_states` | It installs hooks in its first pass | Those hooks and their flag are left out by name. No general rule tells such a flag from a counter |
+| Refused: TorchScript modules, and a distribution created in a step | | Restored |
+| A background copy could miss a write | `PAGEMAP_SCAN` reports an absent shared page as private and unwritten (reproduced). Older kernels report a written and then discarded private page as unwritten (read in their source) | Every page must be present |
+
+Not fixed: a pure Python tokenizer with 50,000 merge pairs in an attribute takes the pause from 1 ms to
+235 ms. Skipping large unchanged containers would be wrong for a module-level model.

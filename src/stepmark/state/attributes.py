@@ -8,9 +8,17 @@ from typing import Any
 
 import torch
 
+from stepmark.state.ddp_usage import replay_usage, track_usage
 from stepmark.state.foreign import UnsavedValue, get_package
 
 _MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
+_HOOK_FIELDS = ("_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks")
+# The first pass of a `transformers` model with output_hidden_states installs these hooks and sets
+# this flag. Neither is saved, so a resumed job installs them again.
+_ON_DEMAND_HOOK_NAME, _ON_DEMAND_HOOK_FLAG = (
+    "output_capturing_hook",
+    "_output_capturing_hooks_installed",
+)
 _OPTIMIZER_FIELDS = frozenset({"state", "param_groups", "defaults"})
 _wrappers: weakref.WeakKeyDictionary[Any, weakref.ref[Any]] = weakref.WeakKeyDictionary()
 # The attribute names and hook counts of each module or optimizer when it was first seen.
@@ -33,14 +41,18 @@ def list_owners(root: Any) -> dict[str, Any]:
     if not isinstance(root, torch.nn.Module):
         return {"": root}
     owners: dict[str, Any] = {}
-    if root in _wrappers and (wrapper := _wrappers[root]()) is not None:
-        owners["<wrapper>."] = wrapper
     for name, module in root.named_modules():
         prefix = f"{name}." if name else ""
+        wrapper = _wrappers[module]() if module in _wrappers else None
+        if wrapper is not None and not any(wrapper is owner for owner in owners.values()):
+            owners[f"{prefix}<wrapper>."] = wrapper
         owners[prefix] = module
         for key, parameter in module._parameters.items():
             if parameter is not None:
                 owners[f"{prefix}{key}."] = parameter
+    for prefix, owner in list(owners.items()):
+        if usage := track_usage(owner):
+            owners[f"{prefix}<usage>."] = usage
     return owners
 
 
@@ -73,6 +85,8 @@ def load_attributes(
         owner, key = _find_owner(owners, name)
         if type(value) is not UnsavedValue or not _has_extra_state(owner):
             vars(owner)[key] = value
+    for owner in owners.values():
+        replay_usage(owner)
 
 
 def _find_owner(owners: dict[str, Any], qualified_name: str) -> tuple[Any, str]:
@@ -96,28 +110,28 @@ def _read_attributes(owners: dict[str, Any]) -> dict[str, Any]:
             for key, value in fields.items():
                 if key not in excluded and not (key[:1] == "_" and _is_internal(cls, key)):
                     values[prefix + key] = value
-    return values
+    # A TorchScript module caches each method at its first call.
+    return {name: value for name, value in values.items() if type(value) is not torch.ScriptMethod}
 
 
 def _count_hooks(owners: dict[str, Any]) -> dict[str, int]:
-    return {
-        prefix: count
-        for prefix, owner in owners.items()
-        if "_forward_hooks" in owner.__dict__
-        and (
-            count := len(owner._forward_hooks)
-            + len(owner._forward_pre_hooks)
-            + len(owner._backward_hooks)
-            + len(owner._backward_pre_hooks)
-        )
-    }
+    counts: dict[str, int] = {}
+    for prefix, owner in owners.items():
+        if "_forward_hooks" in (fields := owner.__dict__):
+            for name in _HOOK_FIELDS:
+                for hook in fields[name].values():
+                    if getattr(hook, "__name__", None) != _ON_DEMAND_HOOK_NAME:
+                        counts[prefix] = counts.get(prefix, 0) + 1
+    return counts
 
 
 @functools.lru_cache(maxsize=1024)
 def _get_excluded_names(cls: type) -> frozenset[str]:
     if issubclass(cls, torch.optim.Optimizer):
         return _OPTIMIZER_FIELDS
-    return _MODULE_FIELDS if issubclass(cls, torch.nn.Module) else frozenset()
+    return (
+        _MODULE_FIELDS | {_ON_DEMAND_HOOK_FLAG} if issubclass(cls, torch.nn.Module) else frozenset()
+    )
 
 
 @functools.lru_cache(maxsize=4096)

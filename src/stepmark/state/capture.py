@@ -22,6 +22,7 @@ from stepmark.state.memory import (
     run_copies,
 )
 from stepmark.state.origins import Origins
+from stepmark.state.settings import find_changed_fields
 
 _PAGE_BYTES = 4096
 
@@ -164,4 +165,8 @@ def capture_state(state: object, cursor: object = None, origins: Origins | None 
     if origins is not None:
         structure.origins = origins.find_paths(graph, root)
         structure.constant_paths = origins.find_constant_paths(graph, root)
+        structure.program = origins.program
+        structure.changed_fields = find_changed_fields(
+            graph.nodes, structure.origins, origins.scalars
+        )
     return Capture(graph, structure)

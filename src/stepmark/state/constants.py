@@ -9,14 +9,11 @@ The variables that referred to the initial object tell them apart. Those on the 
 followed by name. Other references, such as attributes and list items, are only counted.
 """
 
-import dis
 import functools
-import inspect
 import sys
 import weakref
 from collections import Counter
 from collections.abc import Callable
-from types import CodeType
 from typing import Any, NamedTuple
 
 from stepmark.errors import UsageError
@@ -26,28 +23,19 @@ from stepmark.state.foreign import get_fields
 from stepmark.state.format import Composite, Value
 from stepmark.state.graph import Graph
 from stepmark.state.paths import index_paths
+from stepmark.state.variables import Variable, group_by_object, is_live, read_variables
 
 _ARRAY_KINDS = ("ndarray", "tensor")
 _TRACKED_KINDS = {*_ARRAY_KINDS, *MAPPINGS, "list", "set", "deque", "instance"}
 _PARENT_KINDS = {*MAPPINGS, *COLLECTIONS, "namedtuple", "instance"}
-# The id of the frame or of the globals (0 for a closure variable), and the name.
-Variable = tuple[int, str]
-
-
-class _Binding(NamedTuple):
-    identity: int
-    cls: type
-    # For a variable that only its frame can read: the frame's code and position.
-    position: tuple[CodeType, int] | None = None
 
 
 class _Initial(NamedTuple):
     kind: str
     get_object: Callable[[], Any]
     fingerprint: object
+    # Only those that the loop or later code may load before it assigns them.
     variables: list[Variable]
-    # The variables that no code after the start of the loop loads.
-    unused_variables: set[Variable]
     has_other_references: bool
 
 
@@ -63,8 +51,8 @@ class ConstantTracker:
             and graph.nodes[index].kind in _TRACKED_KINDS
             and (count := _count_outside_references(graph, index, parent_counts)) > 0
         }
-        variables = _read_variables() if reference_counts else {}
-        variables_by_object = _group_by_object(variables)
+        variables = read_variables() if reference_counts else {}
+        variables_by_object = group_by_object(variables)
         self._initials: dict[str, _Initial] = {}
         for path, count in reference_counts.items():
             value, kind = graph.objects[paths[path]], graph.nodes[paths[path]].kind
@@ -73,10 +61,58 @@ class ConstantTracker:
                 kind,
                 create_reference(value),
                 _compute_fingerprint(kind, value),
-                names,
-                {name for name in names if not _is_loaded_later(name, variables[name])},
+                [name for name in names if is_live(name, variables[name])],
                 count > len(names),
             )
+        paths_by_index: dict[int, list[str]] = {}
+        for path in reference_counts:
+            paths_by_index.setdefault(paths[path], []).append(path)
+        # The keys that start as one object, with its live variables and has_other_references.
+        self._shared_keys = [
+            (
+                group,
+                self._initials[group[0]].variables,
+                self._initials[group[0]].has_other_references,
+            )
+            for group in paths_by_index.values()
+            if len(group) > 1
+        ]
+
+    def find_held_nodes(self, graph: Graph, root: Value) -> dict[str, int]:
+        """For keys that started as one object, find the node that its outside holders now have.
+
+        That node must be restored into the initial object. The result is by the first key's path.
+        """
+        if not self._shared_keys:
+            return {}
+        paths = index_paths(graph.nodes, root)
+        read_stack = functools.cache(read_variables)
+        count_parents = functools.cache(functools.partial(_count_parents, graph))
+        held_nodes = {}
+        for group, names, has_other_references in self._shared_keys:
+            nodes = {paths[path]: path for path in group if path in paths}
+            if len(nodes) < 2:
+                continue
+            variables_by_object = group_by_object(read_stack())
+            holders: dict[int, list[Variable]] = {}
+            for index in nodes:
+                named = variables_by_object.get(id(graph.objects[index]), [])
+                if (live := [name for name in named if name in names]) or (
+                    has_other_references
+                    and _count_outside_references(graph, index, count_parents()) > len(named)
+                ):
+                    holders[index] = live
+            if len(holders) > 1:
+                first, second, *_ = holders
+                raise UsageError(
+                    f"state keys {nodes[first]!r} and {nodes[second]!r} start as one object and "
+                    f"now differ; {_describe_holder(holders[first])} refers to the first while "
+                    f"{_describe_holder(holders[second])} refers to the second. A restore cannot "
+                    "serve both. Start one of the keys with a copy"
+                )
+            if holders:
+                [held_nodes[group[0]]] = holders
+        return held_nodes
 
     def find_paths(self, graph: Graph, root: Value) -> list[str]:
         """Return the rebound keys whose initial object is unchanged and may still be read."""
@@ -84,15 +120,15 @@ class ConstantTracker:
         if not rebound:
             return []
         paths, parent_counts = index_paths(graph.nodes, root), _count_parents(graph)
-        variables = _read_variables()
-        variables_by_object = _group_by_object(variables)
+        variables = read_variables()
+        variables_by_object = group_by_object(variables)
         constant_paths: list[str] = []
         for path in rebound:
             initial = self._initials[path]
             identity, cls = id(initial.get_object()), type(initial.get_object())
             names = [n for n in initial.variables if n in variables and variables[n].cls is cls]
             followers = [name for name in names if variables[name].identity != identity]
-            readers = [n for n in names if n not in followers and n not in initial.unused_variables]
+            readers = [name for name in names if name not in followers]
             is_read = bool(readers) or path.startswith(
                 tuple(parent + separator for parent in constant_paths for separator in "/[")
             )
@@ -169,50 +205,3 @@ def _count_parents(graph: Graph) -> Counter[Value]:
 def _count_outside_references(graph: Graph, index: int, parent_counts: Counter[Value]) -> int:
     # The other two references are graph.objects and the argument of getrefcount.
     return sys.getrefcount(graph.objects[index]) - parent_counts[index,] - 2
-
-
-def _is_loaded_later(variable: Variable, binding: _Binding) -> bool:
-    return binding.position is None or variable[1] in _list_loaded_names(*binding.position)
-
-
-@functools.lru_cache(maxsize=64)
-def _list_loaded_names(code: CodeType, start_offset: int) -> set[str]:
-    """Return the local variables that the instructions from start_offset on may load."""
-    names: set[str] = set()
-    for instruction in dis.get_instructions(code):
-        if instruction.offset >= start_offset and "LOAD_FAST" in instruction.opname:
-            # From Python 3.13, one instruction may name two variables.
-            argument = instruction.argval
-            names.update(argument if isinstance(argument, tuple) else [argument])
-    return names
-
-
-def _group_by_object(variables: dict[Variable, _Binding]) -> dict[int, list[Variable]]:
-    groups: dict[int, list[Variable]] = {}
-    for variable, binding in variables.items():
-        groups.setdefault(binding.identity, []).append(variable)
-    return groups
-
-
-def _read_variables() -> dict[Variable, _Binding]:
-    """Return the local and global variables of the calling frames."""
-    variables = {}
-    frame = inspect.currentframe()
-    while frame := frame and frame.f_back:
-        if frame.f_globals.get("__package__") == __package__:
-            continue
-        for name, value in frame.f_globals.copy().items():
-            variables[id(frame.f_globals), name] = _Binding(id(value), type(value))
-        code = frame.f_code
-        if code.co_flags & inspect.CO_OPTIMIZED:
-            local_values = frame.f_locals
-            for name, value in local_values.items():
-                is_shared = name in code.co_cellvars or name in code.co_freevars
-                position = None if is_shared else (code, frame.f_lasti)
-                binding = _Binding(id(value), type(value), position)
-                variables[0 if is_shared else id(frame), name] = binding
-            # Before Python 3.13 the frame keeps this dict, which would keep the values alive. A
-            # fourth reference to it is a result of locals() that the program still uses.
-            if type(local_values) is dict and sys.getrefcount(local_values) == 3:
-                local_values.clear()
-    return variables

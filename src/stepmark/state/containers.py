@@ -6,6 +6,7 @@ import sys
 from typing import Any
 
 from stepmark.state.dtypes import UnsupportedValueError
+from stepmark.state.set_layout import apply_layout
 
 MAPPINGS: dict[str, Any] = {
     cls.__name__: cls
@@ -21,6 +22,7 @@ _FACTORIES: dict[str, Any] = {
     **{cls.__name__: cls for cls in (bool, int, float, complex, str, bytes, bytearray)},
 }
 CUSTOM_FACTORY = "custom"
+SET_KINDS = ("set", "frozenset")
 
 
 def get_container_detail(container: Any) -> object:
@@ -60,6 +62,10 @@ def build_mapping(kind: str, keys: list[Any], items: list[Any], detail: Any, tar
 
 
 def build_collection(kind: str, items: list[Any], detail: Any, target: Any) -> Any:
+    if kind in SET_KINDS and detail is not None:
+        container = build_collection(kind, items, None, target)
+        if apply_layout(container, items, detail):
+            return container
     if kind == "deque" and (target is None or target.maxlen != detail):
         return collections.deque(items, detail)
     if target is None:

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stepmark.state.containers import MAPPINGS
+from stepmark.state.containers import MAPPINGS, SET_KINDS
 from stepmark.state.format import Array, Composite, Value
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
 from stepmark.state.memory import copy_elements, get_address, get_layout, view_memory
@@ -34,7 +34,12 @@ def compute_state_digests(state: object) -> dict[str, int]:
             if isinstance(node, Array):
                 digest = _hash_array(node, graph.addresses[value[0]])
             elif isinstance(node, Composite):
-                children = [*node.keys, *node.items, node.detail]
+                # The layout of a set may depend on addresses.
+                children = [
+                    *node.keys,
+                    *node.items,
+                    None if node.kind in SET_KINDS else node.detail,
+                ]
                 digest = _hash_fields(node.kind, list(map(compute_digest, children)))
             else:
                 digest = _hash_fields(node)

@@ -2,13 +2,13 @@
 
 Such a value is no error, because most are constants or caches. It becomes one of these nodes:
 
-instance    An object of the job's own classes. Its fields are restored into the existing object.
+instance    An object of the job's own classes, or of a few library classes. Its fields are
+            restored into the existing object.
 enum        A member of an enumeration, by name.
 reference   Any other object that the attributes held before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
 """
 
-import argparse
 import enum
 import functools
 import io
@@ -23,6 +23,11 @@ from stepmark.state.containers import find_class
 
 FOREIGN_KINDS = frozenset({"instance", "enum", "reference", "unsaved"})
 _CONTENTS_FIELD = "<contents>"
+_LIBRARY_INSTANCES = (
+    "argparse:Namespace",
+    "types:SimpleNamespace",
+    "torch.quasirandom:SobolEngine",
+)
 _MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
 _OPERATORS = (
     "call bool iter next len contains getitem setitem delitem enter hash eq ne lt le gt ge neg abs "
@@ -69,8 +74,10 @@ def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
     name = f"{cls.__module__}:{cls.__qualname__}"
     if issubclass(cls, enum.Enum) and value.name in cls.__members__:
         return "enum", name
-    if cls in (argparse.Namespace, types.SimpleNamespace) or (
-        _has_only_fields(cls) and (get_package(cls) in packages or not _is_installed(cls))
+    if (
+        name in _LIBRARY_INSTANCES
+        or _is_distribution(cls)
+        or (_has_only_fields(cls) and (get_package(cls) in packages or not _is_installed(cls)))
     ):
         return "instance", name
     if issubclass(cls, Iterator) and not issubclass(cls, io.IOBase):
@@ -80,6 +87,17 @@ def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
         if value.__name__ == "<lambda>":
             name += f" of {value.__code__.co_names}"
     return "reference", name
+
+
+def provide_instance(class_name: str, target: Any) -> Any:
+    """Return target. A missing distribution is created, because its identity does not matter."""
+    cls = find_class(class_name)
+    return object.__new__(cls) if target is None and _is_distribution(cls) else target
+
+
+def _is_distribution(cls: Any) -> bool:
+    base = find_class("torch.distributions:Distribution")
+    return bool(base) and isinstance(cls, type) and issubclass(cls, base)
 
 
 def get_package(cls: type) -> str:

@@ -72,6 +72,10 @@ class Structure(msgspec.Struct, array_like=True):
     origins: dict[Index, str]
     # The key paths whose initial array a restore must not overwrite.
     constant_paths: list[str] = []
+    # Identifies the job's arguments and code.
+    program: str = ""
+    # For each node that holds settings, the keys whose scalars are not the initial ones.
+    changed_fields: dict[Index, list[Value]] = {}
 
 
 _DECODER = msgspec.msgpack.Decoder(Structure)

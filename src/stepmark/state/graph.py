@@ -13,6 +13,7 @@ from stepmark.state.format import Array, Composite, Node, Value
 from stepmark.state.generators import GENERATORS, split_generator
 from stepmark.state.memory import LARGE_COPY_BYTES, get_address
 from stepmark.state.scalars import encode_scalar
+from stepmark.state.set_layout import encode_layout
 
 STATE_DICT_KINDS = ("object", "module", "optimizer")
 _KINDS: dict[type, str] = {
@@ -231,9 +232,10 @@ class Graph:
         if kind in containers.MAPPINGS:
             keys = self._add_values(container, container)
             return Composite(kind, self._add_values(container.values(), container), keys, detail)
-        if kind in ("set", "frozenset"):
+        if kind in containers.SET_KINDS:
             members = sorted(container, key=containers.compute_sort_key)
-            return Composite(kind, self._add_values(members, members))
+            layout = self._add_value(encode_layout(container, members))
+            return Composite(kind, self._add_values(members, members), [], layout)
         return Composite(kind, self._add_values(container, range(len(container))), [], detail)
 
     def _describe_namedtuple(self, value: Any) -> Composite:

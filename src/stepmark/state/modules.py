@@ -49,8 +49,9 @@ def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any
         submodule._non_persistent_buffers_set.update(
             runtime["non_persistent_buffers"].get(name, ())
         )
-        submodule._parameters.clear()
-        submodule._buffers.clear()
+        if not isinstance(submodule, torch.jit.ScriptModule):  # Its set of tensors is fixed.
+            submodule._parameters.clear()
+            submodule._buffers.clear()
     for field in ("parameters", "buffers"):
         for qualified_name, tensor in runtime[field].items():
             name, _, key = qualified_name.rpartition(".")

@@ -5,12 +5,14 @@ from collections.abc import Callable
 from typing import Any
 
 from stepmark.errors import UsageError
+from stepmark.state.collector import suspend_garbage_collection
 from stepmark.state.constants import ConstantTracker, create_reference
 from stepmark.state.containers import CUSTOM_FACTORY
 from stepmark.state.foreign import FOREIGN_KINDS
 from stepmark.state.format import Composite, Node, Structure, Value
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
 from stepmark.state.paths import index_paths
+from stepmark.state.settings import read_scalars
 
 
 class Target:
@@ -39,10 +41,15 @@ class Origins:
     Create it before `restore_state` and pass it to every `capture_state`. If two keys share an
     object on only one side of a restore, it tells which key the user's variables refer to. It
     also lets `capture_state` refuse objects that a later restore could not recreate.
+    `program` identifies the job's arguments and code.
     """
 
-    def __init__(self, state: object) -> None:
+    @suspend_garbage_collection()
+    def __init__(self, state: object, program: str = "") -> None:
         target = Target(state)
+        self.program = program
+        first_paths = {index: path for path, index in reversed(target.paths.items())}
+        self.scalars = read_scalars(target.graph.nodes, first_paths)
         self._entries: dict[int, tuple[str, Callable[[], object]]] = {}
         self._signatures: dict[str, tuple[int, object]] = {}
         self._foreign_objects: dict[int, tuple[str, object]] = {}
@@ -65,6 +72,9 @@ class Origins:
                 paths[reference[0]] = path
             else:
                 del self._entries[identity]
+        if held_nodes := self._constants.find_held_nodes(graph, root):
+            paths = {index: path for index, path in paths.items() if path not in held_nodes}
+            paths.update({index: path for path, index in held_nodes.items()})
         for identity, (index,) in graph.foreign_references.items():
             if identity in self._foreign_objects:
                 paths[index] = self._foreign_objects[identity][0]

@@ -11,7 +11,7 @@ from stepmark.state.scalars import decode_scalar
 _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
 # Shared containers can have exponentially many paths. Only the first few are followed.
 _MAX_VISITS = 16
-_ATTRIBUTES = "<attributes>"
+ATTRIBUTES = "<attributes>"
 # Only the module nodes of a restore target have this item.
 _SUBMODULES_INDEX = 5
 
@@ -31,10 +31,10 @@ def list_children(
             yield f"{path}<grad>", node.grad
     elif isinstance(node, Composite):
         if node.kind in STATE_DICT_KINDS:
-            paths = (path, f"{path}<runtime>", f"{path}{_ATTRIBUTES}")
+            paths = (path, f"{path}<runtime>", f"{path}{ATTRIBUTES}")
             yield from zip(paths, node.items, strict=False)
             if len(node.items) > _SUBMODULES_INDEX:
-                yield f"{path}<submodules>{_ATTRIBUTES}", node.items[_SUBMODULES_INDEX]
+                yield f"{path}<submodules>{ATTRIBUTES}", node.items[_SUBMODULES_INDEX]
             return
         for position, key in enumerate(node.keys):
             if type(key) is tuple and nodes[key[0]].kind in ("reference", "instance"):
@@ -77,7 +77,7 @@ def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -
             tensors_only = tensors_only or node.kind in ("module", "optimizer")
             for child_path, child in list_children(nodes, node, path, include_inline=False):
                 if type(child) is tuple:
-                    is_attributes = tensors_only and child_path.endswith(_ATTRIBUTES)
+                    is_attributes = tensors_only and child_path.endswith(ATTRIBUTES)
                     visit_node(child_path, child[0], tensors_only and not is_attributes)
 
     if isinstance(root, tuple):

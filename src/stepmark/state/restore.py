@@ -16,14 +16,17 @@ from stepmark.state.format import Array, Composite, Node, Structure, Value, deco
 from stepmark.state.generators import GENERATORS, build_generator, set_global_states
 from stepmark.state.graph import STATE_DICT_KINDS
 from stepmark.state.memory import get_buffer_address
-from stepmark.state.origins import Target, match_target
+from stepmark.state.origins import Origins, Target, match_target
 from stepmark.state.paths import index_paths
 from stepmark.state.regions import ArrayRestorer
 from stepmark.state.scalars import decode_scalar
+from stepmark.state.settings import keep_settings
 
 
 @suspend_garbage_collection()
-def restore_state(state: object, buffer: memoryview, thread_count: int) -> object:
+def restore_state(
+    state: object, buffer: memoryview, thread_count: int, origins: Origins | None = None
+) -> object:
     """Restore `state` in place, then the global generators, and return the saved cursor."""
     structure = decode_structure(buffer)
     target = Target(state)
@@ -33,6 +36,8 @@ def restore_state(state: object, buffer: memoryview, thread_count: int) -> objec
             raise MismatchError(f"cannot restore into a state of type {type(state).__name__}")
         if saved.kind != target.graph.nodes[target.paths[""]].kind:
             raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {saved.kind}")
+        if origins is not None and origins.program != structure.program:
+            keep_settings(structure, origins.scalars)
         builder = _Builder(structure, target, match_target(structure, target))
         builder.build_nodes(buffer, thread_count)
         if any(node.kind == "object" for node in structure.nodes):
@@ -193,7 +198,10 @@ class _Builder:
         if kind in foreign.FOREIGN_KINDS:
             if kind == "enum":
                 target = foreign.find_enum_member(detail, items[0], self._target.classes)
-            elif kind == "instance" and target is not None:
+            elif (
+                kind == "instance"
+                and (target := foreign.provide_instance(detail, target)) is not None
+            ):
                 foreign.set_fields(target, dict(zip(keys, items, strict=True)))
             if target is None:
                 return foreign.UnsavedValue(self._paths.get(index, ""), detail)

@@ -40,6 +40,10 @@ def describe_tensor(kind: str, tensor: torch.Tensor) -> Array | None:
 def split_value(value: Any) -> tuple[str, list[Any]] | None:
     """Return the kind and parts of a torch value other than a strided tensor or a module."""
     match value:
+        case torch.nn.UninitializedParameter() | torch.nn.UninitializedBuffer():
+            raise UnsupportedValueError(
+                "a lazy module is not initialized; run one forward pass before worker.steps()"
+            )
         case torch.Size():
             return "torch.Size", list(value)
         case torch.dtype():

@@ -58,6 +58,7 @@ def main() -> None:
         link.wait_until(lambda _: False)
         return
     environment = describe_environment(job.target, job.args, entry_file)
+    resources.program = f"{environment['args']} {environment['code']}"
     # With --allow-change, this setting may differ between the ranks too.
     if ARITHMETIC_SETTING not in job.allowed_changes:
         environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()

@@ -36,6 +36,8 @@ class ProcessResources:
     interrupter: Interrupter = field(default_factory=Interrupter)
     replay: ReplayLog = field(default_factory=ReplayLog)
     cost: CostEstimator = field(default_factory=CostEstimator)
+    program: str = ""
+    """The fingerprints of the job's arguments and code."""
 
 
 class Session:

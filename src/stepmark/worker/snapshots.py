@@ -28,7 +28,7 @@ class Snapshots:
         self._session = session
         self._resources = session.resources
         self._state = state
-        self._origins = Origins(state)
+        self._origins = Origins(state, session.resources.program)
         self._input_fingerprint = input_fingerprint
         config = session.resources.config
         self.copier = BackgroundCopier(config.copy_threads, config.job.background_copy)
@@ -48,7 +48,7 @@ class Snapshots:
         state, tail, footer = split_part(buffer)
         if (footer.rank, footer.step) != (session.assignment.rank, session.step):
             raise CorruptionError(f"expected the part of step {session.step}, found {footer}")
-        cursor = restore_state(self._state, state, resources.config.copy_threads)
+        cursor = restore_state(self._state, state, resources.config.copy_threads, self._origins)
         self.output = OutputBuffer(bytes(tail), footer.output_size)
         self.finish_called = bool(footer.finish_called)
         if not resources.config.job.allowed_changes:

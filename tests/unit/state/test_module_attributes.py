@@ -190,7 +190,7 @@ def test_attributes_of_an_optimizer_are_restored():
 @pytest.mark.parametrize(
     ("create_value", "use_value"),
     [
-        (lambda: torch.distributions.Normal(0.0, 1.0), lambda value: value.sample()),
+        (torch.distributions.ExpTransform, lambda value: value.inv),
         (lambda: torch.tanh, lambda value: value(torch.ones(1))),
         (Meter, lambda value: isinstance(value, Meter)),
         (random.SystemRandom, bool),

@@ -133,6 +133,34 @@ def rebind_buffer(_library, snapshots):
     return module.hidden
 
 
+def keep_initial_value_under_another_key(library, snapshots):
+    current = library.ones(3)
+    state = {"best": current, "w": current}
+    for _ in iterate_steps(state, snapshots):
+        state["w"] = current = current * 2
+        if current[0] == 4:
+            state["best"] = current * 5
+    return current + state["best"]
+
+
+def follow_second_key_in_another_object(library, snapshots):
+    holder = [library.ones(3)]
+    state = {"best": holder[0], "w": holder[0]}
+    for _ in iterate_steps(state, snapshots):
+        state["w"] = holder[0] = holder[0] * 2
+    return holder[0] + state["best"]
+
+
+def assign_variables_before_their_use(library, snapshots):
+    initial = current = best = library.ones(3)
+    state = {"w": current, "best": best}
+    for _ in iterate_steps(state, snapshots):
+        current = state["w"] + initial
+        best = current * 2
+        state.update(w=current, best=best)
+    return state["w"] + state["best"]
+
+
 @pytest.mark.parametrize("library_name", ["numpy", "torch"])
 @pytest.mark.parametrize(
     "run_loop",
@@ -143,6 +171,9 @@ def rebind_buffer(_library, snapshots):
         rebind_container,
         follow_container,
         rebind_buffer,
+        keep_initial_value_under_another_key,
+        follow_second_key_in_another_object,
+        assign_variables_before_their_use,
     ],
 )
 def test_loop_with_local_variables_resumes_after_each_step(run_loop, library_name):
@@ -159,6 +190,17 @@ def test_loop_with_constant_and_variable_is_refused(library_name):
     with pytest.raises(UsageError, match=message):
         for _ in iterate_steps(state, None):
             state["w"] = current = current + initial
+
+
+def test_two_variables_that_follow_keys_of_one_object_are_refused():
+    best = current = np.ones(3)
+    state = {"w": current, "best": best}
+    with pytest.raises(
+        UsageError, match=r"'w' and 'best' .* variable 'current' .* variable 'best'"
+    ):
+        for _ in iterate_steps(state, None):
+            current += best.sum()
+            state["best"] = best = current.copy()
 
 
 def test_constant_and_variable_in_other_objects_are_refused():
