@@ -152,6 +152,7 @@ Figures are CPU time of single runs at a load average above 200.
 | Problem | Cause | Fix, and the rejected options |
 |---|---|---|
 | Wrong: DDP with `find_unused_parameters` and `no_sync` | The reducer's map of used parameters was lost, so a gradient stayed unreduced | Hooks keep a copy, which a restore replays. `_get_local_used_map` returns the reduced copy, not the live map. Marking every parameter with a gradient fails if the next step drops it |
+| Wrong in the last bits: DDP on 3 ranks with `gradient_as_bucket_view` and `set_to_none=False` | DDP divides a view of a bucket, and multiplies a restored gradient by the reciprocal | The built-in hook divides both. Rebuilding the buckets in the restore needs a collective |
 | Wrong: `state = {"w": w, "best": w}` with `w = w - g` | The initial array went to the key that still had it, not to the key that `w` follows | The holders decide, and two holders are refused. Liveness follows the control flow, so a variable that is assigned before its use does not count |
 | Wrong: iteration over a set | Adding the members again builds another table | The slots are saved and written back through `ctypes`. Refusing sets would refuse every `seen` set. For 200,000 integers the pause goes from about 100 to 150 ms |
 | Wrong: global draws in a `transform` | It runs ahead of the step | The generators are compared around each batch. A change may be the step's, so that batch is computed again while no step runs. Never prefetching user code would slow every correct transform |

@@ -8,7 +8,7 @@ from typing import Any
 
 import torch
 
-from stepmark.state.ddp_usage import replay_usage, track_usage
+from stepmark.state.ddp import prepare_wrapper, replay_usage
 from stepmark.state.foreign import UnsavedValue, get_package
 
 _MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
@@ -51,7 +51,7 @@ def list_owners(root: Any) -> dict[str, Any]:
             if parameter is not None:
                 owners[f"{prefix}{key}."] = parameter
     for prefix, owner in list(owners.items()):
-        if usage := track_usage(owner):
+        if usage := prepare_wrapper(owner):
             owners[f"{prefix}<usage>."] = usage
     return owners
 

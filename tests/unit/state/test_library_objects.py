@@ -1,6 +1,8 @@
 """PyTorch objects that keep state outside their state_dict, and settings in attributes."""
 
 import argparse
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,7 +12,8 @@ from tests.unit.state.helpers import check_resume, take_snapshot
 
 torch = pytest.importorskip("torch")
 register_wrapper = pytest.importorskip("stepmark.state.attributes").register_wrapper
-nn = torch.nn
+nn, dist = torch.nn, torch.distributed
+create_wrapper = partial(nn.parallel.DistributedDataParallel, init_sync=False)
 
 
 def test_sobol_engine_and_lazily_created_distribution_continue():
@@ -66,16 +69,26 @@ def test_hooks_that_transformers_installs_on_demand_are_installed_again():
 
 
 @pytest.fixture
-def single_rank_group():
-    from torch.testing._internal.distributed import fake_pg
+def process_group():
+    """Rank 0 of three, with collectives that leave their tensors unchanged."""
+    module = pytest.importorskip("stepmark.integrations.torch.process_group")
 
-    torch.distributed.init_process_group("fake", store=fake_pg.FakeStore(), rank=0, world_size=1)
+    def submit(_collective, result):
+        future = torch.futures.Future()
+        future.set_result(result)
+        return torch._C._distributed_c10d._create_work_from_future(future)
+
+    thread = SimpleNamespace(group=SimpleNamespace(rank=0, world_size=3), submit=submit)
+    dist.Backend.register_backend(
+        "local", lambda *_: module.FencedProcessGroup(thread), devices=["cpu"]
+    )
+    dist.init_process_group("local", store=dist.HashStore(), rank=0, world_size=3)
     yield
-    torch.distributed.destroy_process_group()
+    dist.destroy_process_group()
 
 
 @pytest.mark.parametrize("holds_wrapper", [True, False])
-def test_ddp_remembers_the_parameters_used_under_no_sync(single_rank_group, holds_wrapper):
+def test_ddp_remembers_the_parameters_used_under_no_sync(process_group, holds_wrapper):
     class Branches(nn.ModuleList):
         def forward(self, step):
             return self[step % 2](torch.ones(1))
@@ -84,9 +97,7 @@ def test_ddp_remembers_the_parameters_used_under_no_sync(single_rank_group, hold
         torch.manual_seed(0)
         branches = Branches([nn.Linear(1, 1), nn.Linear(1, 1)])
         with nn.modules.module.register_module_module_registration_hook(register_wrapper):
-            model = nn.parallel.DistributedDataParallel(branches, find_unused_parameters=True)
-        # Stands for the other ranks. DDP leaves the gradient of an unused parameter unreduced.
-        model.register_comm_hook(None, double_gradients)
+            model = create_wrapper(branches, find_unused_parameters=True)
 
         def run_step(step):
             model.require_backward_grad_sync = step % 2 == 1
@@ -95,10 +106,20 @@ def test_ddp_remembers_the_parameters_used_under_no_sync(single_rank_group, hold
 
         return [model if holds_wrapper else nn.ModuleDict({"inner": branches})], run_step
 
-    def double_gradients(_state, bucket):
-        future = torch.futures.Future()
-        future.set_result(bucket.buffer() * 2)
-        return future
+    check_resume(create_job)
+
+
+def test_ddp_rounds_a_restored_gradient_like_a_view_of_its_bucket(process_group):
+    def create_job():
+        torch.manual_seed(0)
+        model = create_wrapper(nn.Linear(64, 1), gradient_as_bucket_view=True)
+
+        def run_step(_step):
+            model.zero_grad(set_to_none=False)
+            model(torch.rand(64)).backward()
+            return model.module.weight.grad.tolist()
+
+        return [model], run_step
 
     check_resume(create_job)
 

@@ -1,0 +1,74 @@
+"""State that DDP keeps in its C++ reducer, where it cannot be read. This module imports torch."""
+
+import weakref
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+import torch
+from torch.nn.parallel import DistributedDataParallel
+
+_records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
+
+
+def prepare_wrapper(owner: Any) -> SimpleNamespace | None:
+    """Install the hooks that a DDP wrapper needs, once. Return its record of used parameters."""
+    if not issubclass(type(owner), DistributedDataParallel):
+        return None
+    if owner not in _records:
+        _unify_division(owner)
+        is_dynamic = owner.find_unused_parameters and not owner.static_graph
+        _records[owner] = _track_usage(owner) if is_dynamic else None
+    return _records[owner]
+
+
+def replay_usage(owner: Any) -> None:
+    """Call once the gradients and the record are restored."""
+    if record := prepare_wrapper(owner):
+        for index in record.used_indexes:
+            owner.reducer._autograd_hook(index)
+
+
+def _unify_division(wrapper: Any) -> None:
+    """Make the average independent of whether a gradient is a view of its bucket.
+
+    Without a communication hook, DDP divides a view by the rank count and multiplies any other
+    gradient, such as a restored one, by the reciprocal. These round alike only for a power of two.
+    """
+    if (
+        wrapper.gradient_as_bucket_view
+        and wrapper.process_group.size().bit_count() > 1
+        and not wrapper._get_ddp_logging_data().get("comm_hook")
+    ):
+        wrapper._register_builtin_comm_hook(torch.distributed.BuiltinCommHookType.ALLREDUCE)
+
+
+def _track_usage(wrapper: Any) -> SimpleNamespace:
+    """Record the parameters that were used under `no_sync`. The next reduction includes them."""
+    record = SimpleNamespace(is_syncing=True, used_indexes=set())
+    wrapper.register_forward_hook(partial(_record_pass, record))
+    for index, parameter in enumerate(_list_reduced_parameters(wrapper)):
+        hook = partial(_record_use, record, index)
+        weakref.finalize(wrapper, parameter.register_post_accumulate_grad_hook(hook).remove)
+    return record
+
+
+def _list_reduced_parameters(wrapper: Any) -> list[torch.Tensor]:
+    """Return the parameters in the order of the reducer's indexes."""
+    return [
+        parameter
+        for name, parameter in wrapper.module.named_parameters()
+        if parameter.requires_grad and name not in wrapper.parameters_to_ignore
+    ]
+
+
+def _record_pass(record: SimpleNamespace, wrapper: Any, *_arguments: object) -> None:
+    if torch.is_grad_enabled():
+        record.is_syncing = wrapper.require_backward_grad_sync
+        if record.is_syncing:
+            record.used_indexes.clear()
+
+
+def _record_use(record: SimpleNamespace, index: int, _parameter: torch.Tensor) -> None:
+    if not record.is_syncing:
+        record.used_indexes.add(index)
