@@ -63,7 +63,16 @@ favourable. The average rank gains as above, but the job waits for the worst-hit
 
 Pacing, which cuts C by 13% to 55% depending on the group, and needs no privilege. The upload takes a tenth of the best interval: that adds at most
 a tenth to the lost time wherever pacing gains nothing, and gives about 30 MB/s here. A checkpoint that the job waits
-for is not paced. On one core pacing does not help ([coding.md](coding.md)), and the rule does not yet know that.
+for is not paced. Nor is an upload without a spare core. One run on 13 one-core VMs (12 workers) alternated the two
+from one checkpoint to the next, with `experiments/upload_variants`:
+
+| One core | Checkpoints | C, s | Delay of the average rank, s | L, s | Projected lost time |
+|---|---|---|---|---|---|
+| 25 MB/s | 8 | 9.4 ± 1.1 | 5.8 | 21.3 | 4.4% |
+| Unpaced | 7 | 7.7 ± 0.5 | 4.3 | 12.7 | 3.9% |
+
+I expected that stopping the job for the upload would beat both, since bare sockets need 5 to 6 s. The final
+checkpoint of that run, which does stop it, took 8.9 s.
 
 The real-time worker gains a further third of C, but it needs root and the right core. On the core that takes the
 network's interrupts it starved the tunnel and delayed the exchange by 2 s. It stays an experiment.

@@ -30,3 +30,9 @@ def test_unknown_cost_and_held_snapshot_are_not_paced():
     pacer = UploadPacer(JobConfig(upload_bytes_per_second=1e6))
     assert pacer.choose_rate(0.0, create_snapshot(1.0, held=True)) is None
     assert pacer.choose_rate(1.0, create_snapshot(1.0)) == 1e6
+
+
+@pytest.mark.parametrize("rate", [None, 1e6])
+def test_only_a_given_rate_applies_without_a_spare_core(rate):
+    pacer = UploadPacer(JobConfig(upload_bytes_per_second=rate), has_spare_core=False)
+    assert pacer.choose_rate(0.0, create_snapshot(1.0)) == rate

@@ -53,7 +53,7 @@ class AgentNode:
         self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
         self._running: dict[str, Transfer] = {}
         self._reserve = MemoryReserve(config.job.background_niceness)
-        self._pacer = UploadPacer(config.job)
+        self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
         self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
             tasks,
             config.coordinators,

@@ -1,7 +1,8 @@
 """Chooses the upload rate. No I/O happens here.
 
 A burst takes CPU time from the step, and in lockstep the worst-hit machine delays all. A slow
-upload costs less, but adds its duration to every rollback. See journal/upload-pacing.md.
+upload costs less, but adds its duration to every rollback. Without a spare core it costs more,
+so it is not paced. See journal/upload-pacing.md.
 """
 
 from stepmark.protocol.agent import Snapshot
@@ -14,10 +15,11 @@ WIRE_OVERHEAD = 1.25
 
 
 class UploadPacer:
-    def __init__(self, config: JobConfig) -> None:
+    def __init__(self, config: JobConfig, has_spare_core: bool = True) -> None:
         self.bytes_per_second = config.upload_bytes_per_second
         """The rate of the last paced upload, which repairs use too. None is unlimited."""
         self._config = config
+        self._is_automatic = has_spare_core and config.upload_bytes_per_second is None
         self._snapshot_time = float("-inf")
 
     def choose_rate(self, now: float, snapshot: Snapshot) -> float | None:
@@ -26,7 +28,7 @@ class UploadPacer:
         self._snapshot_time = now
         if snapshot.held:  # Every rank is waiting for this commit.
             return None
-        if config.upload_bytes_per_second is None and interval > 0:
+        if self._is_automatic and interval > 0:
             rate = WIRE_OVERHEAD * snapshot.part_size / (UPLOAD_FRACTION * interval)
             self.bytes_per_second = max(MINIMUM_BYTES_PER_SECOND, rate)
         return self.bytes_per_second
