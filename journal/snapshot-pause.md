@@ -66,7 +66,7 @@ three alternating runs, ms):
 On 2-core VMs the pause fell from 39 to 3.4 ms within one run, with no abort in 22 checkpoints of 16 ranks. That
 is 3% of C there, so it does not show in their lost time.
 
-- **The rehearsal compares contents instead of tracking.** The kernel splits a tracked huge page at its first
+- **The dry run compares contents instead of tracking.** The kernel splits a tracked huge page at its first
   write, which would slow the user's steps for minutes in exactly the jobs that gain nothing.
 - **All ranks back off after an abort,** not only the one at fault. Otherwise 512 ranks that each fail once
   would cost 512 uploads. Now the number of aborts grows with the logarithm of the number of checkpoints.
