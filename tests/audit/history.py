@@ -30,17 +30,5 @@ def read_history(directory):
     return sorted(events, key=lambda event: event["time"])
 
 
-def copy_event_logs(directory):
-    """Add the coordinators' event logs to the history, on its clock and with its generations."""
-    log, clock_offset = EventLog(directory / "probes.jsonl"), time.monotonic() - time.time()
-    generation_offset = int((directory / "generation_offset").read_text())
-    for path in directory.glob("machine-*/events.jsonl"):
-        for event in parse_events(path.read_text()):
-            event["time"] += clock_offset
-            event["generation"] += generation_offset
-            event.pop("kind", None)  # That of a rewritten object.
-            log.append("logged", **event)
-
-
 def select_events(history, *kinds):
     return [event for event in history if event["kind"] in kinds]

@@ -19,7 +19,6 @@ from tests.audit.faults import (
     LIFECYCLE_WEIGHTS,
     register_fault,
 )
-from tests.audit.history import copy_event_logs
 
 GENERATION_STRIDE = 1000
 KILLS = ("kill_worker", "kill_agent", "kill_storage", "kill_coordinator")
@@ -94,7 +93,6 @@ def resume_from_archive(run, rng):
     with run.restart_launchers(deployment.machines):
         start_time = time.monotonic()
         deployment.kill(deployment.machines)
-        copy_event_logs(run.directory)
         for machine in deployment.machines:
             shutil.rmtree(deployment.get_run_directory(machine))
         deployment.archive_options = ["--from-archive", url]

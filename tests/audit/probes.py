@@ -60,6 +60,16 @@ def install_agent_probes():
         log_probe("path", name="parity received in the idle buffer")
 
 
+def install_coordinator_probes():
+    """The event log itself has Unix times, which jump when the clock is set."""
+    from stepmark.coordinator.context import Context
+
+    @observe_method(Context, "log_event")
+    def log_event(_result, context, name):
+        fields = context.actions[-1].fields
+        log_probe("logged", event=name, **{key: fields[key] for key in fields if key != "kind"})
+
+
 def install_worker_probes():
     from stepmark.worker.background_copy import BackgroundCopier
 

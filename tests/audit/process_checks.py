@@ -15,6 +15,7 @@ from tests.audit.timeline import (
     select_replies,
 )
 
+DRAINS = ("drain", "terminate_machine")
 FORWARD_PASS_MODULES = ("torch.nn.", "torch.utils._contextlib")
 
 
@@ -107,7 +108,12 @@ def check_planned_stops_exact(scenario, history, model):
     for event in select_events(history, "apply"):
         applies[event["generation"]].append(event)
     for fault in list_undisturbed_stops(history):
+        # After a drain the job runs on, so the next fault may end its newest generation.
+        started = [e for e in select_logged(history, "generation") if e["time"] < fault["time"]]
+        newest = max((event["generation"] for event in started), default=0)
         for generation, events in applies.items():
+            if fault["name"] in DRAINS and generation >= newest:
+                continue
             next_step = next((s for g, s in start_steps.items() if g > generation), None)
             is_during_fault = fault["start"] < events[-1]["time"] < fault["time"]
             if is_during_fault and next_step is not None and events[-1]["step"] >= next_step:

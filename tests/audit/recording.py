@@ -8,7 +8,7 @@ from tests.audit import guards, operations, startup_faults  # noqa: F401 (they r
 from tests.audit.computation import write_dataset
 from tests.audit.damage import DAMAGE_WEIGHTS
 from tests.audit.faults import FAULT_WEIGHTS, LIFECYCLE_WEIGHTS
-from tests.audit.history import LOG_NAMES, copy_event_logs
+from tests.audit.history import LOG_NAMES
 from tests.audit.recorder import Run, RunAborted
 from tests.audit.scenario import create_scenario
 
@@ -30,6 +30,5 @@ def record_scenario(scenario, directory):
             from tests.audit.object_store import open_object_store  # Its imports are slow.
 
             run.s3_url, run.s3_proxy = resources.enter_context(open_object_store(directory))
-        resources.callback(copy_event_logs, directory)
         resources.callback(run.deployment.close)
         run.execute()

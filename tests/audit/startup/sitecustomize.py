@@ -2,11 +2,12 @@
 
 import sys
 
-if "stepmark.launch.node_main" in sys.orig_argv and "agent-" in sys.orig_argv[-1]:
-    from tests.audit.probes import install_agent_probes
+from tests.audit import probes
 
-    install_agent_probes()
+_node_name = sys.orig_argv[-1] if "stepmark.launch.node_main" in sys.orig_argv else ""
+if "agent" in _node_name:
+    probes.install_agent_probes()
+elif "coordinator" in _node_name:
+    probes.install_coordinator_probes()
 elif "stepmark.worker.main" in sys.orig_argv:
-    from tests.audit.probes import install_worker_probes
-
-    install_worker_probes()
+    probes.install_worker_probes()
