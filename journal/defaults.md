@@ -147,7 +147,7 @@ repeats, so not after a stop or a drain, and then hours into the job.
 ## Review with ordinary programs
 
 About 50 new training programs ran under `stepmark check`, four of them with `transformers` 5.27 models.
-Figures are CPU time of single runs at a load average above 200.
+Figures are from single runs at a load average of 70 to 280. Pauses are CPU time.
 
 | Problem | Cause | Fix, and the rejected options |
 |---|---|---|
@@ -161,6 +161,7 @@ Figures are CPU time of single runs at a load average above 200.
 | Refused: `transformers` with `output_hidden_states` | It installs hooks in its first pass | Those hooks and their flag are left out by name. No general rule tells such a flag from a counter |
 | Refused: TorchScript modules, and a distribution created in a step | | Restored |
 | A background copy could miss a write | `PAGEMAP_SCAN` reports an absent shared page as private and unwritten (reproduced). Older kernels report a written and then discarded private page as unwritten (read in their source) | Every page must be present |
+| The first background copy was void in both runs of a DDP job with 64 MB of state and short steps | It faulted in its buffer: 130 to 280 ms against 30 to 70 ms | Only copies into mapped pages are deferred. Then 0 of 105 copies were void in three runs, at a lower load |
 
 Not fixed: a pure Python tokenizer with 50,000 merge pairs in an attribute takes the pause from 1 ms to
 235 ms. Skipping large unchanged containers would be wrong for a module-level model.

@@ -1,8 +1,8 @@
 """Copies the large arrays of a snapshot on a spare core, while the next step computes.
 
-Most steps read their state for a long time before they update it. A rehearsal finds the arrays
+Most steps read their state for a long time before they update it. A dry run finds the arrays
 that a step leaves alone for longer than a copy takes. Later snapshots copy those after the pause,
-and the kernel reports any write in between, which voids the snapshot. So the rehearsal affects
+and the kernel reports any write in between, which voids the snapshot. So the dry run affects
 only speed. See journal/snapshot-pause.md.
 """
 
@@ -20,9 +20,9 @@ from stepmark.state.write_tracking import WriteTracker, has_device_mapping, read
 
 MINIMUM_ARRAY_BYTES = 1 << 20
 MINIMUM_TOTAL_BYTES = 16 << 20
-REHEARSAL_BYTES_PER_SECOND = 1e9
-"""A rehearsal waits as long as a copy at this rate takes, which is several times too slow."""
-MINIMUM_REHEARSAL_SECONDS = 0.05
+DRY_RUN_BYTES_PER_SECOND = 1e9
+"""A dry run waits as long as a copy at this rate takes, which is several times too slow."""
+MINIMUM_DRY_RUN_SECONDS = 0.05
 COMPARISON_BYTES = 4 << 20
 BACKOFF_FACTOR = 4
 WRITE_ERROR = "the step changed an array while it was being copied"
@@ -33,7 +33,7 @@ class BackgroundCopier:
         self._thread_count = thread_count
         self._is_enabled = is_enabled and thread_count > 1
         self._stable_indexes: set[int] | None = None
-        """Of the large arrays that passed the rehearsal; None until one has completed."""
+        """Of the large arrays that passed the dry run; None until one has completed."""
         self._written_indexes: set[int] = set()
         self._backoff_count = 1
         self._direct_count = 0
@@ -42,7 +42,9 @@ class BackgroundCopier:
         self._copy_task: Future[str | None] | None = None
         self._step_ended = threading.Event()
 
-    def write_snapshot(self, capture: Capture, buffer: memoryview, is_held: bool) -> None:
+    def write_snapshot(
+        self, capture: Capture, buffer: memoryview, is_held: bool, prefaulted_size: int
+    ) -> None:
         """Copy what cannot wait, and start to copy the rest. With is_held, no step follows."""
         self.end_step()
         self._step_ended.clear()
@@ -52,7 +54,13 @@ class BackgroundCopier:
             capture.write_into(buffer, self._thread_count)
             return
         stable_indexes = (self._stable_indexes or set()) - self._written_indexes
-        deferred = {index: copy for index, copy in large.items() if index in stable_indexes}
+        # A copy into pages that are not mapped yet is slower than the dry run allows for.
+        mapped_end = get_buffer_address(buffer) + prefaulted_size
+        deferred = {
+            index: (destination, source, size)
+            for index, (destination, source, size) in large.items()
+            if index in stable_indexes and destination + size <= mapped_end
+        }
         tracker = _track_sources(deferred.values()) if _is_worthwhile(deferred) else None
         # A tensor that the step drops, such as a gradient, stays allocated until it is read.
         owners = [buffer, *capture.list_tensors()]
@@ -60,7 +68,7 @@ class BackgroundCopier:
             self._copy_task = self._executor.submit(self._copy, tracker, deferred, owners)
         capture.write_into(buffer, self._thread_count, deferred.values() if tracker else ())
         if self._stable_indexes is None:
-            self._tasks.append(self._executor.submit(self._rehearse, large, owners))
+            self._tasks.append(self._executor.submit(self._find_stable_arrays, large, owners))
 
     def call_when_copied(self, report: Callable[[str | None], None]) -> None:
         """Call report with None, or with why the snapshot is void; at the latest in end_step."""
@@ -70,7 +78,7 @@ class BackgroundCopier:
             report(None)
 
     def end_step(self) -> None:
-        """Wait for a copy, or cancel a rehearsal."""
+        """Wait for a copy, or cancel a dry run."""
         self._step_ended.set()
         self._copy_task = None
         while self._tasks:
@@ -96,10 +104,10 @@ class BackgroundCopier:
         self._written_indexes |= written
         return None if is_read and not written else WRITE_ERROR
 
-    def _rehearse(self, copies: dict[int, Copy], owners: list[object]) -> None:
+    def _find_stable_arrays(self, copies: dict[int, Copy], owners: list[object]) -> None:
         """Compare each array with its finished copy. Tracking would split written huge pages."""
-        delay = _count_bytes(copies) / REHEARSAL_BYTES_PER_SECOND
-        if not self._step_ended.wait(max(MINIMUM_REHEARSAL_SECONDS, delay)):
+        delay = _count_bytes(copies) / DRY_RUN_BYTES_PER_SECOND
+        if not self._step_ended.wait(max(MINIMUM_DRY_RUN_SECONDS, delay)):
             candidates = {} if has_device_mapping() else copies
             stable = {i for i, c in candidates.items() if _is_trackable(c) and self._is_stable(c)}
             self._stable_indexes = None if self._step_ended.is_set() else stable

@@ -68,8 +68,9 @@ class Snapshots:
         part_size = state_size + tail_size + FOOTER_BYTES
         output_start = part_size if output.is_full_segment() else state_size
         output_end = output_start + len(output.data)
-        buffer = resources.buffers[buffer_index].get_view(max(part_size, output_end))
-        self.copier.write_snapshot(capture, buffer, held)
+        shared_buffer = resources.buffers[buffer_index]
+        buffer = shared_buffer.get_view(max(part_size, output_end))
+        self.copier.write_snapshot(capture, buffer, held, shared_buffer.prefaulted_size)
         buffer[output_start:output_end] = output.data
         rank, output_size = session.assignment.rank, output.get_size()
         buffer[part_size - FOOTER_BYTES : part_size] = encode_footer(

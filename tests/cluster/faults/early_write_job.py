@@ -9,6 +9,7 @@ import numpy as np
 import xxhash
 
 import stepmark
+from stepmark.parts import shared_buffer
 from stepmark.worker import background_copy
 
 STEP_COUNT = 14
@@ -33,12 +34,15 @@ def apply_step(weights, step):
 
 
 def train(worker):
-    """The crash, then a rehearsal, and then the early write, each follow a commit."""
+    """The crash, then a dry run, and then the early write, each follow a commit."""
     background_copy.read_memory = read_memory_when_allowed
     directory, state = Path(worker.args[0]), {"weights": create_weights()}
     dataset = stepmark.GeneratedDataset(lambda ids: ids, shard_sizes=[STEP_COUNT])
     batches = worker.steps(state, stepmark.Loader(dataset, 1, seed=0))
     snapshots = worker._loop.snapshots
+    with shared_buffer._PREFAULT_LOCK:  # Only a copy into mapped pages is deferred.
+        for buffer in worker._session.resources.buffers:
+            buffer.prefault(state["weights"].nbytes + (1 << 20))
     for batch in batches:
         is_early = batch.step >= EARLY_WRITE_STEP and snapshots.copier._copy_task
         if is_early and not (directory / "written").exists():

@@ -24,7 +24,7 @@ ARRAY_BYTES = 2 << 20
 def use_small_limits():
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(background_copy, "MINIMUM_TOTAL_BYTES", 1 << 20)
-        patch.setattr(background_copy, "MINIMUM_REHEARSAL_SECONDS", 0)
+        patch.setattr(background_copy, "MINIMUM_DRY_RUN_SECONDS", 0)
         yield
 
 
@@ -38,7 +38,7 @@ def map_array(flags=mmap.MAP_PRIVATE):
     return np.frombuffer(mapping, np.uint8)
 
 
-def take_snapshot(copier, state, run_step=lambda: None, is_held=False):
+def take_snapshot(copier, state, run_step=lambda: None, is_held=False, prefaulted_size=1 << 40):
     """Run run_step before the background thread reads anything.
 
     Return the reported error, and whether the pause left a part of the copy to that thread.
@@ -48,7 +48,7 @@ def take_snapshot(copier, state, run_step=lambda: None, is_held=False):
     capture.write_into(expected, 1)
     copier._executor.submit(step_done.wait)
     try:
-        copier.write_snapshot(capture, buffer, is_held)
+        copier.write_snapshot(capture, buffer, is_held, prefaulted_size)
         del capture
         copier.call_when_copied(errors.append)
         is_deferred = buffer != expected
@@ -63,7 +63,7 @@ def take_snapshot(copier, state, run_step=lambda: None, is_held=False):
     return error, is_deferred
 
 
-def create_rehearsed_copier(state):
+def create_calibrated_copier(state):
     copier = BackgroundCopier(2, is_enabled=True)
     assert take_snapshot(copier, state) == (None, False)
     return closing(copier)
@@ -84,7 +84,7 @@ def test_any_write_is_either_invisible_or_reported(layouts, written_indexes):
         for index in written_indexes:
             state[0][index] ^= 1
 
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         error, is_deferred = take_snapshot(copier, state, run_step)
     assert is_deferred
     assert written_indexes or error is None
@@ -129,7 +129,7 @@ def map_again(state):
 )
 def test_change_without_a_store_in_the_main_thread_voids_the_snapshot(change):
     state = {"array": map_array()}
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         assert take_snapshot(copier, state, lambda: change(state)) == (WRITE_ERROR, True)
 
 
@@ -161,7 +161,7 @@ def test_forked_child_neither_voids_a_snapshot_nor_blocks_the_next():
             os.read(reader, 1)
             os._exit(0)
 
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         try:
             assert take_snapshot(copier, state, fork_child) == (None, True)
             assert take_snapshot(copier, state) == (None, True)
@@ -174,13 +174,13 @@ def test_forked_child_neither_voids_a_snapshot_nor_blocks_the_next():
 
 def test_shared_memory_is_copied_during_the_pause():
     state = {"shared": map_array(mmap.MAP_SHARED), "private": create_array(1)}
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         assert take_snapshot(copier, state, lambda: state["shared"].fill(0)) == (None, True)
         state["private"] = map_array(mmap.MAP_SHARED)
         assert take_snapshot(copier, state) == (WRITE_ERROR, True)
 
 
-def test_rehearsal_excludes_an_array_that_the_step_writes_early():
+def test_dry_run_excludes_an_array_that_the_step_writes_early():
     state = {"early": create_array(0), "late": create_array(1)}
 
     def run_step():
@@ -191,16 +191,23 @@ def test_rehearsal_excludes_an_array_that_the_step_writes_early():
         assert take_snapshot(copier, state, run_step) == (None, True)
 
 
+def test_copy_into_unmapped_pages_is_not_deferred():
+    state = [create_array(0)]
+    with create_calibrated_copier(state) as copier:
+        assert take_snapshot(copier, state, prefaulted_size=ARRAY_BYTES // 2) == (None, False)
+        assert take_snapshot(copier, state) == (None, True)
+
+
 def test_dropped_tensor_is_still_saved():
     torch = pytest.importorskip("torch")
     state = [torch.from_numpy(map_array())]
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         assert take_snapshot(copier, state, state.clear) == (None, True)
 
 
 def test_aborts_lengthen_the_run_of_direct_copies():
     state = [create_array(0)]
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         for direct_count in (5, 17):
             copier.back_off()
             deferrals = [take_snapshot(copier, state)[1] for _ in range(direct_count + 1)]
@@ -208,19 +215,19 @@ def test_aborts_lengthen_the_run_of_direct_copies():
         assert take_snapshot(copier, state, is_held=True) == (None, False)
 
 
-def test_device_mapping_voids_a_copy_and_fails_a_rehearsal(monkeypatch):
+def test_device_mapping_voids_a_copy_and_fails_a_dry_run(monkeypatch):
     state = [create_array(0)]
     assert write_tracking._DEVICE_MAPPING.search(b"7f00-7f01 rw-s 0 00:05 9    /dev/nvidiactl")
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         monkeypatch.setattr(background_copy, "has_device_mapping", lambda: True)
         assert take_snapshot(copier, state) == (WRITE_ERROR, True)
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         assert take_snapshot(copier, state) == (None, False)
 
 
 def test_refused_system_call_leaves_the_direct_copy(monkeypatch):
     state = [create_array(0)]
-    with create_rehearsed_copier(state) as copier:
+    with create_calibrated_copier(state) as copier:
         monkeypatch.setattr(write_tracking, "_USERFAULTFD_NUMBERS", {})
         assert take_snapshot(copier, state) == (None, False)
 
