@@ -27,6 +27,7 @@ from stepmark.state.variables import Variable, group_by_object, is_live, read_va
 
 _ARRAY_KINDS = ("ndarray", "tensor")
 _TRACKED_KINDS = {*_ARRAY_KINDS, *MAPPINGS, "list", "set", "deque", "instance"}
+_UNNAMED_HOLDER = "an object outside the state (an attribute, an item or a closure variable)"
 _PARENT_KINDS = {*MAPPINGS, *COLLECTIONS, "namedtuple", "instance"}
 
 
@@ -177,7 +178,7 @@ def create_reference(value: object) -> Callable[[], Any]:
 
 
 def _describe_holder(variables: list[Variable]) -> str:
-    return f"variable {variables[0][1]!r}" if variables else "an object outside the state"
+    return f"variable {variables[0][1]!r}" if variables else _UNNAMED_HOLDER
 
 
 def _compute_fingerprint(kind: str, value: Any) -> object:

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import torch
+from torch._C._distributed_c10d import BuiltinCommHookType
 from torch.nn.parallel import DistributedDataParallel
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
@@ -40,7 +41,7 @@ def _unify_division(wrapper: Any) -> None:
         and wrapper.process_group.size().bit_count() > 1
         and not wrapper._get_ddp_logging_data().get("comm_hook")
     ):
-        wrapper._register_builtin_comm_hook(torch.distributed.BuiltinCommHookType.ALLREDUCE)
+        wrapper._register_builtin_comm_hook(BuiltinCommHookType.ALLREDUCE)
 
 
 def _track_usage(wrapper: Any) -> SimpleNamespace:
@@ -53,7 +54,7 @@ def _track_usage(wrapper: Any) -> SimpleNamespace:
     return record
 
 
-def _list_reduced_parameters(wrapper: Any) -> list[torch.Tensor]:
+def _list_reduced_parameters(wrapper: Any) -> list[Any]:
     """Return the parameters in the order of the reducer's indexes."""
     return [
         parameter

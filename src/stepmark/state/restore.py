@@ -20,7 +20,7 @@ from stepmark.state.origins import Origins, Target, match_target
 from stepmark.state.paths import index_paths
 from stepmark.state.regions import ArrayRestorer
 from stepmark.state.scalars import decode_scalar
-from stepmark.state.settings import keep_settings
+from stepmark.state.settings import merge_settings
 
 
 @suspend_garbage_collection()
@@ -36,8 +36,8 @@ def restore_state(
             raise MismatchError(f"cannot restore into a state of type {type(state).__name__}")
         if saved.kind != target.graph.nodes[target.paths[""]].kind:
             raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {saved.kind}")
-        if origins is not None and origins.program != structure.program:
-            keep_settings(structure, origins.scalars)
+        if origins is not None:
+            merge_settings(structure, origins.scalars, origins.program)
         builder = _Builder(structure, target, match_target(structure, target))
         builder.build_nodes(buffer, thread_count)
         if any(node.kind == "object" for node in structure.nodes):

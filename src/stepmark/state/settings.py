@@ -31,15 +31,19 @@ def find_changed_fields(
     }
 
 
-def keep_settings(structure: Structure, initial: dict[str, Scalars]) -> None:
-    """Replace the unchanged scalars in the nodes of `structure` with those of `initial`."""
+def merge_settings(structure: Structure, initial: dict[str, Scalars], program: str) -> None:
+    """Put the settings of a changed program into `structure`, and the result into `initial`.
+
+    A module-level model starts a later generation with values that steps have changed, so only the
+    snapshot knows which scalars are settings.
+    """
     for index, path, node in _list_tables(structure.nodes, structure.origins):
         if index in structure.changed_fields and path in initial:
-            settings = _get_scalars(node).keys() - structure.changed_fields[index]
-            node.items = [
-                initial[path].get(key, item) if key in settings else item
-                for key, item in zip(node.keys, node.items, strict=True)
-            ]
+            saved, changed_keys = _get_scalars(node), set(structure.changed_fields[index])
+            current = initial[path] if program != structure.program else {}
+            settings = {k: current.get(k, saved[k]) for k in saved if k not in changed_keys}
+            node.items = list(map(settings.get, node.keys, node.items))
+            initial[path] = {k: v for k, v in initial[path].items() if k not in saved} | settings
 
 
 def _list_tables(nodes: list[Node], paths: dict[int, str]) -> Iterator[tuple[int, str, Composite]]:

@@ -144,3 +144,15 @@ def test_only_a_changed_program_keeps_its_new_settings(program, expected_rate):
     restore_state(state, take_snapshot([saved], origins=origins), 1, Origins(state, program))
     assert {restored.args.rate, restored.options["rate"], restored[0].p} == {expected_rate}
     assert (restored.args.step, restored.scale) == (5, 0.5)
+
+
+def test_attribute_of_a_reused_model_does_not_become_a_setting():
+    reused, fresh = [nn.Identity()], [nn.Identity()]
+    reused[0].is_initialized = fresh[0].is_initialized = False
+    snapshot = take_snapshot(reused, origins=Origins(reused, "first"))
+    reused[0].is_initialized = True
+    origins = Origins(reused, "first")
+    restore_state(reused, snapshot, 1, origins)
+    reused[0].is_initialized = True
+    restore_state(fresh, take_snapshot(reused, origins=origins), 1, Origins(fresh, "second"))
+    assert fresh[0].is_initialized
