@@ -195,6 +195,14 @@ def kill_launcher(run, rng):
     return machines
 
 
+def request_stop(run):
+    """Call within restart_launchers. Only a new launch ends a request that is left pending."""
+    event = run.clients.run_command("stop", *COMMAND_TIMEOUT)
+    if "is pending after" in (event["error"] or ""):
+        run.deployment.kill(run.deployment.machines)
+    return event
+
+
 @register_fault(LIFECYCLE_WEIGHTS, 3)
 def stop(run, rng):
     run.wait_until_restart_is_tolerated()
@@ -202,7 +210,7 @@ def stop(run, rng):
     if run.is_at_last_step():
         return None
     with run.restart_launchers(run.deployment.machines):
-        event = run.clients.run_command("stop", *COMMAND_TIMEOUT)
+        event = request_stop(run)
         if event["error"] is None:
             run.collect_exits(run.deployment.machines, os.EX_TEMPFAIL)
     return event["reply"] if event["error"] is None else None

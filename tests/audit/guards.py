@@ -9,7 +9,13 @@ import time
 from contextlib import contextmanager, suppress
 
 from stepmark.storage.fragment_store import get_fragment_path
-from tests.audit.faults import COMMAND_TIMEOUT, FAULT_WEIGHTS, LIFECYCLE_WEIGHTS, register_fault
+from tests.audit.faults import (
+    COMMAND_TIMEOUT,
+    FAULT_WEIGHTS,
+    LIFECYCLE_WEIGHTS,
+    register_fault,
+    request_stop,
+)
 from tests.audit.operations import log_rewind
 from tests.audit.scenario import STORAGE_NODE_COUNT
 
@@ -109,7 +115,7 @@ def destroy_newest_part(run, rng):
     run.wait_until_restart_is_tolerated()
     run.wait_for_other_faults()
     with run.restart_launchers(deployment.machines), clients.reader_lock:
-        if run.is_at_last_step() or clients.run_command("stop", *COMMAND_TIMEOUT)["error"]:
+        if run.is_at_last_step() or request_stop(run)["error"]:
             return None
         run.collect_exits(deployment.machines, os.EX_TEMPFAIL)
         with deployment.open_job() as job:

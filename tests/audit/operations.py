@@ -18,6 +18,7 @@ from tests.audit.faults import (
     FAULTS,
     LIFECYCLE_WEIGHTS,
     register_fault,
+    request_stop,
 )
 
 GENERATION_STRIDE = 1000
@@ -111,7 +112,7 @@ def roll_back_job(run, rng):
     run.wait_for_other_faults()
     deployment, machines = run.deployment, run.deployment.machines
     with run.restart_launchers(machines):
-        if run.is_at_last_step() or run.clients.run_command("stop", *COMMAND_TIMEOUT)["error"]:
+        if run.is_at_last_step() or request_stop(run)["error"]:
             return None
         if not deployment.keeps_serving:
             run.collect_exits(machines, os.EX_TEMPFAIL)
