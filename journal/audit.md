@@ -7,22 +7,23 @@ sockets or the files. The audit runs all of them, and was written without writin
 python -m tests.audit --first-seed 0 --count 200      # audits src/ of HEAD, from a frozen copy
 python -m tests.audit --seeds 232                     # the same schedule, not the same timing
 python -m tests.audit.run_seed DIRECTORY              # checks a kept record again
+python -m tests.audit.planted_bugs                    # each planted bug must be detected
 ```
 
 The first two need SeaweedFS's `weed` on `PATH`.
 
 ## Design
 
-The recorder (`recorder.py`, `faults.py`, `damage.py`, `operations.py`, `clients.py`) writes a history:
+The recorder (`recording.py`, `recorder.py`, `clients.py` and the fault modules) writes a history:
 each request with its start, end and reply, each restore and step of each worker, each fault and each exit. The
-checker (`checker.py`) reads only that history and the model. A new fault is one registered function,
+checker (`checker.py`, `process_checks.py`) reads only that history and the model. A new fault is one registered function,
 and a new promise is one registered generator. A test fails if a check has no doctored history that
 it rejects.
 
 The job has 3 to 5 ranks with 0.3 to 4 MB of state each, some of it 70 or 90% frozen, 9 skewed JSONL
 shards, two epochs, and 0 to 250 kB of output per rank and step. Its float32 terms span 2^20, so a
 sum depends on their order. About half of the schedules use `stepmark run`; the others use five
-`stepmark node` launchers. A schedule has 2 to 4 episodes of up to 6 overlapping faults, then faults
+`stepmark node` launchers. A schedule has 2 to 6 episodes of up to 6 overlapping faults, then faults
 around the final checkpoint.
 
 - **A deterministic job hides a fencing bug,** because an old generation computes the same bits. So
@@ -36,6 +37,19 @@ around the final checkpoint.
   ranks in one process with no Stepmark and no Gloo. Digests cover the parameters and Adam's state.
 - **`rollback` and a new job from an archive are rewinds:** the only points where commits may go back.
   `timeline.py` cuts the history there, and the job must resume at exactly the named step.
+- **A correct result does not show that a fast path ran.** So the history also holds the
+  output of probes (`probes.py`), which wrap five methods in agents, workers and coordinators and
+  change no result. `coverage.py` counts each path, and the summary prints the counts.
+- **In 30% of the schedules one rank has 19 to 24 MB,** and each step waits 90 ms before it writes.
+  That enables the background copy and streamed repairs. In two thirds of them, 20 or 40% of that
+  rank's steps negate part of an array during the wait and undo it afterwards. The model is unchanged,
+  so a snapshot that holds the early write differs from it.
+- **A third of the schedules with five launchers have a rank that is 1.6 times as slow,** and use three
+  copies, so that a part can avoid its machine.
+- **Each step waits in three ways:** in its own code, inside `threading`, and with a module-level
+  counter raised. The job logs the stack of each interrupt, and the counter at each call.
+- **The network has attributes that no `state_dict` holds,** and they change its loss. Most DDP jobs read
+  an `IterableDataset` that draws each record from `random`, from which the steps draw too.
 - **The job must outlast the schedule.** Past a step limit that the recorder moves, every step also
   sleeps, and the last step waits. Each core runs one schedule or more and stays saturated. This is a
   control-plane test, and gives no lost-time figure.
@@ -57,14 +71,23 @@ around the final checkpoint.
 | `stop`, `checkpoint`, `drain` and `pin` complete | `commands_complete`, exit codes in `unattended` |
 | An export holds one step, equal to the reference; a manifest exists only on success | `exports_match_model`, `fencing` |
 | An archive or a `rollback` resumes at its step, with the same final bits | `rewinds_exact`, `imports_monotonic`, `final_result` |
-| TLS, S3, deltas, pacing, preloading and PyTorch change no result | All checks, on the schedules that use them |
+| `generation` never decreases | `generations_monotonic` |
+| Redundancy is never lowered to finish (5) | `parity_kept` |
+| `output` of all ranks ends at one step | `all_output_consistent` |
+| A write during the background copy aborts the attempt | `void_snapshots_aborted`, `states_match_model`, `restores_whole` |
+| `Rollback` interrupts no library and no half-filled cache | `interrupts_safe` |
+| Without a checkpoint all workers restart; all processes hash strings alike | `processes_alike` |
+| `stop`, `drain` and SIGTERM repeat no step | `planned_stops_exact`, where no other fault struck and no timeout expired |
+| A wrong token, a forwarded connection and other arguments are refused; a lost part stops the job, which never goes back by itself | `refusals_hold`, `restores_newest` |
+| A blocked reused worker restarts; the restart limit and a machine paused past the end give exit code 1, and Ctrl-C 130 | `unattended` |
+| TLS, S3, deltas, pacing, preloading, placement, module attributes and PyTorch change no result | All checks, on the schedules that use them |
 | A hung or stopped worker is replaced; the job ends with no operator; no process is left | `unattended` |
 
 Not audited here: network partitions and packet loss, power loss (SIGKILL keeps the page cache), full
-or slow disks, failure-domain labels, refusal of changed settings, the replay check's detection, that
-`stop` and `drain` repeat no step, SIGTERM to one machine, datasets other than JSONL, and large
-clusters. `rollback` waits for the other faults of its episode. On many machines, faults strike at the
-end of the job only with `--keep-serving`.
+or slow disks, failure-domain labels, fingerprints other than `args`, the replay check's detection, the
+loss of a quorum, SIGTERM to every process at once, straggler timeouts, datasets other than JSONL, and
+large clusters. `rollback`, the refusals and SIGTERM to one machine wait for the other faults of their
+episode. On many machines, kills strike at the end of the job only with `--keep-serving`.
 
 ## Results of the first audit
 
@@ -165,3 +188,62 @@ coordinators stay for 4 s after a stop, and 4 of 4 directed schedules pass.
 - The first periods between rewinds left out the import, which hid the alternating status from the checks.
 - A recorded rollback put the suite's audit tests over their time budget, so a doctored history stands
   in for it there. Only `python -m tests.audit` runs rewinds, S3 and PyTorch.
+
+## Results of the third audit
+
+It added the fast paths, safe interrupts, planned stops and refusals. All figures are measured, with 6 to
+14 runnable threads for each core. Seeds name other schedules than before.
+
+| Source | Seeds | Schedules | Violations | Errors of the audit |
+|---|---|---|---|---|
+| During the last fixes | 40,000 to 40,109 | 110 | 1: seed 40066 | 2 |
+| `4af982e` | 41,000 to 41,239 | 240 | 0 | 27, which pass when their records are checked again |
+| `890eddf` | 42,000 to 42,199 | The first 199 to end | 2: seeds 42018 and 42097 | 1 |
+
+The 240 schedules checked 107,182 steps, 5,626 restores, 3,316 commits, 87,062 status replies, 6,066 reads of
+output, 4,551 reads of saved state and 112 exports, through 2,704 faults and commands.
+
+| Path | Times that it ran in the 240 |
+|---|---|
+| Background copy: completed; voided by a write, and not committed | 435; 36 |
+| A checkpoint that was read had avoided the slow machine | 100 |
+| Before the election: an upload cancelled; a download started | 547; 289 |
+| A repair or import of 16 MiB or more; parity received in the idle buffer | 108; 323 |
+| `Rollback` by an interrupt; by a `Worker` call | 298; 2,485 |
+| `Rollback` before the loop of an S3 job | 123 |
+| The watchdog ended a blocked start | 14 |
+| A rank resumed with module attributes; with DDP on the exchange; with a loader that draws | 732; 379; 228 |
+| A stop or drain with no other fault, and no repeated step | 65 |
+| A machine paused until the end; it then exited with code 1 | 17; 9 (the others kept serving) |
+| Refused: a wrong token; a forwarded connection; other arguments; a destroyed part | 37; 10; 16; 14 |
+
+No schedule lost committed data, restored a wrong state or gave wrong bytes.
+
+| Bug | Found by | State |
+|---|---|---|
+| SIGTERM killed a worker before it had installed its handler. That counted as a failure to load the job, and with no spare and a slow import the job failed. | Seed 40066, then a directed schedule, now the fault `terminate_starting_worker` | Fixed in `a43e4b1`. The directed schedule fails before it and passes after. |
+| `drain` succeeded, but the machine never left. Its own coordinator was paused and missed the request, which is held only in memory, and then won the next election before the launcher had seen the result. | Seed 42097 | Open |
+| `export --join` had not ended after 100 s, while uploads to all five storage nodes timed out and another read took 66 s. Overload is the likely cause, but it is not proven. `Job.read` retries without a time limit for as long as the job commits. | Seed 42018 | Open |
+
+### Planted bugs
+
+`planted_bugs.py` has 13 changes of one line, each with a schedule and the check that must fail. All 13
+have been detected, but three passed at first:
+
+- A job that never drew from `random` had the same loader keys after a resume whether they were restored
+  or not. Its steps now draw.
+- Eight kills all missed the third of a step that is inside a library. The schedule now has ten kills and
+  shorter steps.
+- A copy of 24 MB often ended before the early write. The planted schedules now use 80 MB. Detection still
+  depends on timing: only 8% of the background copies above met a write.
+
+### Mistakes in the third audit
+
+- The first version converted the event logs' Unix times with one offset. The machine's clock stepped
+  forward several times, by 129 s in all, and 25 schedules showed commits before their steps. A probe now times
+  the events on the monotonic clock.
+- `planned_stops_exact` blamed a drain for the steps that the next fault repeated (seeds 41163, 41177 and
+  41219). It now covers only the generations that ended during the drain.
+- `kill_during_startup` killed a spare and waited for a new generation (seeds 40000 and 40018).
+- A `stop` timed out at the held last step and took effect in a later episode (seed 42029). The recorder now
+  ends such a request with a new launch.
