@@ -198,7 +198,7 @@ It added the fast paths, safe interrupts, planned stops and refusals. All figure
 |---|---|---|---|---|
 | During the last fixes | 40,000 to 40,109 | 110 | 1: seed 40066 | 2 |
 | `4af982e` | 41,000 to 41,239 | 240 | 0 | 27, which pass when their records are checked again |
-| `890eddf` | 42,000 to 42,199 | The first 199 to end | 2: seeds 42018 and 42097 | 1 |
+| `890eddf` | 42,000 to 42,199 | 200 | 2: seeds 42018 and 42097 | 2 |
 
 The 240 schedules checked 107,182 steps, 5,626 restores, 3,316 commits, 87,062 status replies, 6,066 reads of
 output, 4,551 reads of saved state and 112 exports, through 2,704 faults and commands.
@@ -245,5 +245,5 @@ have been detected, but three passed at first:
 - `planned_stops_exact` blamed a drain for the steps that the next fault repeated (seeds 41163, 41177 and
   41219). It now covers only the generations that ended during the drain.
 - `kill_during_startup` killed a spare and waited for a new generation (seeds 40000 and 40018).
-- A `stop` timed out at the held last step and took effect in a later episode (seed 42029). The recorder now
+- A `stop` timed out at the held last step and took effect in a later episode (seeds 42029 and 42144). The recorder now
   ends such a request with a new launch.
