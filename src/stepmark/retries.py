@@ -41,7 +41,7 @@ def call_with_retries(
                 raise
             message = f"{description}: {error!r}"
             delay = next(delays, None)
-            if delay is not None:
+            if delay is not None and not cancelled.is_set():
                 logger.warning("%s; retrying in %s s", message, delay)
             if delay is None or cancelled.wait(delay):
                 # Not a StepmarkError: a restart of the worker can outlast the outage.

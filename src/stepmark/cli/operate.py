@@ -1,5 +1,6 @@
 """The commands that change a job."""
 
+import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -20,6 +21,8 @@ from stepmark.quorum.record import Record
 from stepmark.reader.job import Job
 
 POLL_SECONDS = 0.1
+LAUNCHER_POLL_SECONDS = 5.0
+"""A launcher sees a new status within this time, even if a coordinator is silent."""
 FAILOVER_SECONDS = 30.0
 Timeout = Annotated[float, create_positive_option("Seconds to wait for the result.")]
 Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
@@ -67,17 +70,23 @@ def drain_machine(
             f"{machine!r} must name one live machine of: {join_names(matches or machines)}"
         )
     command = Command("drain", machine=matches[0])
-    is_seen = False
+    has_agents = "agent" in _list_roles(status, command.machine)
+    is_seen, drained_time = False, math.inf
 
     def is_drained(status: JobStatus) -> bool:
-        nonlocal is_seen
-        is_seen = is_seen or command.machine in status.draining
-        has_left = is_seen and all(node.machine != command.machine for node in status.nodes)
-        return (
-            command.machine in status.drained
-            or (has_left and status.is_leader)
-            or _has_ended(status)
-        )
+        """A coordinator that missed the request may take over, so wait for the launcher to act."""
+        nonlocal is_seen, drained_time
+        is_seen = is_seen or command.machine in (*status.draining, *status.drained)
+        roles = _list_roles(status, command.machine)
+        if command.machine not in status.drained:
+            return (is_seen and not roles and status.is_leader) or _has_ended(status)
+        drained_time = min(drained_time, time.monotonic())
+        if job.local_dir or _has_ended(status):
+            return True
+        # With --keep-serving, the launcher ends only the agents.
+        if has_agents:
+            return "agent" not in roles
+        return time.monotonic() - drained_time >= LAUNCHER_POLL_SECONDS
 
     check_can_drain(status, command.machine)
     status = _repeat_until(job, command, timeout, is_drained)
@@ -124,6 +133,10 @@ def check_can_drain(status: JobStatus, machine: str) -> None:
                 f"without {machine}, {remaining[role]} {role} nodes remain and the job needs "
                 f"{required[role]}; add a spare first, or use `stepmark stop`"
             )
+
+
+def _list_roles(status: JobStatus, machine: str) -> set[str]:
+    return {node.role for node in status.nodes if node.machine == machine}
 
 
 def _has_ended(status: JobStatus) -> bool:

@@ -26,6 +26,8 @@ from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
 READ_TIMEOUT_SECONDS = 10.0
+MAX_LATE_READ_FAILURES = 5
+"""After the timeout, a read is retried this often while the job keeps committing."""
 WRITE_BACK_TIMEOUT_SECONDS = 2.0
 LAUNCH_TIMEOUT_SECONDS = 2.0
 """The wait for the files of a run command that was started just before this process."""
@@ -152,13 +154,18 @@ class Job:
     def read(self, read_view: Callable[[CommittedView], ResultT]) -> ResultT:
         """Call read_view, again with a newer record if the job has meanwhile retired an object."""
         deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        late_failure_count = 0
         while True:
             view = self.get_view()
             try:
                 return read_view(view)
             except (CorruptionError, TransferError) as error:
+                late_failure_count += time.monotonic() > deadline
                 if self._has_newer_record(view):
-                    continue
+                    if late_failure_count < MAX_LATE_READ_FAILURES:
+                        continue
+                    message = f"reading failed {late_failure_count} more times: {error}"
+                    raise StepmarkError(f"after {READ_TIMEOUT_SECONDS:g} s, {message}") from error
                 if isinstance(error, CorruptionError):
                     raise
                 if time.monotonic() > deadline:

@@ -1,10 +1,11 @@
+import math
 from types import SimpleNamespace
 
 import pytest
 
 from stepmark.cli import operate
 from stepmark.errors import StepmarkError
-from stepmark.protocol.control import Command, JobStatus
+from stepmark.protocol.control import Command, JobStatus, NodeStatus
 
 SILENCE = StepmarkError("no coordinator answers")
 
@@ -34,3 +35,31 @@ def test_long_silence_says_that_the_command_was_delivered(monkeypatch):
 def test_unreachable_job_is_reported_at_once():
     with pytest.raises(StepmarkError, match=r"^no coordinator answers"):
         request_stop(SILENCE)
+
+
+def create_status(roles, **fields):
+    nodes = [NodeStatus(role, role, "a", 1, "", ("a", 1)) for role in roles]
+    nodes += [
+        NodeStatus(role, role, "b", 1, "", ("b", 1))
+        for role in ("agent", "coordinator", "storage", "storage")
+    ]
+    return JobStatus(state="running", workers=1, is_leader=True, nodes=tuple(nodes), **fields)
+
+
+@pytest.mark.parametrize(
+    ("roles", "last_status"),
+    [
+        (["agent", "storage"], create_status([])),
+        (["agent", "storage"], create_status(["storage"], drained=("a",))),
+        (["storage"], create_status([])),
+    ],
+)
+def test_drain_is_repeated_until_the_launcher_has_acted(monkeypatch, roles, last_status):
+    monkeypatch.setattr(operate, "LAUNCHER_POLL_SECONDS", math.inf)
+    drained, forgotten = create_status(roles, drained=("a",)), create_status(roles)
+    replies = [drained, forgotten, drained, last_status]
+    job = SimpleNamespace(
+        local_dir=None, get_leader_status=lambda: forgotten, get_status=lambda _: replies.pop(0)
+    )
+    operate.drain_machine.__wrapped__(job, "a")
+    assert not replies
