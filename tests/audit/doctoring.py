@@ -152,6 +152,18 @@ def repeat_step_after_stop(history):
     applies[-1]["step"] = restore["step"]
 
 
+def repeat_step_after_drain(history):
+    """The drain returns before the next generation starts, and no later fault explains that."""
+    repeat_step_after_stop(history)
+    history[-1]["name"] = "drain"
+
+
+def ignore_stop(history):
+    commit = select_logged(history, "commit")[-1]
+    error = "error: stop is pending after 60 s"
+    history += [commit, commit, {"kind": "stop", "time": commit["time"] + 1, "error": error}]
+
+
 def accept_wrong_token(history):
     history.append({"kind": "forbidden", "name": "status", "code": 0, "message": ""})
 
@@ -190,6 +202,8 @@ EXPECTED_CHECKS = {
     change_hash_seed: "processes_alike",
     reuse_process_without_checkpoint: "processes_alike",
     repeat_step_after_stop: "planned_stops_exact",
+    repeat_step_after_drain: "planned_stops_exact",
+    ignore_stop: "stops_not_ignored",
     accept_wrong_token: "refusals_hold",
     run_despite_refusal: "refusals_hold",
 }

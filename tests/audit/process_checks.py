@@ -1,5 +1,7 @@
 """More checks that checker.py runs: of interrupts, planned stops, refusals and placement."""
 
+import math
+import re
 from collections import defaultdict
 
 import xxhash
@@ -9,6 +11,7 @@ from tests.audit.registry import register_check, register_period_check
 from tests.audit.scenario import PARITY_COUNT
 from tests.audit.timeline import (
     find_start_steps,
+    list_disturbances,
     list_final_reads,
     list_undisturbed_stops,
     select_logged,
@@ -17,6 +20,8 @@ from tests.audit.timeline import (
 
 DRAINS = ("drain", "terminate_machine")
 FORWARD_PASS_MODULES = ("torch.nn.", "torch.utils._contextlib")
+MAX_COMMITS_DURING_STOP = 2
+"""An attempt that was in progress when `stop` arrived, and one that was already permitted."""
 
 
 @register_period_check
@@ -108,16 +113,35 @@ def check_planned_stops_exact(scenario, history, model):
     for event in select_events(history, "apply"):
         applies[event["generation"]].append(event)
     for fault in list_undisturbed_stops(history):
-        # After a drain the job runs on, so the next fault may end its newest generation.
-        started = [e for e in select_logged(history, "generation") if e["time"] < fault["time"]]
-        newest = max((event["generation"] for event in started), default=0)
         for generation, events in applies.items():
-            if fault["name"] in DRAINS and generation >= newest:
-                continue
             next_step = next((s for g, s in start_steps.items() if g > generation), None)
             is_during_fault = fault["start"] < events[-1]["time"] < fault["time"]
             if is_during_fault and next_step is not None and events[-1]["step"] >= next_step:
+                if fault["name"] in DRAINS and is_disturbed_after(history, fault, generation):
+                    continue
                 yield f"step {events[-1]['step']} was repeated from {next_step} after {fault}"
+
+
+def is_disturbed_after(history, drain, generation):
+    """Whether a disturbance began after drain and before the successor of generation."""
+    successors = [e for e in select_logged(history, "generation") if e["generation"] > generation]
+    end_time = min((event["time"] for event in successors), default=math.inf)
+    return any(
+        drain["time"] <= event.get("start", event["time"]) < end_time
+        for event in list_disturbances(history)
+    )
+
+
+@register_check
+def check_stops_not_ignored(scenario, history, model):
+    """commands_complete excuses a timeout at the held last step, even if the job ran on to it."""
+    commit_times = [event["time"] for event in select_logged(history, "commit")]
+    for event in select_events(history, "stop"):
+        if timeout := re.search(r"is pending after (\d+) s", event["error"] or ""):
+            latest_send_time = event["time"] - int(timeout[1])
+            commit_count = sum(latest_send_time < time < event["time"] for time in commit_times)
+            if commit_count > MAX_COMMITS_DURING_STOP:
+                yield f"{commit_count} checkpoints were committed during {event}"
 
 
 @register_check

@@ -51,8 +51,8 @@ def select_logged(history, name):
     return [event for event in select_events(history, "logged") if event["event"] == name]
 
 
-def list_undisturbed_stops(history):
-    """Return the stops and drains during which no other fault struck and no timeout expired."""
+def list_disturbances(history):
+    """Return the faults and expired timeouts, each of which may repeat steps."""
     faults = select_events(history, "fault")
     disturbances = [f for f in faults if f["name"] not in READ_ONLY_FAULTS]
     disturbances += select_events(history, "user_fault")
@@ -61,9 +61,15 @@ def list_undisturbed_stops(history):
         for event in select_logged(history, "failure")
         if event["detection_seconds"] > SILENCE_SECONDS
     ]
+    return disturbances
+
+
+def list_undisturbed_stops(history):
+    """Return the stops and drains during which no other fault struck and no timeout expired."""
+    disturbances = list_disturbances(history)
     return [
         fault
-        for fault in faults
+        for fault in select_events(history, "fault")
         if fault["name"] in PLANNED_STOPS
         and fault["target"] is not None
         and not any(
