@@ -3,13 +3,13 @@
 import os
 import signal
 import threading
+import time
 from pathlib import Path
 
 import numpy as np
 import xxhash
 
 import stepmark
-from stepmark.parts import shared_buffer
 from stepmark.worker import background_copy
 
 STEP_COUNT = 14
@@ -40,9 +40,10 @@ def train(worker):
     dataset = stepmark.GeneratedDataset(lambda ids: ids, shard_sizes=[STEP_COUNT])
     batches = worker.steps(state, stepmark.Loader(dataset, 1, seed=0))
     snapshots = worker._loop.snapshots
-    with shared_buffer._PREFAULT_LOCK:  # Only a copy into mapped pages is deferred.
-        for buffer in worker._session.resources.buffers:
-            buffer.prefault(state["weights"].nbytes + (1 << 20))
+    # Only a copy into mapped pages is deferred, and the worker maps them in a background thread.
+    buffers = worker._session.resources.buffers
+    while any(buffer.prefaulted_size <= state["weights"].nbytes for buffer in buffers):
+        time.sleep(0.01)
     for batch in batches:
         is_early = batch.step >= EARLY_WRITE_STEP and snapshots.copier._copy_task
         if is_early and not (directory / "written").exists():
