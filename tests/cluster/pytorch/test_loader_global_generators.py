@@ -14,6 +14,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 from stepmark.data.source import InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
 from stepmark.state import restore_state  # noqa: E402
+from tests.cluster.pytorch.resumable_index import ResumableIndex  # noqa: E402
 from tests.unit.state.helpers import take_snapshot  # noqa: E402
 
 
@@ -30,22 +31,8 @@ class ShuffledStream(data.IterableDataset):
         return records
 
 
-class ResumableStream(ShuffledStream):
-    index = 0
-
-    def skip_records(self, records):
-        while self.index < len(records):
-            self.index += 1
-            yield records[self.index - 1]
-
-    def set_epoch(self, epoch):
-        self.index = 0
-
-    def state_dict(self):
-        return {"index": self.index}
-
-    def load_state_dict(self, state):
-        self.index = state["index"]
+class ResumableStream(ResumableIndex, ShuffledStream):
+    pass
 
 
 class OrderedStream(ResumableStream):

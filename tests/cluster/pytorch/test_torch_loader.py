@@ -13,30 +13,18 @@ from stepmark import DataError, UsageError  # noqa: E402
 from stepmark.data.source import InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
 from stepmark.state import Origins, capture_state, restore_state  # noqa: E402
+from tests.cluster.pytorch.resumable_index import ResumableIndex  # noqa: E402
 
 RECORDS = list(range(7))
 
 
-class Stream(data.IterableDataset):
+class Stream(ResumableIndex, data.IterableDataset):
     """Divides RECORDS between the loader's processes, and has no length."""
-
-    index = 0
 
     def __iter__(self):
         info = data.get_worker_info()
         share = RECORDS[info.id :: info.num_workers] if info else RECORDS
-        while self.index < len(share):
-            self.index += 1
-            yield share[self.index - 1]
-
-    def set_epoch(self, epoch):
-        self.index = 0
-
-    def state_dict(self):
-        return {"index": self.index}
-
-    def load_state_dict(self, state):
-        self.index = state["index"]
+        yield from self.skip_records(share)
 
 
 OPTIONS = {
