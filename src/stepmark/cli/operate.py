@@ -70,23 +70,22 @@ def drain_machine(
             f"{machine!r} must name one live machine of: {join_names(matches or machines)}"
         )
     command = Command("drain", machine=matches[0])
-    has_agents = "agent" in _list_roles(status, command.machine)
-    is_seen, drained_time = False, math.inf
+    is_seen, drained_time, drained_pids = False, math.inf, set[int]()
 
     def is_drained(status: JobStatus) -> bool:
         """A coordinator that missed the request may take over, so wait for the launcher to act."""
-        nonlocal is_seen, drained_time
-        is_seen = is_seen or command.machine in (*status.draining, *status.drained)
-        roles = _list_roles(status, command.machine)
-        if command.machine not in status.drained:
-            return (is_seen and not roles and status.is_leader) or _has_ended(status)
-        drained_time = min(drained_time, time.monotonic())
-        if job.local_dir or _has_ended(status):
+        nonlocal is_seen, drained_time, drained_pids
+        pids = {node.pid for node in status.nodes if node.machine == command.machine}
+        is_relaunched = bool(drained_pids) and drained_pids.isdisjoint(pids)
+        if _has_ended(status) or (status.is_leader and (is_relaunched or (is_seen and not pids))):
             return True
-        # With --keep-serving, the launcher ends only the agents.
-        if has_agents:
-            return "agent" not in roles
-        return time.monotonic() - drained_time >= LAUNCHER_POLL_SECONDS
+        is_seen = is_seen or command.machine in (*status.draining, *status.drained)
+        if command.machine not in status.drained:
+            drained_time = math.inf
+            return False
+        drained_time, drained_pids = min(drained_time, time.monotonic()), pids
+        # The nodes stay in a local run, and with --keep-serving.
+        return bool(job.local_dir) or time.monotonic() - drained_time >= LAUNCHER_POLL_SECONDS
 
     check_can_drain(status, command.machine)
     status = _repeat_until(job, command, timeout, is_drained)
@@ -133,10 +132,6 @@ def check_can_drain(status: JobStatus, machine: str) -> None:
                 f"without {machine}, {remaining[role]} {role} nodes remain and the job needs "
                 f"{required[role]}; add a spare first, or use `stepmark stop`"
             )
-
-
-def _list_roles(status: JobStatus, machine: str) -> set[str]:
-    return {node.role for node in status.nodes if node.machine == machine}
 
 
 def _has_ended(status: JobStatus) -> bool:

@@ -27,7 +27,7 @@ from stepmark.transport.sockets import Address
 
 READ_TIMEOUT_SECONDS = 10.0
 MAX_LATE_READ_FAILURES = 5
-"""After the timeout, a read is retried this often while the job keeps committing."""
+"""After the timeout, this many failures end a read even if the job keeps committing."""
 WRITE_BACK_TIMEOUT_SECONDS = 2.0
 LAUNCH_TIMEOUT_SECONDS = 2.0
 """The wait for the files of a run command that was started just before this process."""

@@ -1,4 +1,3 @@
-import math
 from types import SimpleNamespace
 
 import pytest
@@ -37,8 +36,8 @@ def test_unreachable_job_is_reported_at_once():
         request_stop(SILENCE)
 
 
-def create_status(roles, **fields):
-    nodes = [NodeStatus(role, role, "a", 1, "", ("a", 1)) for role in roles]
+def create_status(pids, **fields):
+    nodes = [NodeStatus("storage", "storage", "a", pid, "", ("a", 1)) for pid in pids]
     nodes += [
         NodeStatus(role, role, "b", 1, "", ("b", 1))
         for role in ("agent", "coordinator", "storage", "storage")
@@ -47,17 +46,16 @@ def create_status(roles, **fields):
 
 
 @pytest.mark.parametrize(
-    ("roles", "last_status"),
-    [
-        (["agent", "storage"], create_status([])),
-        (["agent", "storage"], create_status(["storage"], drained=("a",))),
-        (["storage"], create_status([])),
-    ],
+    "last_status",
+    [create_status([]), create_status([8]), create_status([7], drained=("a",))],
+    ids=["exited", "relaunched", "keeps serving"],
 )
-def test_drain_is_repeated_until_the_launcher_has_acted(monkeypatch, roles, last_status):
-    monkeypatch.setattr(operate, "LAUNCHER_POLL_SECONDS", math.inf)
-    drained, forgotten = create_status(roles, drained=("a",)), create_status(roles)
-    replies = [drained, forgotten, drained, last_status]
+def test_drain_is_repeated_until_the_launcher_has_acted(monkeypatch, last_status):
+    drained, forgotten = create_status([7], drained=("a",)), create_status([7])
+    replies = [drained, forgotten, drained, drained, last_status]
+    reply_seconds = 0.6 * operate.LAUNCHER_POLL_SECONDS
+    clock = SimpleNamespace(monotonic=lambda: -reply_seconds * len(replies), sleep=lambda _: None)
+    monkeypatch.setattr(operate, "time", clock)
     job = SimpleNamespace(
         local_dir=None, get_leader_status=lambda: forgotten, get_status=lambda _: replies.pop(0)
     )
