@@ -78,6 +78,7 @@ around the final checkpoint.
 | `Rollback` interrupts no library and no half-filled cache | `interrupts_safe` |
 | Without a checkpoint all workers restart; all processes hash strings alike | `processes_alike` |
 | `stop`, `drain` and SIGTERM repeat no step | `planned_stops_exact`, where no other fault struck and no timeout expired |
+| A pending `stop` takes effect within two commits | `stops_not_ignored` |
 | A wrong token, a forwarded connection and other arguments are refused; a lost part stops the job, which never goes back by itself | `refusals_hold`, `restores_newest` |
 | A blocked reused worker restarts; the restart limit and a machine paused past the end give exit code 1, and Ctrl-C 130 | `unattended` |
 | TLS, S3, deltas, pacing, preloading, placement, module attributes and PyTorch change no result | All checks, on the schedules that use them |
@@ -199,6 +200,7 @@ It added the fast paths, safe interrupts, planned stops and refusals. All figure
 | During the last fixes | 40,000 to 40,109 | 110 | 1: seed 40066 | 2 |
 | `4af982e` | 41,000 to 41,239 | 240 | 0 | 27, which pass when their records are checked again |
 | `890eddf` | 42,000 to 42,199 | 200 | 2: seeds 42018 and 42097 | 2 |
+| `e7c7e31` | 43,000 to 43,199 | 200 | 0 | 0 |
 
 The 240 schedules checked 107,182 steps, 5,626 restores, 3,316 commits, 87,062 status replies, 6,066 reads of
 output, 4,551 reads of saved state and 112 exports, through 2,704 faults and commands.
@@ -222,8 +224,8 @@ No schedule lost committed data, restored a wrong state or gave wrong bytes.
 | Bug | Found by | State |
 |---|---|---|
 | SIGTERM killed a worker before it had installed its handler. That counted as a failure to load the job, and with no spare and a slow import the job failed. | Seed 40066, then a directed schedule, now the fault `terminate_starting_worker` | Fixed in `a43e4b1`. The directed schedule fails before it and passes after. |
-| `drain` succeeded, but the machine never left. Its own coordinator was paused and missed the request, which is held only in memory, and then won the next election before the launcher had seen the result. | Seed 42097 | Open |
-| `export --join` had not ended after 100 s, while uploads to all five storage nodes timed out and another read took 66 s. Overload is the likely cause, but it is not proven. `Job.read` retries without a time limit for as long as the job commits. | Seed 42018 | Open |
+| `drain` succeeded, but the machine never left. Its own coordinator was paused and missed the request, which is held only in memory, and then won the next election before the launcher had seen the result. | Seed 42097 | Fixed in `d2a673b`: the command repeats the request until the machine has left, or has been drained for 5 s without a break. The first fix took an absent agent for proof, which a second reading refuted. |
+| `export --join` had not ended after 100 s, while uploads to all five storage nodes timed out and another read took 66 s. Overload is the likely cause, but it is not proven. `Job.read` retries without a time limit for as long as the job commits. | Seed 42018 | Since `e7c7e31` a read ends with the cause after five failures past its timeout. That overload caused this case stays unproven. |
 
 ### Planted bugs
 
@@ -243,7 +245,22 @@ have been detected, but three passed at first:
   forward several times, by 129 s in all, and 25 schedules showed commits before their steps. A probe now times
   the events on the monotonic clock.
 - `planned_stops_exact` blamed a drain for the steps that the next fault repeated (seeds 41163, 41177 and
-  41219). It now covers only the generations that ended during the drain.
+  41219). The first correction never judged a drain's newest generation; since `bbd4f95` that one is
+  excused only if another fault began after the drain.
 - `kill_during_startup` killed a spare and waited for a new generation (seeds 40000 and 40018).
 - A `stop` timed out at the held last step and took effect in a later episode (seeds 42029 and 42144). The recorder now
-  ends such a request with a new launch.
+  ends such a request with a new launch. That hid a delayed stop, so `stops_not_ignored` was added.
+
+## On real machines
+
+`e7c7e31` ran 110 steps of 16 workers with 320 to 480 MB each, and 4 spares, on 20 two-core VMs. A client on another
+machine recorded `status` and `output` throughout. The faults were four partitions (a worker, the leader, one in one
+direction only, and an even split), two power losses on all machines and one on three, and two destroyed machines.
+The one-way partition hit no running rank, and only aborted a checkpoint.
+
+- The output equalled the model, and `verify` read all 48 objects with a redundancy of 2.
+- The committed step never went back in 435 status replies, and all 54 reads of output were prefixes of the result.
+- In each of 8 generations all surviving logs show one start step, and none was older than a commit that the client
+  had asked about 11 s or more earlier.
+
+Only the `drain` command changed in the source afterwards.

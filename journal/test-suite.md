@@ -5,8 +5,11 @@ with every check and every fault test's limits, timing, workload and seed unchan
 
 All figures are measured on 2 of the 32 vCPUs of an AMD EPYC VM, with `taskset`, from a frozen copy.
 Other work kept the remaining vCPUs busy, and that slows these two: one import took 118 ms of CPU time
-at best and 156 ms in the median. Only two runs made at the same time can be compared. The suite has
-not been timed on an idle machine, and each configuration ran once, not three times.
+at best and 156 ms in the median. Only two runs made at the same time can be compared. Each
+configuration ran once, not three times.
+
+On a separate machine, with only benchmarks on its other cores, `4aa44ca` took 7:55 for 1,093 tests. One failed,
+because a cancelled read of an earlier test logged a retry; a cancelled read no longer does.
 
 ## Runs
 
