@@ -201,6 +201,9 @@ It added the fast paths, safe interrupts, planned stops and refusals. All figure
 | `4af982e` | 41,000 to 41,239 | 240 | 0 | 27, which pass when their records are checked again |
 | `890eddf` | 42,000 to 42,199 | 200 | 2: seeds 42018 and 42097 | 2 |
 | `e7c7e31` | 43,000 to 43,199 | 200 | 0 | 0 |
+| `d2a673b`, with the tightened checks | 44,000 to 44,199 | 200 | 0 | 0 |
+
+On `d2a673b`, simulator seeds 50,000 to 59,999 pass too.
 
 The 240 schedules checked 107,182 steps, 5,626 restores, 3,316 commits, 87,062 status replies, 6,066 reads of
 output, 4,551 reads of saved state and 112 exports, through 2,704 faults and commands.
