@@ -49,10 +49,10 @@ def write_logs(directory, fault_step=None, drift=0.0, spec=SPEC, has_one_host=Fa
     events.append(create_commit(now + LATENCY, generation, step) | {"held": True})
     entries += [Copy(rank, PAUSE / 2) for rank in range(WORLD_SIZE)]
     for rank in range(WORLD_SIZE):
-        (directory / f"node{rank}").mkdir()
+        (directory / f"host{rank}").mkdir()
         lines = msgspec.json.Encoder().encode_lines([e for e in entries if e.rank == rank])
-        (directory / f"node{rank}" / "timing-host-1.jsonl").write_bytes(lines)
-    (directory / "node0" / "events.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in events))
+        (directory / f"host{rank}" / "timing-host-1.jsonl").write_bytes(lines)
+    (directory / "host0" / "events.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in events))
     return faults
 
 
@@ -110,7 +110,7 @@ def test_drift_widens_the_raw_interval_and_not_the_corrected_one(tmp_path):
 
 def test_a_checkpoint_that_fills_its_interval_still_counts(tmp_path):
     write_logs(tmp_path)
-    path = tmp_path / "node0" / "events.jsonl"
+    path = tmp_path / "host0" / "events.jsonl"
     events = [json.loads(line) for line in path.read_text().splitlines()]
     events[5]["time"] += 7
     path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
@@ -121,10 +121,10 @@ def test_a_checkpoint_that_fills_its_interval_still_counts(tmp_path):
 
 def test_missing_truncated_and_copied_files_change_no_figure(tmp_path):
     faults = write_logs(tmp_path, fault_step=43)
-    (tmp_path / "node2" / "timing-host-1.jsonl").unlink()
-    truncated = tmp_path / "node1" / "timing-host-1.jsonl"
+    (tmp_path / "host2" / "timing-host-1.jsonl").unlink()
+    truncated = tmp_path / "host1" / "timing-host-1.jsonl"
     truncated.write_bytes(truncated.read_bytes()[:5003])
-    (tmp_path / "events.jsonl").write_bytes((tmp_path / "node0" / "events.jsonl").read_bytes())
+    (tmp_path / "events.jsonl").write_bytes((tmp_path / "host0" / "events.jsonl").read_bytes())
     report = summarize(tmp_path, faults)
     assert (report["ranks_observed"], report["commits"]) == (2, 12)
     assert report["checkpoint_cost"]["raw"]["seconds"] == pytest.approx(COST)
