@@ -22,7 +22,7 @@ from stepmark.state.digests import compute_state_digests
 from stepmark.state.foreign import get_fields
 from stepmark.state.format import Composite, Value
 from stepmark.state.graph import Graph
-from stepmark.state.paths import index_paths
+from stepmark.state.paths import index_paths, list_child_prefixes
 from stepmark.state.variables import Variable, group_by_object, is_live, read_variables
 
 _ARRAY_KINDS = ("ndarray", "tensor")
@@ -130,9 +130,7 @@ class ConstantTracker:
             names = [n for n in initial.variables if n in variables and variables[n].cls is cls]
             followers = [name for name in names if variables[name].identity != identity]
             readers = [name for name in names if name not in followers]
-            is_read = bool(readers) or path.startswith(
-                tuple(parent + separator for parent in constant_paths for separator in "/[")
-            )
+            is_read = bool(readers) or path.startswith(list_child_prefixes(constant_paths))
             is_followed = bool(followers)
             if initial.has_other_references:
                 own_count = self._count_own_references(identity) + 1

@@ -11,7 +11,7 @@ from stepmark.state.containers import CUSTOM_FACTORY
 from stepmark.state.foreign import FOREIGN_KINDS
 from stepmark.state.format import Composite, Node, Structure, Value
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
-from stepmark.state.paths import index_paths
+from stepmark.state.paths import get_first_paths, index_paths, list_child_prefixes
 from stepmark.state.settings import read_scalars
 
 
@@ -48,8 +48,7 @@ class Origins:
     def __init__(self, state: object, program: str = "") -> None:
         target = Target(state)
         self.program = program
-        first_paths = {index: path for path, index in reversed(target.paths.items())}
-        self.scalars = read_scalars(target.graph.nodes, first_paths)
+        self.scalars = read_scalars(target.graph.nodes, get_first_paths(target.paths))
         self._entries: dict[int, tuple[str, Callable[[], object]]] = {}
         self._signatures: dict[str, tuple[int, object]] = {}
         self._foreign_objects: dict[int, tuple[str, object]] = {}
@@ -125,7 +124,7 @@ def match_target(structure: Structure, target: Target) -> dict[int, int]:
 def _find_constants(structure: Structure, target: Target) -> set[int]:
     """Return the target nodes at or below a constant path that are no longer in the state."""
     constant_paths = set(structure.constant_paths)
-    prefixes = tuple(path + separator for path in constant_paths for separator in "/[")
+    prefixes = list_child_prefixes(constant_paths)
     return {
         index
         for path, index in target.paths.items()

@@ -1,7 +1,7 @@
 """Key paths such as `model/layers[0]/weight`. Distinct locations have distinct paths."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from stepmark.state.format import Array, Composite, Node, Scalar, Value
@@ -54,6 +54,16 @@ def _decode_key(nodes: list[Node], key: Value) -> Any:
         return tuple(_decode_key(nodes, item) for item in node.items)
     # Keys that hash by identity have no name other than their node.
     return node.kind, key[0]
+
+
+def get_first_paths(paths: dict[str, int]) -> dict[int, str]:
+    """Invert a result of `index_paths`. A node with several key paths gets its first."""
+    return {index: path for path, index in reversed(paths.items())}
+
+
+def list_child_prefixes(paths: Iterable[str]) -> tuple[str, ...]:
+    """Return what every key path below one of `paths` starts with."""
+    return tuple(path + separator for path in paths for separator in "/[")
 
 
 def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -> dict[str, int]:

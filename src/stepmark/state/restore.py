@@ -17,7 +17,7 @@ from stepmark.state.generators import GENERATORS, build_generator, set_global_st
 from stepmark.state.graph import STATE_DICT_KINDS
 from stepmark.state.memory import get_buffer_address
 from stepmark.state.origins import Origins, Target, match_target
-from stepmark.state.paths import index_paths
+from stepmark.state.paths import get_first_paths, index_paths
 from stepmark.state.regions import ArrayRestorer
 from stepmark.state.scalars import decode_scalar
 from stepmark.state.settings import merge_settings
@@ -147,8 +147,7 @@ class _Builder:
     @functools.cached_property
     def _paths(self) -> dict[int, str]:
         """The first key path of each node."""
-        paths = index_paths(self._structure.nodes, self._structure.state)
-        return {index: path for path, index in reversed(paths.items())}
+        return get_first_paths(index_paths(self._structure.nodes, self._structure.state))
 
     def get_object(self, value: Value) -> Any:
         return self._objects[value[0]] if isinstance(value, tuple) else value

@@ -49,8 +49,9 @@ class BackgroundCopier:
         self.end_step()
         self._step_ended.clear()
         self._direct_count -= 1
-        large = _list_large_copies(capture, get_buffer_address(buffer))
-        if is_held or not self._is_enabled or self._direct_count >= 0 or not _is_worthwhile(large):
+        may_defer = self._is_enabled and not is_held and self._direct_count < 0
+        large = _list_large_copies(capture, get_buffer_address(buffer)) if may_defer else {}
+        if not _is_worthwhile(large):
             capture.write_into(buffer, self._thread_count)
             return
         stable_indexes = (self._stable_indexes or set()) - self._written_indexes
