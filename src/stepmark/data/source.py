@@ -16,6 +16,10 @@ class InputContext:
         cache_directory: Machine-local, survives restarts, and may be shared by several ranks.
         all_gather: A collective: every rank must call it the same number of times.
         report_progress: Takes (label, done, total), which estimate the work of all ranks.
+        reference_batches: compute_batch_digest of the batches that followed the checkpoint when
+            they first ran. Empty if none are known, or if the user has accepted other input.
+        is_input_changed: The user has accepted input that differs from the checkpoint's, so
+            digests in the cursor may no longer apply.
     """
 
     rank: int
@@ -23,6 +27,8 @@ class InputContext:
     cache_directory: Path
     all_gather: Callable[[bytes], list[bytes]]
     report_progress: Callable[[str, int, int], None]
+    reference_batches: tuple[int, ...] = ()
+    is_input_changed: bool = False
 
 
 class BatchSource(Protocol[BatchT]):

@@ -1,0 +1,23 @@
+"""Linux system calls that `os` lacks in a Python that was built against an old C library."""
+
+import ctypes
+import os
+
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_SYS_PIDFD_OPEN = 434  # The same on every architecture. glibc has a wrapper only from 2.36.
+
+
+def create_memory_file(name: str) -> int:
+    """Return the descriptor of a new anonymous file, as os.memfd_create does."""
+    return _check_result(_LIBC.memfd_create(name.encode(), 1))  # MFD_CLOEXEC
+
+
+def open_pidfd(pid: int) -> int:
+    """Return a descriptor that is readable once the process has exited, as os.pidfd_open does."""
+    return _check_result(_LIBC.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def _check_result(result: int) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
