@@ -16,6 +16,7 @@ from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import PERMANENT_FAILURE_EXIT_CODE
 from stepmark.protocol.config import NodeConfig, Role
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
+from stepmark.protocol.system_calls import open_pidfd
 from stepmark.transport.sockets import send_message
 
 EXIT_TIMEOUT_SECONDS = 6.0
@@ -99,7 +100,7 @@ class Supervisor:
                 process_group=0,
             )
         slot.start_time = slot.running_time = time.monotonic()
-        slot.exit_descriptor = os.pidfd_open(slot.process.pid)
+        slot.exit_descriptor = open_pidfd(slot.process.pid)
         self._selector.register(slot.exit_descriptor, selectors.EVENT_READ, slot)
         with suppress(ConnectionError):
             send_message(slot.connection, config)
