@@ -9,7 +9,16 @@ from stepmark.errors import UsageError
 class Batch:
     """The records of one step. It is valid until the next batch is requested."""
 
-    __slots__ = ("__weakref__", "_epoch", "_ids", "_records", "_step", "_valid", "was_read")
+    __slots__ = (
+        "__weakref__",
+        "_digest",
+        "_epoch",
+        "_ids",
+        "_records",
+        "_step",
+        "_valid",
+        "was_read",
+    )
 
     def __init__(self, step: int, epoch: int, ids: IntArray, records: Any) -> None:
         self._step = step
@@ -17,6 +26,7 @@ class Batch:
         self._ids = ids
         self._records = records
         self._valid = True
+        self._digest: int | None = None
         self.was_read = False
 
     @property
