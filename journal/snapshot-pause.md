@@ -73,10 +73,32 @@ is 3% of C there, so it does not show in their lost time.
 - **Tensors are kept alive and NumPy arrays are not.** `zero_grad` frees a quarter of the state at the start of a
   step. A reference to an ndarray would make its `resize` fail.
 - **What the page tables cannot see** is copied directly: shared or file-backed pages, and a device that writes
-  to pinned memory. The second is inferred from the process's mappings, and was tested only with a stand-in.
+  to pinned memory. See [below](#pinned-pages).
 - **A 3 ms pause broke the automatic interval.** Its estimate of C is at least the pause, and noise can pull the
   measured delay down to that bound, which gives an interval of 8 s. Half of the background copy's duration now
   counts as pause. That share is a guess from the table above, not a fit.
+
+## Pinned pages
+
+An io_uring `READ_FIXED` into a registered state array gave a torn snapshot that was reported as good. The
+first version looked for device mappings after the copy. That was the wrong time, because a ring can be closed
+by then, and too little evidence, because a ring needs no mapping.
+
+Pinning a protected page for writing is a write fault, so only pins that exist at the pause can escape. The
+check now runs in the pause, after the protection, and any sign of a pin selects the direct copy. Tests with a
+real ring and with `O_DIRECT` confirm both halves.
+
+| Evidence of a pin | Verdict |
+|---|---|
+| `VmPin` and `VmLck` | Used. `io_account_mem` and `ib_umem_get` add to `VmPin`. I expected that to suffice, but for root on Linux 7.3 it stayed 0 with a registered buffer |
+| A ring among the descriptors, or among the thread's registered rings | Used, for that case |
+| A mapping of a device, a socket or an AIO context | Used |
+| `nr_foll_pin_acquired` in `/proc/vmstat` | Not built. It counts the whole machine, the storage node's direct writes included |
+| `UFFDIO_MOVE` or `fork`, which treat a pinned page differently | Not built. Exact, but the first takes the pages away from other threads, and the second costs more than the copy |
+
+Two cases remain. A read into the state that is in flight at a step boundary races with the direct copy just as
+much, like a thread that writes. And where root's pins are not counted, a ring that has neither a mapping nor a
+descriptor and belongs to another thread leaves no evidence. RDMA and VFIO were not tested.
 
 ## The direct copy
 

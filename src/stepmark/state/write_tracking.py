@@ -2,19 +2,21 @@
 
 It uses asynchronous userfaultfd write protection, which needs Linux 6.7 and no privilege. Only
 `track` sets a page's protection bit. A write clears it, and so does freeing or remapping the page.
+Pinning a page for writing counts as a write too, but writes through an earlier pin bypass the page
+tables. So a caller checks `may_have_pinned_pages` after `track`, before it lets the process go on.
 """
 
 import ctypes
+import errno
 import os
 import platform
 import re
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
 from stepmark.state.memory import Copy
 
-# The values are from linux/userfaultfd.h and linux/fs.h.
+# The values are from linux/userfaultfd.h, linux/fs.h and linux/io_uring.h.
 _USERFAULTFD_NUMBERS = {"x86_64": 323, "aarch64": 282}
 _UFFD_USER_MODE_ONLY = 1
 _UFFD_API = 0xAA
@@ -28,7 +30,12 @@ _UFFDIO_WRITEPROTECT_MODE_WP = 1
 _PAGEMAP_SCAN = 0xC0606610
 _PM_SCAN_ARG_BYTES = 96
 _PAGE_IS_WPALLOWED, _PAGE_IS_WRITTEN, _PAGE_IS_FILE, _PAGE_IS_PRESENT = 1, 2, 4, 8
-_DEVICE_MAPPING = re.compile(rb" (/dev/(?!shm/|zero)|anon_inode:|/\[aio\])")
+_DEVICE_MAPPING = re.compile(rb"/(?<= /)(dev/(?!shm/|zero)|\[aio\])|:(?<=anon_inode:|    socket:)")
+_STATUS_FIELD = re.compile(rb"^(\w+):\s+(\d+)", re.MULTILINE)
+_IO_URING_ENTER = 426
+_IORING_ENTER_REGISTERED_RING = 16
+_REGISTERED_RING_COUNT = 16
+_NO_RING_ERRORS = {errno.EBADF, errno.EOPNOTSUPP, errno.EINVAL, errno.ENOSYS, errno.EPERM}
 _MAX_VECTOR_COUNT = 1024
 _MAX_READ_BYTES = 1 << 30
 """The kernel ends a read at 2 GiB."""
@@ -79,9 +86,21 @@ class WriteTracker:
             _run_ioctl(self._descriptor, _UFFDIO_UNREGISTER, address, size)
 
 
-def has_device_mapping() -> bool:
-    """Whether a GPU, a network card or io_uring could write memory without a page fault."""
-    return _DEVICE_MAPPING.search(Path("/proc/self/maps").read_bytes()) is not None
+def may_have_pinned_pages() -> bool:
+    """Whether the kernel or a device may be able to write memory without a page fault.
+
+    Linux does not show which pages are pinned. It counts registered buffers in VmPin (io_uring,
+    RDMA) or VmLck (VFIO). Other holders, such as GPU drivers, AIO and AF_XDP, have a mapping. An
+    io_uring may have only a descriptor, because some kernels do not count the pins of root.
+    """
+    status = dict(_STATUS_FIELD.findall(_read_with_gil(b"/proc/self/status")))
+    return bool(
+        int(status[b"VmPin"])
+        or int(status[b"VmLck"])
+        or _has_io_uring(int(status[b"FDSize"]), 0)
+        or _has_io_uring(_REGISTERED_RING_COUNT, _IORING_ENTER_REGISTERED_RING)
+        or _DEVICE_MAPPING.search(_read_with_gil(b"/proc/self/maps"))
+    )
 
 
 def read_memory(copies: Sequence[Copy]) -> bool:
@@ -105,6 +124,28 @@ def _read_batch(copies: list[Copy]) -> bool:
     count, flags = ctypes.c_ulong(len(copies)), ctypes.c_ulong(0)
     size: int = _libc.process_vm_readv(os.getpid(), destinations, count, sources, count, flags)
     return size == sum(copy[2] for copy in copies)
+
+
+def _has_io_uring(descriptor_count: int, flags: int) -> bool:
+    """Enter each descriptor as a ring, with nothing to submit or wait for."""
+    return any(
+        _libc_with_gil.syscall(_IO_URING_ENTER, descriptor, 0, 0, flags, None, None) >= 0
+        or ctypes.get_errno() not in _NO_RING_ERRORS
+        for descriptor in range(descriptor_count)
+    )
+
+
+def _read_with_gil(path: bytes) -> bytes:
+    """A file in /proc returns one page for each read, and Python would release the GIL for each."""
+    descriptor = _check_result(_libc_with_gil.open(path, os.O_RDONLY | os.O_CLOEXEC))
+    buffer, chunks = ctypes.create_string_buffer(1 << 13), []
+    capacity = ctypes.c_size_t(len(buffer))
+    try:
+        while size := _check_result(_libc_with_gil.read(descriptor, buffer, capacity)):
+            chunks.append(buffer.raw[:size])
+    finally:
+        _libc_with_gil.close(descriptor)
+    return b"".join(chunks)
 
 
 def _pack_words(words: Sequence[int]) -> ctypes.Array[ctypes.c_uint64]:

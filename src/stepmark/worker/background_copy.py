@@ -16,7 +16,7 @@ import numpy as np
 
 from stepmark.state import Capture
 from stepmark.state.memory import Copy, get_address, get_buffer_address, view_memory
-from stepmark.state.write_tracking import WriteTracker, has_device_mapping, read_memory
+from stepmark.state.write_tracking import WriteTracker, may_have_pinned_pages, read_memory
 
 MINIMUM_ARRAY_BYTES = 1 << 20
 MINIMUM_TOTAL_BYTES = 16 << 20
@@ -63,6 +63,10 @@ class BackgroundCopier:
             if index in stable_indexes and destination + size <= mapped_end
         }
         tracker = _track_sources(deferred.values()) if _is_worthwhile(deferred) else None
+        # A later pin counts as a write, and one that has ended can write no more.
+        if tracker and may_have_pinned_pages():
+            tracker.close()
+            tracker, self._stable_indexes = None, None
         # A tensor that the step drops, such as a gradient, stays allocated until it is read.
         owners = [buffer, *capture.list_tensors()]
         if tracker:
@@ -99,7 +103,7 @@ class BackgroundCopier:
         self, tracker: WriteTracker, copies: dict[int, Copy], owners: list[object]
     ) -> str | None:
         with closing(tracker):
-            is_read = read_memory(list(copies.values())) and not has_device_mapping()
+            is_read = read_memory(list(copies.values()))
             written = {i for i, copy in copies.items() if not tracker.is_unchanged(*copy[1:])}
         owners.clear()
         self._written_indexes |= written
@@ -109,7 +113,7 @@ class BackgroundCopier:
         """Compare each array with its finished copy. Tracking would split written huge pages."""
         delay = _count_bytes(copies) / DRY_RUN_BYTES_PER_SECOND
         if not self._step_ended.wait(max(MINIMUM_DRY_RUN_SECONDS, delay)):
-            candidates = {} if has_device_mapping() else copies
+            candidates = {} if may_have_pinned_pages() else copies
             stable = {i for i, c in candidates.items() if _is_trackable(c) and self._is_stable(c)}
             self._stable_indexes = None if self._step_ended.is_set() else stable
         owners.clear()

@@ -3,7 +3,8 @@
 import mmap
 import os
 import threading
-from contextlib import closing
+import time
+from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from stepmark.state import capture_state, write_tracking
 from stepmark.state.memory import get_address
 from stepmark.worker import background_copy
 from stepmark.worker.background_copy import WRITE_ERROR, BackgroundCopier
+from tests.unit.worker.async_io import NO_MMAP, REGISTERED_FD_ONLY, Ring, open_aio_context
 from tests.write_tracking import needs_write_tracking
 
 pytestmark = needs_write_tracking
@@ -215,13 +217,69 @@ def test_aborts_lengthen_the_run_of_direct_copies():
         assert take_snapshot(copier, state, is_held=True) == (None, False)
 
 
-def test_device_mapping_voids_a_copy_and_fails_a_dry_run(monkeypatch):
+def wait_until_unpinned():
+    """The kernel tears down a closed ring in the background."""
+    deadline = time.monotonic() + 60
+    while write_tracking.may_have_pinned_pages():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+@pytest.fixture
+def open_ring():
+    with ExitStack() as stack:
+        yield lambda **options: stack.enter_context(closing(Ring(**options)))
+    wait_until_unpinned()
+
+
+@pytest.mark.parametrize("is_closed_in_step", [False, True])
+@pytest.mark.parametrize("flags", [0, NO_MMAP, NO_MMAP | REGISTERED_FD_ONLY])
+def test_array_that_is_pinned_at_the_pause_is_copied_directly(open_ring, flags, is_closed_in_step):
+    state = [map_array()]
+
+    def run_step():
+        ring.read_zeros()
+        assert not state[0].any()
+        if is_closed_in_step:
+            ring.close()
+            wait_until_unpinned()
+
+    with create_calibrated_copier(state) as copier:
+        assert take_snapshot(copier, state) == (None, True)
+        ring = open_ring(flags=flags, array=state[0])
+        assert take_snapshot(copier, state, run_step) == (None, False)
+
+
+def test_pin_that_begins_and_ends_during_the_copy_voids_the_snapshot(open_ring):
+    state = [map_array()]
+
+    def run_step():
+        with closing(open_ring(flags=NO_MMAP, array=state[0])) as ring:
+            ring.read_zeros()
+        wait_until_unpinned()
+
+    with create_calibrated_copier(state) as copier:
+        assert take_snapshot(copier, state, run_step) == (WRITE_ERROR, True)
+
+
+def test_direct_read_during_the_copy_voids_the_snapshot(tmp_path):
+    state = [map_array()]
+    (tmp_path / "zeros").write_bytes(bytes(ARRAY_BYTES))
+    with (
+        open(os.open(tmp_path / "zeros", os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file,
+        create_calibrated_copier(state) as copier,
+    ):
+        assert take_snapshot(copier, state, lambda: file.readinto(state[0])) == (WRITE_ERROR, True)
+
+
+def test_device_mapping_at_the_pause_leaves_the_direct_copy():
     state = [create_array(0)]
     assert write_tracking._DEVICE_MAPPING.search(b"7f00-7f01 rw-s 0 00:05 9    /dev/nvidiactl")
-    with create_calibrated_copier(state) as copier:
-        monkeypatch.setattr(background_copy, "has_device_mapping", lambda: True)
-        assert take_snapshot(copier, state) == (WRITE_ERROR, True)
-    with create_calibrated_copier(state) as copier:
+    with create_calibrated_copier(state) as copier, ExitStack() as stack:
+        stack.enter_context(open_aio_context())
+        assert take_snapshot(copier, state, stack.close) == (None, False)
+        assert take_snapshot(copier, state) == (None, True)
+    with open_aio_context(), create_calibrated_copier(state) as copier:
         assert take_snapshot(copier, state) == (None, False)
 
 
