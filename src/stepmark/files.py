@@ -46,9 +46,11 @@ def create_file(path: Path) -> BinaryIO:
     return open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb")
 
 
-def replace_file(path: Path, content: bytes, sync: bool = True) -> None:
+def replace_file(
+    path: Path, content: bytes, sync: bool = True, staging_dir: Path | None = None
+) -> None:
     """Replace path atomically. Each call writes a new file, so a failed fsync may be retried."""
-    temporary_path = path.with_name(path.name + ".new")
+    temporary_path = (staging_dir or path.parent) / f"{path.name}.new"
     with create_file(temporary_path) as file:
         file.write(content)
         file.flush()
@@ -60,7 +62,7 @@ def replace_file(path: Path, content: bytes, sync: bool = True) -> None:
 
 
 def lock_directory(directory: Path, wait: bool = False) -> int:
-    """Lock directory until the returned descriptor is closed or the process ends."""
+    """Exclude other processes of this mount, until the returned descriptor is closed."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))

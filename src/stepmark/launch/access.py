@@ -13,12 +13,14 @@ import msgspec
 from stepmark.errors import UsageError
 from stepmark.protocol.config import EVENT_LOG_NAME
 from stepmark.protocol.text import join_names
+from stepmark.reader.lease import LEASE_DIRECTORY_NAME
 from stepmark.reader.run_directory import CREATED_NAME, LAUNCH_NAME, TOKEN_NAME, read_launch_info
 from stepmark.transport.sockets import is_public_address
 
 _FILE_NAMES = "|".join(map(re.escape, (CREATED_NAME, EVENT_LOG_NAME, LAUNCH_NAME, TOKEN_NAME)))
 _RESERVED_NAME = re.compile(
-    rf"(storage|agent|coordinator)(-\d+)?|logs|cache|trace|({_FILE_NAMES})(\.new)?"
+    rf"(storage|agent|coordinator)(-\d+)?|logs|cache|trace|{LEASE_DIRECTORY_NAME}"
+    rf"|({_FILE_NAMES})(\.new)?"
 )
 
 

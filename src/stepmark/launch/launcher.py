@@ -92,7 +92,7 @@ def run_launch(
         closing(_StatusPoller(plan)) as poller,
         _handle_sigterm(is_terminating.set),
     ):
-        supervisor = Supervisor(plan.nodes, log_descriptor)
+        supervisor = Supervisor(plan.nodes, log_descriptor, plan.lease)
         exit_timeout = 0.0
         try:
             status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)

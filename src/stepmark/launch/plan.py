@@ -4,7 +4,7 @@ import os
 import resource
 import secrets
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -14,6 +14,7 @@ from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_plaintext_host, check_token_file, claim_run_directory
 from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
+from stepmark.reader.lease import DirectoryLease
 from stepmark.reader.run_directory import (
     CREATED_NAME,
     TOKEN_NAME,
@@ -30,7 +31,7 @@ MAX_COPY_THREADS = 4
 
 @dataclass
 class LaunchPlan:
-    """Holds the directory lock and the listening sockets until it is closed."""
+    """Holds the run directory and the listening sockets until it is closed."""
 
     run_dir: Path
     job: JobConfig
@@ -38,6 +39,7 @@ class LaunchPlan:
     machine: str | None
     """None for a local cluster, in which each node counts as a machine."""
     resources: ExitStack
+    lease: DirectoryLease
     nodes: list[NodeConfig] = field(default_factory=list)
     coordinators: tuple[Address, ...] = ()
     launch_id: int = field(default_factory=lambda: 1 + secrets.randbits(62))
@@ -101,7 +103,7 @@ def plan_local_cluster(
     coordinator_count: int,
     tls: TlsFiles | None = None,
 ) -> LaunchPlan:
-    run_dir = _prepare_directory(resources, run_dir, job)
+    run_dir, lease = _prepare_directory(resources, run_dir, job)
     token_file = run_dir / TOKEN_NAME
     if not token_file.exists():
         replace_file(token_file, secrets.token_hex(32).encode())
@@ -109,7 +111,9 @@ def plan_local_cluster(
     storage_names = {path.name for path in list_storage_directories(run_dir)}
     storage_names.update(f"storage-{index}" for index in range(job.storage_nodes))
     job = replace(job, create=job.target is not None and not (run_dir / CREATED_NAME).exists())
-    plan = LaunchPlan(run_dir, job, Credentials(read_token(token_file), tls=tls), None, resources)
+    plan = LaunchPlan(
+        run_dir, job, Credentials(read_token(token_file), tls=tls), None, resources, lease
+    )
 
     def add_node(role: Role, name: str) -> Address:
         return plan.add_node(role, name, name, (LOOPBACK, 0), LOOPBACK, None)
@@ -132,11 +136,11 @@ def plan_machine(
         # A machine's own name may resolve to loopback although its peers reach it in public.
         for host in (options.host, *(entry[0] for entry in options.join)):
             check_plaintext_host(host)
-    run_dir = _prepare_directory(resources, run_dir, job)
+    run_dir, lease = _prepare_directory(resources, run_dir, job)
     job = replace(job, create=job.create and not (run_dir / CREATED_NAME).exists())
     host, port = options.host, options.port
     own_entry = next((entry for entry in options.join if _is_same(entry, (host, port))), None)
-    plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources)
+    plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
 
     def add_node(role: Role, directory: str, offset: int, advertised_host: str = host) -> None:
         bind, name = (options.bind_host, port + offset), f"{plan.machine}/{directory}"
@@ -162,7 +166,9 @@ def _is_same(first: Address, second: Address) -> bool:
         return False
 
 
-def _prepare_directory(resources: ExitStack, run_dir: Path, job: JobConfig) -> Path:
+def _prepare_directory(
+    resources: ExitStack, run_dir: Path, job: JobConfig
+) -> tuple[Path, DirectoryLease]:
     if job.target:
         location, _ = split_target(job.target)
         if location.endswith(".py") and not Path(location).is_file():
@@ -173,5 +179,6 @@ def _prepare_directory(resources: ExitStack, run_dir: Path, job: JobConfig) -> P
     create_directory(run_dir)
     resources.callback(os.close, lock_directory(run_dir))
     claim_run_directory(run_dir)
+    lease = resources.enter_context(closing(DirectoryLease(run_dir)))
     create_directory(run_dir / "logs")
-    return run_dir
+    return run_dir, lease

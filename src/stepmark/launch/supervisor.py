@@ -17,6 +17,7 @@ from stepmark.launch.node_main import PERMANENT_FAILURE_EXIT_CODE
 from stepmark.protocol.config import NodeConfig, Role
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
 from stepmark.protocol.system_calls import open_pidfd
+from stepmark.reader.lease import RENEWAL_SECONDS, DirectoryLease
 from stepmark.transport.sockets import send_message
 
 EXIT_TIMEOUT_SECONDS = 6.0
@@ -42,15 +43,21 @@ class _Slot:
 class Supervisor:
     """Use it from the main thread: the kernel ends a child when the starting thread ends."""
 
-    def __init__(self, configs: Sequence[NodeConfig], log_descriptor: int) -> None:
+    def __init__(
+        self, configs: Sequence[NodeConfig], log_descriptor: int, lease: DirectoryLease
+    ) -> None:
         self._slots = [_Slot(config) for config in configs]
         self._log_descriptor = log_descriptor
         self._selector = selectors.DefaultSelector()
-        self._suspension_check_time = 0.0
+        self._lease = lease
+        self._suspension_check_time = self._lease_check_time = 0.0
 
     def poll(self, timeout_seconds: float, is_terminating: bool = False) -> None:
         """Start the nodes that are due, and wait for one to exit."""
         now = time.monotonic()
+        if now >= self._lease_check_time:
+            self._lease_check_time = now + RENEWAL_SECONDS
+            self._lease.check()
         for slot in self._slots:
             if slot.process is None and now >= slot.start_time:
                 self._start(slot)
@@ -88,6 +95,7 @@ class Supervisor:
         self._slots = [slot for slot in self._slots if slot.config.role not in roles]
 
     def _start(self, slot: _Slot) -> None:
+        self._lease.check()  # A new storage node would fence that of the lease's new holder.
         config = slot.config
         slot.connection, theirs = socket.socketpair()
         with theirs:

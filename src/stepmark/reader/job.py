@@ -21,7 +21,8 @@ from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import NO_VERSION, Checkpoint, Record, StoredObject
 from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, wait_for_committed_record
-from stepmark.reader.run_directory import CREATED_NAME, read_launch_info
+from stepmark.reader.lease import find_remote_holder
+from stepmark.reader.run_directory import CREATED_NAME, is_running_on_this_host, read_launch_info
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
@@ -111,12 +112,12 @@ class Job:
     @classmethod
     def open_directory(cls, run_dir: Path) -> "Job":
         info = read_launch_info(run_dir, LAUNCH_TIMEOUT_SECONDS)
-        if info.is_local and not info.is_running():
+        if info.is_local and not is_running_on_this_host(run_dir):
             return cls((), Credentials(""), run_dir)
         return cls(info.coordinators, info.load_credentials(), run_dir if info.is_local else None)
 
     def is_running(self) -> bool:
-        return self.local_dir is None or read_launch_info(self.local_dir).is_running()
+        return self.local_dir is None or is_running_on_this_host(self.local_dir)
 
     def close(self) -> None:
         self._client.close()
@@ -127,6 +128,8 @@ class Job:
             status = self._client.get_status(commands=commands)
             if self.local_dir is None:
                 return self._keep_progress(status or self._raise_unreachable())
+        if commands and status is None and (holder := find_remote_holder(self.local_dir)):
+            raise UsageError(f"the job runs on host {holder.host}; run this command there")
         return merge_status(status, self._get_stored_status(self.local_dir))
 
     def get_leader_status(self) -> JobStatus:
@@ -236,6 +239,8 @@ class Job:
         message = outcome.message if outcome and state == outcome.state else ""
         if state == "interrupted" and (accepted_step := find_accepted_step(run_dir)) > step:
             message = f"step {accepted_step} may also be committed; resume the job to find out"
+        if not is_running and (holder := find_remote_holder(run_dir)):
+            state, message = "running", f"on host {holder.host}"
         is_importing = not all(stored.holders for stored in record.iterate_objects())
         return JobStatus(
             state=state,

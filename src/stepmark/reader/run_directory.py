@@ -10,6 +10,7 @@ from stepmark.errors import UsageError
 from stepmark.files import replace_file
 from stepmark.protocol.process import read_stat_fields
 from stepmark.protocol.text import get_natural_order
+from stepmark.reader.lease import find_remote_holder
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address
 
@@ -30,9 +31,6 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     token_file: str
     job_name: str
     tls: TlsFiles | None
-
-    def is_running(self) -> bool:
-        return read_start_ticks(self.pid) == self.start_ticks
 
     def load_credentials(self) -> Credentials:
         return Credentials(read_token(Path(self.token_file)), self.job_name, self.tls)
@@ -75,6 +73,11 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
         return msgspec.json.decode((run_dir / LAUNCH_NAME).read_bytes(), type=LaunchInfo)
     except (FileNotFoundError, NotADirectoryError):
         raise UsageError(f"{run_dir} is not a run directory: it has no {LAUNCH_NAME}") from None
+
+
+def is_running_on_this_host(run_dir: Path) -> bool:
+    info = read_launch_info(run_dir)
+    return read_start_ticks(info.pid) == info.start_ticks and not find_remote_holder(run_dir)
 
 
 def read_token(token_file: Path) -> str:

@@ -2,6 +2,8 @@
 
 import logging
 import secrets
+import shutil
+import tempfile
 from pathlib import Path
 
 from stepmark.errors import CorruptionError
@@ -12,6 +14,7 @@ from stepmark.quorum.record import Record
 
 STATE_FILE = "control"
 COMMITTED_FILE = "committed"
+_STAGING_PREFIX = "staging-"
 logger = logging.getLogger(__name__)
 
 
@@ -36,13 +39,27 @@ def load_or_create_state(data_dir: Path) -> AcceptorState:
     return state
 
 
-def write_state(data_dir: Path, state: AcceptorState) -> None:
-    replace_file(data_dir / STATE_FILE, encode_envelope(state))
+def fence_earlier_writers(data_dir: Path) -> Path:
+    """Return a new directory for temporary files, and delete those of earlier processes.
+
+    One of them may be paused on another host. It cannot rename a file out of a deleted directory.
+    """
+    staging_dir = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=data_dir))
+    for path in data_dir.glob(f"{_STAGING_PREFIX}*"):
+        if path.name != staging_dir.name:
+            # On NFS, a directory with an open file cannot be removed, but it can be renamed.
+            fenced_dir = path.rename(data_dir / f"{_STAGING_PREFIX}{secrets.token_hex(8)}")
+            shutil.rmtree(fenced_dir, ignore_errors=True)
+    return staging_dir
 
 
-def write_committed_record(data_dir: Path, encoded_record: bytes) -> None:
+def write_state(data_dir: Path, state: AcceptorState, staging_dir: Path | None = None) -> None:
+    replace_file(data_dir / STATE_FILE, encode_envelope(state), staging_dir=staging_dir)
+
+
+def write_committed_record(data_dir: Path, encoded_record: bytes, staging_dir: Path) -> None:
     """Not synced: the file only lets offline readers see a commit sooner."""
-    replace_file(data_dir / COMMITTED_FILE, encoded_record, sync=False)
+    replace_file(data_dir / COMMITTED_FILE, encoded_record, sync=False, staging_dir=staging_dir)
 
 
 def read_committed_record(data_dir: Path) -> Record | None:

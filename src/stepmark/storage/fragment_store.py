@@ -8,10 +8,10 @@ direct I/O costs a tenth of the CPU time of writing a new file through the page 
 import errno
 import fcntl
 import io
-import itertools
 import mmap
 import os
 import re
+import secrets
 import shutil
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -67,7 +67,6 @@ class FragmentStore:
         create_directory(self._incoming_dir)
         create_directory(self._fragments_dir)
         sync_directory(self._fragments_dir)  # The previous process may have died after a rename.
-        self._file_numbers = itertools.count()
         self._lock = threading.Lock()
         self._free_files: list[tuple[int, Path]] = []
         self._largest_deletion_count = 0
@@ -167,7 +166,8 @@ class FragmentStore:
         self.release_free_files(keep_count=self._largest_deletion_count)
 
     def _create_incoming_path(self) -> Path:
-        return self._incoming_dir / str(next(self._file_numbers))
+        """A fenced process on another host may still write here, so a counter is not unique."""
+        return self._incoming_dir / secrets.token_hex(8)
 
     def _take_file(self, size: int) -> Path:
         """Return a path that only the caller uses."""
@@ -180,7 +180,11 @@ class FragmentStore:
             path.unlink(missing_ok=True)
             self.release_free_files()
             if (free := shutil.disk_usage(self.data_dir).free) < size + RESERVED_BYTES:
-                raise OSError(errno.ENOSPC, f"{free} bytes are free, the fragment has {size}")
+                raise OSError(
+                    errno.ENOSPC,
+                    f"the disk of {self.data_dir} is full: {free} bytes are free, and a fragment "
+                    f"needs {size} plus a reserve of {RESERVED_BYTES} for the control record",
+                )
         return path
 
 
@@ -209,8 +213,10 @@ def _enable_direct_io(descriptor: int) -> None:
 
 
 def _write_fully(descriptor: int, data: memoryview, offset: int) -> None:
-    if os.pwrite(descriptor, data, offset) != len(data):
-        raise OSError(errno.ENOSPC, f"short write of {len(data)} bytes at offset {offset}")
+    """After a short write, the next call raises the error that caused it."""
+    while data:
+        count = os.pwrite(descriptor, data, offset)
+        data, offset = data[count:], offset + count
 
 
 def _round_up(size: int) -> int:

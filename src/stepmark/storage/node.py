@@ -54,6 +54,7 @@ class StorageNode:
         self._data_dir = Path(config.data_dir)
         create_directory(self._data_dir)
         lock_directory(self._data_dir, wait=True)
+        self._staging_dir = control_files.fence_earlier_writers(self._data_dir)
         self._store = FragmentStore(self._data_dir)
         state = control_files.load_or_create_state(self._data_dir)
         timeout = config.job.failure_timeout
@@ -94,8 +95,8 @@ class StorageNode:
 
     def _exit_if_wiped(self) -> None:
         """The next process reads what is left, and gets a new identity if the vote is gone."""
-        if not self._store.has_directories():
-            logger.error("restarting, because data directory %s was wiped", self._data_dir)
+        if not (self._store.has_directories() and os.path.isdir(self._staging_dir)):
+            logger.error("restarting, because %s was wiped or taken over", self._data_dir)
             os._exit(1)
 
     def _handle_message(
@@ -148,7 +149,7 @@ class StorageNode:
 
     def _write_state(self, state: AcceptorState) -> AcceptorState | None:
         try:
-            control_files.write_state(self._data_dir, state)
+            control_files.write_state(self._data_dir, state, self._staging_dir)
         except OSError as error:
             self._exit_if_wiped()
             self._warnings.log("cannot write the control record: %s", error)
@@ -159,7 +160,9 @@ class StorageNode:
     def _apply_commit(self, action: ApplyCommit) -> None:
         try:
             try:
-                control_files.write_committed_record(self._data_dir, action.encoded_record)
+                control_files.write_committed_record(
+                    self._data_dir, action.encoded_record, self._staging_dir
+                )
             finally:
                 self._store.delete(action.retired)
             if action.job_has_ended:
