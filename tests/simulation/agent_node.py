@@ -9,7 +9,7 @@ from stepmark.protocol.actions import Publish
 from stepmark.protocol.worker import Notice, WorkerDirective
 from tests.simulation.network import Node
 from tests.simulation.transfer_model import Transfers
-from tests.simulation.worker_model import WorkerProcess
+from tests.simulation.worker_model import LOADED, WorkerProcess
 
 
 class AgentNode(Node):
@@ -45,7 +45,9 @@ class AgentNode(Node):
         self.worker.kill()
 
     def _tick(self) -> None:
-        self._execute(self.machine.tick(self.read_clock(), self.worker.read_progress()))
+        progress = self.worker.read_progress()
+        self.machine.standby_is_ready |= progress.activity == "stepping" and progress.step % 4 == 3
+        self._execute(self.machine.tick(self.read_clock(), progress))
         if self.worker.waiting_for >= 0:  # A partition may have ended, or a peer died.
             self.worker.call_later(0.0, self.worker.wake)
 
@@ -55,9 +57,10 @@ class AgentNode(Node):
             self._tick()
 
     def _handle_exit(self) -> None:
-        self._tick()
-        self._execute(self.machine.handle_worker_exit(self.read_clock(), -signal.SIGKILL))
-        self.worker = WorkerProcess(self)
+        step, has_standby = self.worker.read_progress().step, self.machine.standby_is_ready
+        self.worker = WorkerProcess(self, has_standby)
+        now, successor = self.read_clock(), LOADED if has_standby else None
+        self._execute(self.machine.handle_worker_exit(now, -signal.SIGKILL, step, successor))
 
     def _execute(self, actions) -> None:
         machine, transfers = self.machine, self.transfers

@@ -200,7 +200,7 @@ def test_worker_that_does_not_unwind_is_killed():
 
 def test_manifest_carries_the_digests_of_steps_that_ran_during_the_upload():
     cluster = start_cluster(upload_seconds=1.0)
-    assert all(part.step_digests for part in cluster.checker.newest.checkpoints[-1].parts)
+    assert all(part.reference for part in cluster.checker.newest.checkpoints[-1].parts)
 
 
 def test_replay_mismatch_is_stored_and_blocks_a_resume_until_it_is_overridden():

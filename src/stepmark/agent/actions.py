@@ -46,7 +46,7 @@ class Cancel:
 
 @dataclass(frozen=True)
 class KillWorker:
-    """Answered by handle_worker_exit. The I/O layer starts a new worker after every exit."""
+    """Answered by handle_worker_exit. The I/O layer then has a new worker process."""
 
 
 AgentAction = (

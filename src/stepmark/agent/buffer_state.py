@@ -67,7 +67,7 @@ class BufferState:
             return False
         if verified:
             self.free_index = 1 - index
-            self.restored = RestoredPart(index, part.size, part.step_digests)
+            self.restored = RestoredPart(index, part.size)
             self._restored_digest = part.digest
         elif is_damaged:
             self._damaged = (directive.restore, directive.assignment)

@@ -19,9 +19,8 @@ from stepmark.protocol.agent import (
 )
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import (
-    GenerationEntered,
     Notice,
-    StepDigest,
+    ReferenceDigests,
     WorkerDirective,
     WorkerLoaded,
     WorkerMessage,
@@ -36,7 +35,8 @@ class AgentMachine:
     def __init__(self, info: NodeInfo, failure_timeout: float) -> None:
         self.directive = AgentDirective(generation=0)
         self.buffers = BufferState()
-        self.transferred_bytes = 0
+        self.transferred_bytes = self.part_size = 0
+        self.standby_is_ready = False
         self._info = info
         self._failure_timeout = failure_timeout
         self._worker = WorkerState()
@@ -46,7 +46,9 @@ class AgentMachine:
         self._last_rank: int | None = None
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
-        self._step_digests: tuple[tuple[int, int], ...] = ()
+        self._reference = b""
+        self._first_generation = 0
+        self._cost_seconds = 0.0
         self._failure: Failure | None = None
         self._notice = ""
         self._progress = Progress()
@@ -61,6 +63,9 @@ class AgentMachine:
         if current.job_id not in (0, directive.job_id):
             return []
         self.directive = directive
+        self._first_generation = self._first_generation or directive.generation
+        if directive.restore:
+            self.part_size = directive.restore.part.size
         if directive.generation > current.generation:
             self._generation_time = self._progress_time = now
             self.buffers.enter_generation()
@@ -80,8 +85,6 @@ class AgentMachine:
                 self._worker.ready = message.error is None
                 self._environment, self._load_error = message.environment, message.error
                 self._load_seconds = message.load_seconds
-            case GenerationEntered():
-                self._worker.entered_generation = message.generation
             case Notice():
                 self._notice = message.text
             case Failure() if message.cause == "replay":
@@ -90,24 +93,28 @@ class AgentMachine:
                 pass
             case Failure():
                 self._failure = self._failure or message
-            case StepDigest() if upload and upload.snapshot.attempt == message.attempt:
-                self._step_digests += (message.digests,)
+            case ReferenceDigests() if upload and upload.snapshot.attempt == message.attempt:
+                self._reference = message.encoded
             case Snapshot() if is_permitted(directive, message):
-                self._step_digests, self._snapshot_time = (), now - message.background_seconds
+                self._reference, self._snapshot_time = b"", now - message.background_seconds
+                self._cost_seconds, self.part_size = message.cost_seconds, message.part_size
                 actions.append(self.buffers.start_upload(directive, message))
         return actions + self._reconcile(now)
 
-    def handle_worker_exit(self, now: float, exit_code: int) -> list[AgentAction]:
+    def handle_worker_exit(
+        self, now: float, exit_code: int, step: int = 0, successor: WorkerLoaded | None = None
+    ) -> list[AgentAction]:
+        """successor is what the next process has sent already, as a standby."""
         worker, generation = self._worker, self.directive.generation
         message = f"worker process {describe_exit(exit_code)}"
-        if worker.assigned_generation == generation > 0:
-            failure = Failure(generation, "exit", self._progress.step, message)
+        if worker.assigned_generation == generation > 0 and not worker.killed:
+            failure = Failure(generation, "exit", step, message)
             self._failure = self._failure or failure
         elif not worker.ready and -exit_code not in EXTERNAL_SIGNALS:
             self._load_error = self._load_error or f"{message} while importing the job"
-        self._worker = WorkerState(start_generation=generation)
-        self._progress = Progress()
-        return self._reconcile(now)
+        self._worker = WorkerState(start_generation=self.directive.read_generation)
+        self._progress, self.standby_is_ready = Progress(), False
+        return self.handle_worker_message(now, successor) if successor else self._reconcile(now)
 
     def handle_upload_done(self, now: float, upload: Upload) -> list[AgentAction]:
         self.buffers.finish_upload(upload)
@@ -138,7 +145,7 @@ class AgentMachine:
 
     def _reconcile(self, now: float) -> list[AgentAction]:
         directive = self.directive
-        may_download = not self._worker.is_unwinding(directive.generation)
+        may_download = not self._worker.is_fenced(directive)
         return [
             *self.buffers.reconcile_upload(directive),
             *self.buffers.reconcile_restore(directive, may_download),
@@ -168,7 +175,7 @@ class AgentMachine:
         if not worker.ready:
             return []
         if assignment := self._get_runnable_assignment():
-            worker.assigned_generation, worker.rank = directive.generation, assignment.rank
+            worker.assigned_generation = directive.generation
         previous = worker.directive
         worker.directive = WorkerDirective(
             directive.generation,
@@ -178,23 +185,17 @@ class AgentMachine:
             buffers.free_index,
             directive.committed_attempt,
             directive.spare_buffer_size,
+            self._first_generation,
+            self._cost_seconds,
         )
         return [] if worker.directive == previous else [worker.directive]
 
     def _is_worker_unresponsive(self, now: float) -> bool:
-        """Whether it is a stopped spare, or fails to unwind. A coordinator judges the rest."""
-        is_suspended, timeout = self._progress.suspended, self._failure_timeout
-        if self._worker.rank is None:
-            return is_suspended and now - self._progress_time > timeout
-        is_unwinding = self._worker.is_unwinding(self.directive.generation)
-        return is_unwinding and (is_suspended or now - self._generation_time > timeout)
+        return self._progress.suspended and now - self._progress_time > self._failure_timeout
 
     def _get_runnable_assignment(self) -> Assignment | None:
-        worker, assignment = self._worker, self.directive.assignment
-        generation = self.directive.generation
-        if self._failure and worker.assigned_generation != generation:
-            return None
-        if worker.is_unwinding(generation):  # If it never ends, its successor gets the assignment.
+        assignment = self.directive.assignment
+        if self.directive.is_last or (self._failure and not self._worker.assigned_generation):
             return None
         if assignment and describe_differences(assignment.environment, self._environment or {}):
             return None
@@ -203,9 +204,9 @@ class AgentMachine:
     def _publish_report(self, now: float) -> list[AgentAction]:
         """Report at each tick, and at once when something changes that a coordinator acts on."""
         directive, buffers = self.directive, self.buffers
-        ready = self._worker.ready and not self._worker.killed
+        ready = self.standby_is_ready or (self._worker.ready and not self._worker.killed)
         preload = None if directive.assignment else buffers.running_restore
-        results = (buffers.upload, self._rewrite_result)
+        results = (buffers.upload, bool(self._reference), self._rewrite_result)
         changes = (ready, self._load_error, self._failure, preload, *results)
         if changes == self._published:
             return []
@@ -232,7 +233,7 @@ class AgentMachine:
             upload=buffers.upload,
             transferred_bytes=self.transferred_bytes,
             snapshot_age_seconds=now - self._snapshot_time,
-            step_digests=self._step_digests if buffers.upload else (),
+            reference=self._reference if buffers.upload else b"",
             rewrite=self._rewrite_result,
         )
         return [Publish(report)]

@@ -1,7 +1,6 @@
 """The I/O layer of an agent."""
 
 import asyncio
-import os
 import socket
 import time
 from collections.abc import Callable
@@ -24,13 +23,14 @@ from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_reserve import MemoryReserve
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.transfers import Transfers
-from stepmark.agent.worker_process import WorkerProcess
+from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
 from stepmark.parts.upload import Transfer
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.agent import AgentDirective
+from stepmark.protocol.agent import AgentDirective, Progress
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
+from stepmark.protocol.system_calls import create_memory_file
 from stepmark.protocol.worker import Notice, WorkerDirective, WorkerMessage
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
@@ -45,10 +45,11 @@ class AgentNode:
         self._tasks = tasks
         self._loop = asyncio.get_running_loop()
         Path(config.data_dir).mkdir(parents=True, exist_ok=True)
-        self._buffers = [SharedBuffer(os.memfd_create("stepmark-snapshot")) for _ in range(2)]
+        self._buffers = [SharedBuffer(create_memory_file("stepmark-snapshot")) for _ in range(2)]
         self._machine = AgentMachine(info, config.job.failure_timeout)
         self._transfers = Transfers(config, self._buffers)
-        self._worker = WorkerProcess(config, tuple(b.descriptor for b in self._buffers))
+        descriptors = tuple(buffer.descriptor for buffer in self._buffers)
+        self._workers = WorkerSupervisor(config, descriptors, tasks, self._handle_worker_message)
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
         self._running: dict[str, Transfer] = {}
@@ -66,16 +67,17 @@ class AgentNode:
 
     async def run(self, _listener: socket.socket) -> None:
         """The listener is the worker's. The agent keeps it open so that its address is stable."""
-        self._tasks.create_task(self._worker.run(self._handle_worker_message, self._handle_exit))
+        self._tasks.create_task(self._workers.run(self._handle_exit))
         while True:
             self._tick()
             await asyncio.sleep(self._config.job.heartbeat_seconds)
 
     def close(self) -> None:
-        self._worker.wait_for_exit()
+        self._workers.wait_for_exit()
 
     def _tick(self) -> None:
-        progress, permit = self._worker.read_progress(), self._machine.directive.permit
+        progress, permit = self._workers.read_progress(), self._machine.directive.permit
+        self._machine.standby_is_ready = self._workers.prepare_standby(self._machine.part_size)
         if upload := self._running.get("upload"):
             self._machine.transferred_bytes = upload.total_bytes
             if progress.activity == "holding" or (permit and permit.hold):
@@ -103,9 +105,9 @@ class AgentNode:
         if isinstance(message, Notice):
             self._tick()
 
-    def _handle_exit(self, exit_code: int) -> None:
-        self._tick()
-        self._execute(self._machine.handle_worker_exit(time.monotonic(), exit_code))
+    def _handle_exit(self, exit_code: int, progress: Progress) -> None:
+        now, successor = time.monotonic(), self._workers.worker.loaded
+        self._execute(self._machine.handle_worker_exit(now, exit_code, progress.step, successor))
 
     def _execute(self, actions: list[AgentAction]) -> None:
         machine, transfers = self._machine, self._transfers
@@ -115,9 +117,9 @@ class AgentNode:
                     self._links.publish(action.message)
                 case WorkerDirective():
                     self._resize_reserve(action)
-                    self._worker.send(action)
+                    self._workers.worker.send(action)
                 case KillWorker():
-                    self._worker.kill()
+                    self._workers.worker.process.kill()
                 case Cancel():
                     self._running[action.task].cancelled.set()
                 case StartUpload():
@@ -140,7 +142,7 @@ class AgentNode:
             self._reserve.resize(0)
         elif size := directive.spare_buffer_size:
             # A worker that is larger than its libraries holds a module-level state already.
-            excess = max(0, self._worker.read_private_bytes() - LIBRARY_BYTES)
+            excess = max(0, self._workers.worker.read_private_bytes() - LIBRARY_BYTES)
             self._reserve.resize(size - excess)
 
     def _post_notice(self, text: str) -> None:

@@ -12,28 +12,20 @@ class WorkerState:
     start_generation: int = 0
     ready: bool = False
     killed: bool = False
-    entered_generation: int = 0
     assigned_generation: int = 0
-    rank: int | None = None
+    """The one generation that the process runs."""
     directive: WorkerDirective = field(default_factory=WorkerDirective)
 
-    def is_unwinding(self, generation: int) -> bool:
-        """Whether it may still run the function, and use the buffers, of an earlier generation."""
-        return 0 < self.assigned_generation < generation and self.entered_generation < generation
+    def is_fenced(self, directive: AgentDirective) -> bool:
+        """Whether its generation has ended. Until it has exited, it may still use the buffers."""
+        return 0 < self.assigned_generation < directive.read_generation
 
     def needs_replacement(self, directive: AgentDirective, is_unresponsive: bool) -> bool:
-        assignment = directive.assignment
-        if self.assigned_generation == directive.generation:
-            return False
-        if assignment and assignment.restart_worker:
-            return self.start_generation < directive.generation
-        if is_unresponsive or self.rank is None:
-            return is_unresponsive
-        # Module-level objects of the last run survive in the process. Only a restore of the
-        # same rank overwrites them.
-        if assignment:
-            return assignment.start_step is None or assignment.rank != self.rank
-        return directive.spare_buffer_size is not None
+        if self.assigned_generation:
+            return self.is_fenced(directive)
+        is_evicted = directive.assignment is not None and directive.assignment.restart_worker
+        is_still_loading = not self.ready and self.start_generation < directive.generation
+        return is_unresponsive or (is_evicted and is_still_loading)
 
 
 def describe_exit(exit_code: int) -> str:

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from stepmark.bench.local_run import JobEnded, LocalRun
-from stepmark.bench.pinning import list_children
 from stepmark.bench.settings import BenchSettings, FaultKind
 from stepmark.bench.timing import Fault, append_entry, get_hang_trigger
+from stepmark.protocol.process import list_children
 
 END_MARGIN_STEPS = 2
 """No exponentially timed fault strikes in the last steps, because no step may follow it."""

@@ -4,10 +4,10 @@ import os
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
 
 from stepmark.errors import UsageError
 from stepmark.protocol.control import NodeStatus
+from stepmark.protocol.process import list_children
 
 
 @dataclass(frozen=True)
@@ -49,11 +49,6 @@ def plan_cores(
         for rank in range(workers)
     ]
     return CorePlan(rank_cores, frozenset(cores[end : end + storage_core_count] or cores[:end]))
-
-
-def list_children(pid: int) -> list[int]:
-    """Return the processes that the main thread of pid has started."""
-    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
 
 
 def pin_process(pid: int, cores: frozenset[int]) -> None:

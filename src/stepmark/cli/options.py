@@ -77,8 +77,17 @@ def create_job_config(
         list[str] | None, Option(help="Resume although this named setting differs. Repeatable.")
     ] = None,
     replay_check: Annotated[
-        bool, Option(help="Stop if a repeated step gives another exchange or output.")
+        bool, Option(help="Stop if a repeated step differs from its first execution.")
     ] = True,
+    trial_restore: Annotated[
+        bool, Option(help="Repeat about 30 steps early in a long job, to verify its resume.")
+    ] = True,
+    trial_restore_seconds: Annotated[
+        float | None, create_positive_option("When the trial restore starts.", "Tuning")
+    ] = DEFAULTS.trial_restore_seconds,
+    continue_after: Annotated[
+        int | None, Option(min=1, help="Go on although worker.finish() ended the job at this step.")
+    ] = None,
     accept_bare_majority: Annotated[
         bool,
         Option(
@@ -140,6 +149,8 @@ def create_job_config(
         allowed_changes=tuple(allow_change or ()),
         accept_bare_majority=accept_bare_majority,
         replay_check=replay_check,
+        trial_restore_seconds=trial_restore_seconds if trial_restore else None,
+        continue_after=continue_after,
         data_fragments=data_fragments,
         upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,
         background_niceness=background_niceness,

@@ -25,6 +25,8 @@ class CheckpointAttempt:
         self.uploads: list[Upload] = []
         """By rank, once every rank is prepared."""
         self.confirmation: HolderConfirmation | None = None
+        self.needs_references = context.config.replay_check
+        """Without it, the manifest may be committed as unverified."""
         self._context = context
         self._generation = generation
         self._timeout = timeout
@@ -65,7 +67,7 @@ class CheckpointAttempt:
                     prepared.delta,
                     prepared.changed_blocks,
                     output_size,
-                    report.step_digests if self._is_own(report.upload) else (),
+                    reference=report.reference if self._is_own(report.upload) else b"",
                 )
             )
         added = Checkpoint(snapshot.step, self._generation, self.number, unix_time, tuple(parts))
@@ -83,6 +85,11 @@ class CheckpointAttempt:
             finished=False,
             input_fingerprint=snapshot.input_fingerprint,
         )
+
+    def is_held(self, report: AgentReport) -> bool:
+        """Whether the rank has taken a snapshot after which it runs only the reference step."""
+        upload = report.upload if self._is_own(report.upload) else None
+        return upload is not None and upload.snapshot.held and not upload.snapshot.final
 
     def _is_own(self, upload: Upload | None) -> bool:
         expected = (self._generation, self.number)
@@ -107,6 +114,9 @@ class CheckpointAttempt:
                 prepared[rank] = upload
         missing_ranks = [rank for rank in range(len(reports)) if rank not in prepared]
         if not missing_ranks:
+            has_next_step = self.needs_references and not prepared[0].snapshot.final
+            if has_next_step and not all(report.reference for report in reports):
+                return  # A step that never ends is the failure detector's to find.
             self.uploads = list(prepared.values())
             objects = [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
             self.confirmation = HolderConfirmation(

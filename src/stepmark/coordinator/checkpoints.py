@@ -14,6 +14,8 @@ MINIMUM_INTERVAL_SECONDS = 1.0
 LATENCY_FACTOR = 3
 """Workers measure the cost against steps that overlap no checkpoint, so there must be some."""
 PROGRESS_TIMEOUTS = 4
+STOP_TIMEOUTS = 4
+"""A stop or a move waits this many failure timeouts for the step after a snapshot."""
 
 
 class Checkpoints:
@@ -37,6 +39,7 @@ class Checkpoints:
         self._is_ready = self._is_proposed = False
         self._abort_count = 0
         self._retry_time = now
+        self._hold_time: float | None = None
 
     def get_interval_seconds(self) -> float | None:
         config = self._context.config
@@ -50,27 +53,47 @@ class Checkpoints:
             MINIMUM_INTERVAL_SECONDS, LATENCY_FACTOR * latency, config.get_best_interval(cost)
         )
 
+    def is_interval_over(self, now: float) -> bool:
+        interval = self.get_interval_seconds()
+        return interval is not None and now - self.boundary_time >= interval
+
+    def has_snapshot(self) -> bool:
+        return self.attempt is not None and self.attempt.snapshot_time is not None
+
+    def is_held(self, reports: list[AgentReport]) -> bool:
+        """Whether these ranks have taken the generation's last snapshot, short of the job's end."""
+        if self.committed and self.committed.held:
+            return not self.committed.final
+        return self.attempt is not None and all(map(self.attempt.is_held, reports))
+
     def advance(
-        self, now: float, reports: list[AgentReport], can_store: bool, due: bool, hold: bool
+        self,
+        now: float,
+        reports: list[AgentReport],
+        may_start: bool,
+        due: bool,
+        hold: bool,
+        may_commit: bool = True,
     ) -> None:
         if self._is_proposed or (self.committed and self.committed.held):
             return
         if self.attempt is None:
-            if now < self._retry_time or not can_store:
+            if now < self._retry_time or not may_start:
                 return
             timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
             timeout *= 2 ** min(self._abort_count, 6)
             number = self._allocate_attempt()
             self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
+        self._hold_time = (self._hold_time or now) if hold and self.has_snapshot() else None
+        if now - (self._hold_time or now) >= STOP_TIMEOUTS * self._context.config.failure_timeout:
+            self.attempt.needs_references = False
         try:
-            self._is_ready = self.attempt.advance(now, reports)
+            self._is_ready = self.attempt.advance(now, reports) and may_commit
         except AttemptFailed as error:
             self._abort(now, error)
             return
         if self.attempt.snapshot_time is None or self.permit is None:
-            interval = self.get_interval_seconds()
-            due = due or hold or (interval is not None and now - self.boundary_time >= interval)
-            self.permit = Permit(self.attempt.number, due, hold)
+            self.permit = Permit(self.attempt.number, due or hold, hold)
         elif hold:  # Too late for this snapshot, but it ends the pacing of the uploads.
             self.permit = Permit(self.attempt.number, self.permit.due, hold)
 

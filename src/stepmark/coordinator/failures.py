@@ -40,6 +40,8 @@ class FailureHistory:
     """Failures by cause and step."""
     recovery_seconds: float = 2.0
     longest_legitimate_wait: float = 0.0
+    trial_end_step: int = -1
+    """No checkpoint becomes due until the trial restore has repeated this step."""
 
     def list_broken_links(self, now: float) -> set[Link]:
         self.broken_links = {link: end for link, end in self.broken_links.items() if end > now}

@@ -7,6 +7,7 @@ from stepmark.coordinator.assignment import assign_ranks, choose_environment, fi
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.failures import FailureDetector, FailureHistory, Verdict
+from stepmark.coordinator.trial import TrialPhase, TrialRestore
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
@@ -24,6 +25,10 @@ class _Candidates(NamedTuple):
     refusals: list[str]
     usable: list[AgentReport]
     """The agents that are not refused, although their workers may still be loading."""
+
+
+def _get_snapshot_step(reports: list[AgentReport]) -> int:
+    return max(report.upload.snapshot.step for report in reports if report.upload)
 
 
 class GroupFormation:
@@ -63,6 +68,8 @@ class GroupFormation:
                 environment,
                 record.input_fingerprint,
                 restart_worker=process_id in evicted,
+                checkpoint_generation=checkpoint.generation if checkpoint else None,
+                reference=checkpoint.parts[rank].reference if checkpoint else b"",
             )
             for rank, process_id in enumerate(process_ids)
         }
@@ -138,6 +145,7 @@ class Group:
         self.assignments = assignments
         self.checkpoints = Checkpoints(context, now, record, allocate_attempt)
         self.detector = FailureDetector(context.config, history, record.version.generation)
+        self.trial = TrialRestore(context.config, record)
         self.reports: list[AgentReport] = []
         """By rank."""
         self.is_running = False
@@ -165,7 +173,53 @@ class Group:
                 return Verdict("unfit", (rank,), refusal)
         if all(report.progress.generation == self._generation for report in self.reports):
             self._observe_progress(now)
+        if self._is_ending():
+            return None
         return self.detector.check(now, self.reports, now - self.checkpoints.boundary_time)
+
+    def advance_checkpoints(self, now: float, can_store: bool, due: bool, hold: bool) -> None:
+        """due and hold are an operator's requests, which take priority over the trial restore."""
+        checkpoints, trial, reports = self.checkpoints, self.trial, self.reports
+        is_held = checkpoints.is_held(reports)
+        is_at_end = any(
+            report.progress.activity == "holding" and not checkpoints.is_held([report])
+            for report in reports
+        )
+        trial.advance(
+            now - self._start_time,
+            self.get_seconds_left(now) or 0.0,
+            self.step,
+            checkpoints.committed.step if checkpoints.committed else -1,
+            is_allowed=not (due or hold or is_at_end),
+        )
+        if trial.phase is TrialPhase.HOLDING and is_held and all(r.reference for r in reports):
+            trial.phase, self._history.trial_end_step = (
+                TrialPhase.COMPLETE,
+                _get_snapshot_step(reports),
+            )
+        if self.step > self._history.trial_end_step:
+            due = due or checkpoints.is_interval_over(now)
+        is_trial = trial.phase in (TrialPhase.HOLDING, TrialPhase.COMPLETE)
+        checkpoints.advance(
+            now,
+            reports,
+            may_start=can_store and trial.phase is not TrialPhase.STEPPING,
+            due=due or trial.phase is TrialPhase.CHECKPOINT,
+            hold=hold or is_trial,
+            may_commit=not is_trial,
+        )
+
+    def _is_ending(self) -> bool:
+        """Whether only a step that is discarded runs. If it fails, the manifest is unverified."""
+        failed = [report for report in self.reports if report.failure]
+        if any(report.failure and report.failure.cause == "replay" for report in failed):
+            return False
+        if self.trial.phase is TrialPhase.HOLDING:
+            return False
+        is_ending = self.checkpoints.is_held(failed or self.reports)
+        if is_ending and failed and self.checkpoints.attempt:
+            self.checkpoints.attempt.needs_references = False
+        return is_ending
 
     def get_detection_seconds(self, ranks: Collection[int]) -> float:
         """Return for how long these ranks have been silent or without progress."""

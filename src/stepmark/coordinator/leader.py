@@ -13,6 +13,7 @@ from stepmark.coordinator.membership import Membership, update_node_names
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.rewrites import Rewrites
+from stepmark.coordinator.trial import TrialPhase
 from stepmark.errors import StepmarkError
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.proposer import Proposer
@@ -147,11 +148,16 @@ class Leader:
             context.log_event("drain", step=group.step)
             is_leaving = context.info.process_id in self.draining
             return Decision.HAND_OVER if is_leaving else Decision.START_GENERATION
+        elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step is not None:
+            context.log_event(
+                "trial", step=self._history.trial_end_step, restored_step=record.trial_step
+            )
+            return Decision.START_GENERATION
         else:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
             hold = self._must_stop or is_moving
-            group.checkpoints.advance(now, group.reports, self.storage.can_store(), due, hold)
+            group.advance_checkpoints(now, self.storage.can_store(), due, hold)
         return Decision.CONTINUE
 
     def _form_group(self, now: float) -> None:
@@ -215,6 +221,8 @@ class Leader:
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
             if updated is not record:
                 record = replace(updated, environment=group.environment)
+            if group.trial.phase is TrialPhase.COMPLETE and record.trial_step is None:
+                record = replace(record, trial_step=record.checkpoints[-1].step)
         if not self._is_restoring():
             record = self.rewrites.update_record(record)
         record = self._operations.update_record(record)

@@ -106,5 +106,6 @@ def _summarize(report: AgentReport) -> tuple[object, ...]:
         report.progress.activity,
         report.failure,
         report.upload and (report.upload.prepared is None, report.upload.error),
+        bool(report.reference),
         report.rewrite is None,
     )

@@ -14,8 +14,9 @@ def add_faults(function: Callable[[Worker], object], plan: FaultPlan) -> Callabl
     def run_with_faults(worker: Worker) -> object:
         start_steps = worker.steps
 
-        def start_faulty_steps(state: object, loader: Any) -> Iterator[Any]:
-            return _iterate_with_faults(start_steps(state, loader), get_session(worker), plan)
+        def start_faulty_steps(state: object, loader: Any, **options: Any) -> Iterator[Any]:
+            batches = start_steps(state, loader, **options)
+            return _iterate_with_faults(batches, get_session(worker), plan)
 
         worker.steps = start_faulty_steps  # type: ignore[method-assign]
         return function(worker)
@@ -40,18 +41,14 @@ def _iterate_with_faults(
 
 def _schedule_checkpoint(session: Session) -> None:
     """With a permit on every rank, the snapshot is taken when this step ends."""
-    with session.enter_library():
-        session.wait_until(lambda directive: session.schedule.is_unused(directive.permit))
-        session.schedule.requested = True
+    session.wait_until(session.machine.has_unused_permit)
+    session.machine.is_requested = True
 
 
 def _fire_fault(session: Session, plan: FaultPlan, fault: Fault) -> None:
-    with session.enter_library():
-        if attempt := session.schedule.last_attempt:  # Wait for its commit or abort.
-            session.wait_until(
-                lambda d: d.committed_attempt == attempt or session.schedule.is_unused(d.permit)
-            )
-        plan.get_marker_path(fault).touch()
-        if fault.kind == "rank":
-            os.killpg(0, signal.SIGKILL)  # This worker and its agent.
-        session.wait_until(lambda _: False)  # The command sees the marker and kills the job.
+    if session.machine.pending:
+        session.wait_until(session.machine.is_resolved)
+    plan.get_marker_path(fault).touch()
+    if fault.kind == "rank":
+        os.killpg(0, signal.SIGKILL)  # This worker and its agent.
+    session.wait_until(lambda _: False)  # The command sees the marker and kills the job.

@@ -136,30 +136,29 @@ class Connector:
             self._condition.notify_all()
 
     def _run_client(self, peer_rank: int) -> None:
-        connection = None
-        try:
-            connection = self._open_connection(self._peer_addresses[peer_rank])
-            hello = PeerHello(self._generation, self._rank, peer_rank, self._group_name)
-            sockets.send_message(connection, hello)
-            self._wait_for_acceptance(connection, peer_rank)
-        except OSError as error:
-            if connection is not None:
-                connection.close()
-            self._record_failure(peer_rank, error)
-        else:
-            self._record_connection(peer_rank, connection)
-
-    def _open_connection(self, address: Address) -> socket.socket:
         retry_seconds = FIRST_RETRY_SECONDS
         while not self.abort_signal.is_set():
             try:
-                return sockets.connect(address, self._credentials, HANDSHAKE_TIMEOUT_SECONDS)
-            except (ProtocolError, ssl.SSLError):
-                raise
-            except OSError:
+                self._record_connection(peer_rank, self._open_connection(peer_rank))
+                return
+            except (ProtocolError, ssl.SSLError) as error:
+                self._record_failure(peer_rank, error)
+                return
+            except OSError:  # The peer's last worker may have accepted it before it was killed.
                 self.abort_signal.wait(retry_seconds)
                 retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
-        raise ConnectionAbortedError("the group was aborted")
+
+    def _open_connection(self, peer_rank: int) -> socket.socket:
+        address = self._peer_addresses[peer_rank]
+        connection = sockets.connect(address, self._credentials, HANDSHAKE_TIMEOUT_SECONDS)
+        try:
+            hello = PeerHello(self._generation, self._rank, peer_rank, self._group_name)
+            sockets.send_message(connection, hello)
+            self._wait_for_acceptance(connection, peer_rank)
+        except OSError:
+            connection.close()
+            raise
+        return connection
 
     def _wait_for_acceptance(self, connection: socket.socket, peer_rank: int) -> None:
         connection.settimeout(ABORT_CHECK_SECONDS)
@@ -173,8 +172,8 @@ class Connector:
             if reply == ACCEPTED:
                 return
             if reply == STALE_GENERATION:
-                raise ConnectionRefusedError(f"refused, generation {self._generation} has ended")
-            raise ConnectionRefusedError(
+                raise ProtocolError(f"refused, generation {self._generation} has ended")
+            raise ProtocolError(
                 f"refused, the listener expects no connection from rank {self._rank} "
                 f"to rank {peer_rank} in generation {self._generation}"
             )

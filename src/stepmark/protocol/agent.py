@@ -41,6 +41,9 @@ class Assignment(Struct, frozen=True, array_like=True):
     environment: dict[str, str]
     input_fingerprint: dict[str, str]
     restart_worker: bool = False
+    checkpoint_generation: int | None = None
+    reference: bytes = b""
+    """The reference digests of this rank's part."""
 
 
 class Restore(Struct, frozen=True, array_like=True):
@@ -201,5 +204,6 @@ class AgentReport(Struct, frozen=True, tag=True):
     upload: Upload | None = None
     transferred_bytes: int = 0
     snapshot_age_seconds: float = 0.0
-    step_digests: tuple[tuple[int, int], ...] = ()
+    reference: bytes = b""
+    """The digests of the steps that followed the upload's snapshot."""
     rewrite: RewriteResult | None = None

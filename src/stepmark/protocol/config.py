@@ -39,6 +39,8 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     could then hide a commit: turn it on only if none was restored. See journal/control-record.md.
     """
     replay_check: bool = True
+    trial_restore_seconds: float | None = 60.0
+    continue_after: int | None = None
     data_fragments: int = 8
     """1 replicates, which needs no decoding but nearly doubles C; see journal/coding.md."""
     upload_bytes_per_second: float | None = None

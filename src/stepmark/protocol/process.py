@@ -9,6 +9,7 @@ from pathlib import Path
 PYTHON_COMMAND = (sys.executable, "-u", "-P", "-m", "stepmark.protocol.entry_point")
 """Takes the name of a module that has a main(), and its arguments."""
 _PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 
 
 def bind_to_parent() -> None:
@@ -19,6 +20,16 @@ def bind_to_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+
+
+def adopt_orphans() -> None:
+    """Become the parent of each descendant whose parent exits."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def list_children(pid: int) -> list[int]:
+    """Return the processes that the main thread of pid has started or adopted, oldest first."""
+    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
 
 
 def read_stat_fields(pid: int) -> list[bytes]:

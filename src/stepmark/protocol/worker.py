@@ -14,6 +14,11 @@ class WorkerSetup(Struct, frozen=True):
     config: NodeConfig
     buffer_descriptors: tuple[int, ...]
     progress_descriptor: int
+    digest_descriptor: int
+
+    def list_descriptors(self) -> tuple[int, ...]:
+        memory = (*self.buffer_descriptors, self.progress_descriptor, self.digest_descriptor)
+        return (self.config.listener_descriptor, *memory)
 
 
 class RestoredPart(Struct, frozen=True):
@@ -21,7 +26,6 @@ class RestoredPart(Struct, frozen=True):
 
     buffer_index: int
     size: int
-    step_digests: tuple[tuple[int, int], ...]
 
 
 class WorkerDirective(Struct, frozen=True, tag=True):
@@ -32,6 +36,10 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     free_buffer_index: int = 0
     committed_attempt: int = 0
     spare_buffer_size: int | None = None
+    first_generation: int = 0
+    """The first that the agent has heard of."""
+    cost_seconds: float = 0.0
+    """The last estimate of a checkpoint's cost on this machine."""
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):
@@ -42,18 +50,12 @@ class WorkerLoaded(Struct, frozen=True, tag=True):
     load_seconds: float = math.inf
 
 
-class GenerationEntered(Struct, frozen=True, tag=True):
-    """The worker has unwound every earlier generation, and no longer uses their buffers."""
-
-    generation: int
-
-
-class StepDigest(Struct, frozen=True, tag=True):
-    """The replay digests of the next step after the snapshot of attempt."""
+class ReferenceDigests(Struct, frozen=True, tag=True):
+    """The digests of the steps that have ended since the snapshot of attempt."""
 
     generation: int
     attempt: int
-    digests: tuple[int, int]
+    encoded: bytes
 
 
 class Notice(Struct, frozen=True, tag=True):
@@ -62,4 +64,4 @@ class Notice(Struct, frozen=True, tag=True):
     text: str = ""
 
 
-WorkerMessage = WorkerLoaded | GenerationEntered | Snapshot | StepDigest | Failure | Notice
+WorkerMessage = WorkerLoaded | Snapshot | ReferenceDigests | Failure | Notice

@@ -63,8 +63,10 @@ class Part(Struct, frozen=True, array_like=True):
     delta: StoredObject | None = None
     changed_blocks: bytes = b""
     output_size: int = 0
-    step_digests: tuple[tuple[int, int], ...] = ()
-    """Replay digests of the steps that finished between the boundary and the commit."""
+    unused: tuple[tuple[int, int], ...] = ()
+    """Format version 1 has digests here that cover neither state nor batches."""
+    reference: bytes = b""
+    """The digests of the steps after the boundary. Empty in an unverified manifest."""
 
     def list_objects(self) -> list[StoredObject]:
         return [self.base] if self.delta is None else [self.base, self.delta]
@@ -87,6 +89,11 @@ class Checkpoint(Struct, frozen=True):
     unix_time: float
     parts: tuple[Part, ...]
     pinned: bool = False
+
+    @property
+    def is_verified(self) -> bool:
+        """Whether a resume can be compared with the step that followed."""
+        return all(part.reference for part in self.parts)
 
 
 class Outcome(Struct, frozen=True):
@@ -117,6 +124,8 @@ class Record(Struct, frozen=True):
     finished: bool = False
     """Every rank's function has returned after the newest checkpoint."""
     outcome: Outcome | None = None
+    trial_step: int | None = None
+    """The step from which the trial restore resumed, once there has been one."""
 
     def get_voter_sets(self) -> list[tuple[int, ...]]:
         return [self.voters, self.next_voters] if self.next_voters else [self.voters]

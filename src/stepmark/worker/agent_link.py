@@ -3,6 +3,7 @@
 import socket
 import threading
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 
 import msgspec
@@ -20,10 +21,14 @@ class AgentLink:
         self._connection = connection
         self._changed = threading.Condition()
         self._send_lock = threading.Lock()
+        self._closed: Future[None] = Future()
 
     def start(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
         """handle_directive is called in a background thread."""
         threading.Thread(target=self._receive, args=(handle_directive,), daemon=True).start()
+
+    def call_when_closed(self, callback: Callable[[], None]) -> None:
+        self._closed.add_done_callback(lambda _: callback())
 
     def send(self, message: WorkerMessage) -> None:
         with self._send_lock, suppress(ConnectionError):  # The receiving thread sees it too.
@@ -50,3 +55,4 @@ class AgentLink:
                 self.directive = directive
                 self._changed.notify_all()
             handle_directive(directive)
+        self._closed.set_result(None)

@@ -10,7 +10,9 @@ BACKGROUND_COPY_SHARE = 0.5
 
 
 class CostEstimator:
-    def __init__(self) -> None:
+    def __init__(self, earlier_seconds: float = 0.0) -> None:
+        """earlier_seconds, the last worker's estimate, applies until there are enough samples."""
+        self._earlier_seconds = earlier_seconds
         self._quiet_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._pauses: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
@@ -48,8 +50,8 @@ class CostEstimator:
     def estimate_seconds(self) -> float:
         """Medians keep one straggler or a cold buffer from stretching the interval."""
         if len(self._pauses) < 2:
-            return 0.0  # The first pause may have included page faults.
+            return self._earlier_seconds  # The first pause may have included page faults.
         pause = statistics.median_low(self._pauses)
         if len(self._delays) < MINIMUM_SAMPLE_COUNT:
-            return pause
+            return max(pause, self._earlier_seconds)
         return max(pause, statistics.median(self._delays))

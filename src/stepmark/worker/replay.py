@@ -1,51 +1,140 @@
-"""The replay check: a repeated step must reproduce its exchange and output."""
+"""The replay check: a repeated step must reproduce its batch, collectives, output and state."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 
+import msgspec
 import xxhash
 
+from stepmark.data.digests import compute_batch_digest
 from stepmark.errors import ReplayError
+from stepmark.protocol.text import join_names
+from stepmark.protocol.worker import ReferenceDigests
+from stepmark.state.loop_state import LoopState
+from stepmark.worker.digests import (
+    MANIFEST_KEY_GROUPS,
+    DigestLog,
+    Reference,
+    StateDigest,
+    StepDigests,
+)
+from stepmark.worker.machine import Phase
+from stepmark.worker.session import Session
 
-MAX_REMEMBERED_STEPS = 100_000
+MAX_REFERENCE_STEPS = 4
+_SUBJECTS = {
+    "batch": "the batch",
+    "sent": "its input to a collective",
+    "received": "a collective's result",
+    "output": "its output",
+}
 
 
 class StepReplayError(ReplayError):
-    def __init__(self, step: int, rank: int, is_origin: bool) -> None:
-        """is_origin: the difference is in what this rank sent, not in what it received."""
-        subject = (
-            "its input to a collective" if is_origin else "its output or a collective's result"
+    is_origin = False
+    """The difference began on this rank, and did not arrive through a collective."""
+
+
+def _hash_settings(settings: dict[str, str]) -> int:
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(settings, order="sorted"))
+
+
+class ReplayCheck:
+    def __init__(
+        self, session: Session, state: LoopState, unverified_keys: Collection[str]
+    ) -> None:
+        self._session = session
+        self._state = state
+        self._unverified_keys = unverified_keys
+        self._batch_digest = 0
+        assignment, accepted = session.assignment, set(session.list_accepted_changes())
+        self._next_reference = own = reference = Reference(
+            _hash_settings(assignment.environment), _hash_settings(assignment.input_fingerprint), []
         )
-        super().__init__(
-            f"replay check failed: step {step} ran again, and on rank {rank} {subject} differs. "
-            "The job depends on something outside `state`, such as an unregistered variable or "
-            "the clock (--allow-change replay resumes regardless)"
+        if assignment.reference and session.config.job.replay_check:
+            reference = msgspec.msgpack.decode(assignment.reference, type=Reference)
+        input_settings = {"dataset", *assignment.input_fingerprint}
+        self.is_input_changed = bool(accepted & input_settings) or reference.input != own.input
+        self._is_program_changed = "code" in accepted or reference.program != own.program
+        applies = not self.is_input_changed and "replay" not in accepted
+        self.reference_steps = {entry.step: entry for entry in reference.steps if applies}
+        self._log = DigestLog(session.digest_descriptor, session.generation)
+        self._log_start_step: int | None = None
+
+    def open_log(self, input_fingerprint: dict[str, str]) -> None:
+        own, assignment = self._next_reference, self._session.assignment
+        own.input = _hash_settings(input_fingerprint)
+        self._log.open([assignment.rank, own.program, own.input], assignment.checkpoint_generation)
+
+    def begin_step(self, batch: object) -> None:
+        if self._session.config.job.replay_check:
+            self._batch_digest = compute_batch_digest(batch)
+            self._session.hashers.reset()
+
+    def end_step(self) -> None:
+        """Raise StepReplayError if the step differs from its first execution."""
+        session, machine = self._session, self._session.machine
+        if not session.config.job.replay_check:
+            return
+        step, state_digests = machine.step, {}
+        actual = StepDigests(step, self._batch_digest, *session.hashers.compute_digests())
+        expected, stored = self._log.steps.get(step), self.reference_steps.get(step)
+        if stored and not self._is_program_changed:
+            expected = stored
+        elif stored and stored.batch != actual.batch:
+            expected = msgspec.structs.replace(actual, batch=stored.batch)
+        expected_state = expected and expected.state
+        if expected_state or machine.phase is Phase.REFERENCE:
+            thread_count, world_size = session.config.copy_threads, session.assignment.world_size
+            state_digests = self._state.compute_digests(thread_count, self._unverified_keys)
+            size = 1 + len(state_digests) * world_size // MANIFEST_KEY_GROUPS
+            group_size = expected_state.group_size if expected_state else size
+            actual.state = StateDigest.combine(state_digests, group_size)
+        if expected:
+            self._compare_step(expected, actual, list(state_digests))
+        self._record_step(actual)
+
+    def _record_step(self, digests: StepDigests) -> None:
+        session, pending = self._session, self._session.machine.pending
+        if self._log_start_step != (committed_step := session.machine.committed_step or 0):
+            self._log_start_step = committed_step
+            self._log.discard_before(committed_step)
+        self._log.append(digests)
+        if pending and (index := digests.step - pending.step) < MAX_REFERENCE_STEPS:
+            self._next_reference.steps[index:] = [digests]
+            encoded = msgspec.msgpack.encode(self._next_reference)
+            session.link.send(ReferenceDigests(session.generation, pending.attempt, encoded))
+
+    def _compare_step(self, expected: StepDigests, actual: StepDigests, paths: list[str]) -> None:
+        fields = [name for name in _SUBJECTS if getattr(expected, name) != getattr(actual, name)]
+        if not fields and expected.state in (None, actual.state):
+            return
+        subjects, advice = [_SUBJECTS[name] for name in fields], []
+        if "batch" in fields:
+            advice.append(
+                "The dataset and its transform must give the same records each time. If you have "
+                "changed them on purpose, pass --allow-change dataset."
+            )
+        else:
+            advice.append(
+                "The step depends on something that a restore does not repeat, such as the clock, "
+                "an unseeded generator or a library's object. Seed it, or put it in `state`."
+            )
+        if unsaved := self._state.list_unsaved_variables():
+            advice.append(f"These variables are not saved: {join_names(unsaved)}.")
+        if expected.state and actual.state and expected.state != actual.state:
+            keys = actual.state.find_first_difference(expected.state, paths)
+            span = " to ".join(map(repr, dict.fromkeys(keys[:1] + keys[-1:])))
+            subjects.insert(0, f"state key {span}" if keys else "the state's set of keys")
+            advice.append(
+                "If a key may differ, as a wall-clock time does, exclude it: "
+                f"worker.steps(state, loader, unverified_keys={keys[:1] or ['KEY']!r})."
+            )
+        if "sent" in fields:
+            advice.append("Put a collective that may differ inside `with worker.unverified():`.")
+        error = StepReplayError(
+            f"replay check failed: step {actual.step} ran again, and on rank "
+            f"{self._session.assignment.rank} there is a difference in {', '.join(subjects)}. "
+            f"{' '.join(advice)} To resume after this failure, pass --allow-change replay."
         )
-        self.is_origin = is_origin
-
-
-class ReplayLog:
-    """Lives as long as the worker process, which runs one rank."""
-
-    def __init__(self) -> None:
-        self.sent = xxhash.xxh3_64()
-        self.produced = xxhash.xxh3_64()
-        self._digests: dict[int, tuple[int, int]] = {}
-
-    def add_earlier_digests(self, first_step: int, digests: Iterable[tuple[int, int]]) -> None:
-        self._digests.update(enumerate(digests, first_step))
-
-    def begin_step(self) -> None:
-        self.sent.reset()
-        self.produced.reset()
-
-    def end_step(self, step: int, rank: int) -> tuple[int, int]:
-        digests = (self.sent.intdigest(), self.produced.intdigest())
-        earlier = self._digests.get(step, digests)
-        if earlier != digests:
-            raise StepReplayError(step, rank, is_origin=earlier[0] != digests[0])
-        if len(self._digests) < MAX_REMEMBERED_STEPS:
-            self._digests[step] = digests
-        return digests
-
-    def discard_before(self, step: int) -> None:
-        self._digests = {key: value for key, value in self._digests.items() if key >= step}
+        error.is_origin = "batch" in fields or "sent" in fields
+        raise error

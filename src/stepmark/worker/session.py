@@ -1,9 +1,9 @@
-"""One rank in one generation: fencing, collectives, and the resources of the process."""
+"""One rank in one generation, which is the life of a worker process: fencing and collectives."""
 
+import socket
 import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from contextlib import ExitStack
 from typing import Any, TypeVar
 
 from stepmark.errors import Rollback
@@ -11,114 +11,103 @@ from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.parts.shared_buffer import SharedBuffer
-from stepmark.protocol.agent import NOT_WAITING, Activity, Assignment, Failure
-from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.agent import NOT_WAITING, Activity, Failure
 from stepmark.protocol.progress_page import ProgressPage
-from stepmark.protocol.worker import WorkerDirective
+from stepmark.protocol.worker import WorkerDirective, WorkerSetup
 from stepmark.worker.agent_link import AgentLink
-from stepmark.worker.boundary import CheckpointSchedule
 from stepmark.worker.cost import CostEstimator
-from stepmark.worker.interrupter import Interrupter
-from stepmark.worker.replay import ReplayLog
+from stepmark.worker.hashers import StepHashers
+from stepmark.worker.machine import WorkerMachine
 
 ResultT = TypeVar("ResultT")
 
 
-@dataclass
-class ProcessResources:
-    """What outlives a generation."""
-
-    config: NodeConfig
-    link: AgentLink
-    listener: ExchangeListener
-    buffers: list[SharedBuffer]
-    page: ProgressPage
-    interrupter: Interrupter = field(default_factory=Interrupter)
-    replay: ReplayLog = field(default_factory=ReplayLog)
-    cost: CostEstimator = field(default_factory=CostEstimator)
-    program: str = ""
-    """The fingerprints of the job's arguments and code."""
-
-
 class Session:
     def __init__(
-        self, resources: ProcessResources, generation: int, assignment: Assignment
+        self,
+        setup: WorkerSetup,
+        link: AgentLink,
+        buffers: list[SharedBuffer],
+        directive: WorkerDirective,
     ) -> None:
-        self.resources = resources
-        self.generation = generation
-        self.assignment = assignment
-        self.step = assignment.start_step or 0
-        self.step_count = 0
-        self.has_failed = False
-        self.schedule = CheckpointSchedule(resources.config.job.checkpoint_steps)
+        assert directive.assignment
+        self.config = config = setup.config
+        self.link = link
+        self.buffers = buffers
+        self.generation = directive.generation
+        self.assignment = assignment = directive.assignment
+        self.digest_descriptor = setup.digest_descriptor
+        self.page = ProgressPage(setup.progress_descriptor)
+        self.hashers = StepHashers(config.job.replay_check)
+        self.cost = CostEstimator(directive.cost_seconds)
+        self.machine = WorkerMachine(
+            config.job, assignment.start_step, lambda: link.directive, time.monotonic
+        )
         self.cleanup = ExitStack()
-        """What an integration releases, in the main thread, once the generation has ended."""
+        """What must be released before the process can exit."""
+        # The socket is shared with the agent's other processes, so only the assigned one accepts.
+        self.listener = ExchangeListener(
+            socket.socket(fileno=config.listener_descriptor), config.credentials
+        )
         self._group = ExchangeGroup(
-            resources.listener,
-            resources.config.credentials,
-            generation,
+            self.listener,
+            config.credentials,
+            self.generation,
             assignment.rank,
             assignment.world_size,
             assignment.peer_addresses,
-            resources.page.set_waiting_for,
+            self.page.set_waiting_for,
         )
+        self.cleanup.callback(self._group.close)
+        link.call_when_closed(self.listener.close)
+
+    @property
+    def step(self) -> int:
+        return self.machine.step
+
+    def list_accepted_changes(self) -> tuple[str, ...]:
+        """--allow-change does not apply to a checkpoint that this launch has written."""
+        generations = range(self.link.directive.first_generation, self.generation)
+        is_own = self.assignment.checkpoint_generation in generations
+        return () if is_own else self.config.job.allowed_changes
 
     def is_fenced(self) -> bool:
-        return self.resources.link.directive.generation != self.generation
+        return self.link.directive.generation != self.generation
 
     def check_fence(self) -> None:
         if self.is_fenced():
-            self.resources.interrupter.disarm()
             raise Rollback
 
     def wait_until(
         self, condition: Callable[[WorkerDirective], object], timeout: float | None = None
     ) -> WorkerDirective:
-        directive = self.resources.link.wait_until(
-            lambda d: d.generation != self.generation or condition(d), timeout
-        )
+        directive = self.link.wait_until(condition, timeout)
         self.check_fence()
         return directive
 
     def set_activity(self, activity: Activity) -> None:
-        self.resources.page.set_activity(self.generation, activity, self.step, self.step_count)
-
-    @contextmanager
-    def enter_library(self) -> Iterator[None]:
-        """Refuse a fenced caller, and hold off interrupts until the user's code runs again."""
-        interrupter = self.resources.interrupter
-        was_in_user_code, interrupter.in_user_code = interrupter.in_user_code, False
-        try:
-            self.check_fence()
-            yield
-        finally:
-            interrupter.in_user_code = was_in_user_code
+        self.page.set_activity(self.generation, activity, self.step, self.machine.step_count)
 
     def run_collective(
         self, call: Callable[[ExchangeGroup, int, int], tuple[ResultT, int]], extra_control: int = 0
     ) -> tuple[ResultT, int]:
         """call(group, step, control) returns its result and the control bits of all ranks."""
-        resources = self.resources
-        with self.enter_library():
-            directive = resources.link.directive
-            control = self.schedule.create_control(directive.permit) | extra_control
-            self.check_fence()  # The permit must be of this generation.
-            start_time = time.perf_counter()
-            try:
-                self._group.connect()
-                result, control = call(self._group, self.step, control)
-            except ExchangeError as error:
-                peer_rank = NOT_WAITING if error.peer_rank is None else error.peer_rank
-                resources.link.send(
-                    Failure(self.generation, "exchange", self.step, str(error), peer_rank)
-                )
-                self.wait_until(lambda _: False)
-                raise
-            finally:
-                resources.page.set_waiting_for(NOT_WAITING)
-            resources.cost.add_collective(time.perf_counter() - start_time)
-            self.schedule.observe_control(control)
-            return result, control
+        self.check_fence()
+        control = self.machine.create_control() | extra_control
+        start_time = time.perf_counter()
+        try:
+            self._group.connect()
+            result, control = call(self._group, self.step, control)
+        except ExchangeError as error:
+            peer_rank = NOT_WAITING if error.peer_rank is None else error.peer_rank
+            self.link.send(Failure(self.generation, "exchange", self.step, str(error), peer_rank))
+            self.wait_until(lambda _: False)
+            raise
+        finally:
+            self.page.set_waiting_for(NOT_WAITING)
+        self.cost.add_collective(time.perf_counter() - start_time)
+        self.machine.observe_control(control)
+        return result, control
 
     def run_barrier(self, extra_control: int = 0) -> int:
         def call(group: ExchangeGroup, step: int, control: int) -> tuple[None, int]:
@@ -128,7 +117,3 @@ class Session:
 
     def run_all_gather(self, value: Any) -> list[Any]:
         return self.run_collective(lambda g, step, bits: g.all_gather(value, step, bits))[0]
-
-    def close(self) -> None:
-        self.cleanup.close()
-        self._group.close()

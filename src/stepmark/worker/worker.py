@@ -1,16 +1,20 @@
 """The object that the user's function receives."""
 
-from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Any, TypeVar, overload
 
 from stepmark.data.source import BatchSource
+from stepmark.data.step_range import RangeSource
 from stepmark.errors import UsageError
 from stepmark.exchange.group import ExchangeGroup
-from stepmark.exchange.values import update_digest
-from stepmark.worker.boundary import FINISH, NOT_FINISH
-from stepmark.worker.interrupt_points import InterruptPoints
+from stepmark.state.loop_state import LoopState
+from stepmark.worker.machine import FINISH, NOT_FINISH, Phase
+from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
 from stepmark.worker.step_loop import StepLoop
+from stepmark.worker.user_code import is_job_module
 
 BatchT = TypeVar("BatchT")
 ValueT = TypeVar("ValueT")
@@ -21,7 +25,7 @@ _LEFT_LOOP = (
 
 
 class Worker:
-    """One rank of a job in one generation. Any method raises Rollback once that has ended.
+    """One rank of a job in one generation. Any method raises Rollback once the job has stopped.
 
     Call its methods from the thread that runs the job's function.
     """
@@ -30,31 +34,55 @@ class Worker:
         self.rank = session.assignment.rank
         self.world_size = session.assignment.world_size
         self.generation = session.generation
-        self.args = list(session.resources.config.job.args)
+        self.args = list(session.config.job.args)
         self._session = session
         self._loop: StepLoop[Any] | None = None
-        self._interrupt_points = InterruptPoints(session.resources.config.job.target or "")
 
-    def steps(self, state: object, loader: BatchSource[BatchT]) -> Iterator[BatchT]:
+    @overload
+    def steps(
+        self, state: object, loader: range, *, unverified_keys: Collection[str] = ()
+    ) -> Iterator[int]: ...
+
+    @overload
+    def steps(
+        self, state: object, loader: BatchSource[BatchT], *, unverified_keys: Collection[str] = ()
+    ) -> Iterator[BatchT]: ...
+
+    def steps(
+        self, state: object, loader: Any, *, unverified_keys: Collection[str] = ()
+    ) -> Iterator[Any]:
         """Restore state in place from the newest checkpoint, and iterate over the batches.
 
         A batch counts as applied when the next one is requested. The iteration ends after the
         final checkpoint has committed.
+
+        Args:
+            state: A dict or list that holds everything a step changes.
+            loader: A Loader, a TorchLoader, or a range for a job without a dataset.
+            unverified_keys: Key paths that may differ when a step runs again, such as a
+                wall-clock time. They are saved and restored, but not compared.
         """
-        with self._session.enter_library():
-            if self._loop:
-                raise UsageError("worker.steps() was called twice; use Loader(epochs=N) for epochs")
-            if not isinstance(state, dict | list):
-                raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
-            if not hasattr(loader, "fetch_batch"):
-                raise UsageError(
-                    f"loader must be a stepmark.Loader, got {type(loader).__name__}; for PyTorch, "
-                    "wrap a StatefulDataLoader in stepmark.integrations.torch.TorchLoader"
-                )
-            self._loop = loop = StepLoop(self._session, state, loader)
-            loop.start()
-            self._interrupt_points.state = state
-            return self._record_boundaries(loop.iterate())
+        session = self._session
+        session.check_fence()
+        if self._loop:
+            raise UsageError("worker.steps() was called twice; use Loader(epochs=N) for epochs")
+        if not isinstance(state, dict | list):
+            raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
+        if isinstance(unverified_keys, str) or not all(type(k) is str for k in unverified_keys):
+            raise UsageError(f"unverified_keys must be a list of strings, got {unverified_keys!r}")
+        source = RangeSource(loader) if isinstance(loader, range) else loader
+        if not hasattr(source, "fetch_batch"):
+            raise UsageError(
+                f"loader must be a stepmark.Loader or a range, got {type(loader).__name__}; for "
+                "PyTorch, wrap a StatefulDataLoader in stepmark.integrations.torch.TorchLoader"
+            )
+        if session.assignment.start_step is not None:
+            prefault_state(state)  # Before the wait for the other ranks.
+        program = "{args} {code}".format_map(session.assignment.environment)
+        target = session.config.job.target or ""
+        loop_state = LoopState(state, program, partial(is_job_module, target))
+        self._loop = StepLoop(session, loop_state, source, unverified_keys)
+        return loop_state.wrap_batches(self._loop.iterate())
 
     def all_reduce(self, value: ValueT) -> ValueT:
         """Return the sum over all ranks, added in an order that depends only on the ranks."""
@@ -75,13 +103,12 @@ class Worker:
 
     def emit(self, data: bytes | bytearray | memoryview) -> None:
         """Append to this rank's output. It becomes visible when this step is committed."""
-        with self._session.enter_library():
-            loop = self._get_loop_in_step("emit")
-            if not isinstance(data, bytes | bytearray | memoryview):
-                raise UsageError(f"emit takes bytes, got {type(data).__name__}")
-            data = bytes(data)
-            loop.snapshots.output.data += data
-            self._session.resources.replay.produced.update(data)
+        self._check_in_step("emit")
+        if not isinstance(data, bytes | bytearray | memoryview):
+            raise UsageError(f"emit takes bytes, got {type(data).__name__}")
+        data = bytes(data)
+        self._session.machine.output.data += data
+        self._session.hashers.add_output(data)
 
     def request_checkpoint(self) -> None:
         """Ask for a checkpoint, from any one rank. It does not block.
@@ -89,27 +116,35 @@ class Worker:
         The request travels with the next collective, or with the end of a step that has none.
         The snapshot is taken when that step ends, or as soon as an earlier one has committed.
         """
-        with self._session.enter_library():
-            self._session.schedule.requested = True
+        self._session.check_fence()
+        self._session.machine.is_requested = True
 
     def finish(self) -> None:
         """Make this step the last. Every rank must call it in the same step."""
-        with self._session.enter_library():
-            loop = self._get_loop_in_step("finish")
-            if not loop.snapshots.finish_called and self._session.run_barrier(FINISH) & NOT_FINISH:
-                raise UsageError("worker.finish() must be called by every rank in the same step")
-            loop.snapshots.finish_called = True
+        self._check_in_step("finish")
+        machine = self._session.machine
+        if not machine.finish_called and self._session.run_barrier(FINISH) & NOT_FINISH:
+            raise UsageError("worker.finish() must be called by every rank in the same step")
+        machine.finish_called = True
 
-    def _record_boundaries(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:
-        for batch in batches:
-            self._interrupt_points.record_boundary()
-            yield batch
+    @contextmanager
+    def unverified(self) -> Iterator[None]:
+        """Leave the collectives and the output of a `with` block out of the replay check.
 
-    def _get_loop_in_step(self, method: str) -> StepLoop[Any]:
+        Use it for values that may differ when a step runs again, such as a sum of step times.
+        """
+        hashers = self._session.hashers
+        was_enabled, hashers.is_enabled = hashers.is_enabled, False
+        try:
+            yield
+        finally:
+            hashers.is_enabled = was_enabled
+
+    def _check_in_step(self, method: str) -> None:
+        self._session.check_fence()
         self._check_loop_not_abandoned()
         if self._loop is None or not self._loop.in_step:
             raise UsageError(f"worker.{method}() was called outside the loop over worker.steps()")
-        return self._loop
 
     def _check_loop_not_abandoned(self) -> None:
         if self._loop and self._loop.is_abandoned:
@@ -122,9 +157,7 @@ class Worker:
         session.check_fence()
         self._check_loop_not_abandoned()
         result, _ = session.run_collective(call)
-        if session.resources.config.job.replay_check:
-            update_digest(session.resources.replay.sent, sent)
-            update_digest(session.resources.replay.produced, result)
+        session.hashers.add_collective(sent, result)
         return result
 
 
@@ -135,25 +168,15 @@ def get_session(worker: Worker) -> Session:
 
 def run_function(function: Callable[[Worker], object], session: Session) -> None:
     """Call the user's function, and return once it has returned on every rank."""
-    worker, interrupter = Worker(session), session.resources.interrupter
+    worker = Worker(session)
     try:
-        worker._interrupt_points.record_boundary()
-        interrupter.arm(session.is_fenced, worker._interrupt_points)
-        interrupter.in_user_code = True
-        interrupter.interrupt_if_fenced()
-        try:
-            function(worker)
-        except SystemExit as request:
-            if request.code:
-                raise
-        interrupter.in_user_code = False
-        session.check_fence()
-        if worker._loop is None:
-            raise UsageError("the job's function returned without calling worker.steps()")
-        if not worker._loop.is_complete:
-            raise UsageError(_LEFT_LOOP)
-        session.run_barrier()
-    finally:
-        interrupter.disarm()
-        if worker._loop:
-            worker._loop.close()
+        function(worker)
+    except SystemExit as request:
+        if request.code:
+            raise
+    session.check_fence()
+    if worker._loop is None:
+        raise UsageError("the job's function returned without calling worker.steps()")
+    if session.machine.phase is not Phase.FINISHED:
+        raise UsageError(_LEFT_LOOP)
+    session.run_barrier()

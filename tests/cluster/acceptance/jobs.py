@@ -35,7 +35,7 @@ def pass_gate(worker, name):
         if name.startswith("step-") and not (CONTROL / "upload-is-stalled").exists():
             # With the permit at hand, the next multiple of --checkpoint-steps is never skipped.
             session = get_session(worker)
-            session.wait_until(lambda directive: session.schedule.is_unused(directive.permit))
+            session.wait_until(session.machine.has_unused_permit)
         append_line("arrivals", name, worker.rank, worker.generation, os.getpid())
         while gate.exists():
             time.sleep(0.01)

@@ -36,7 +36,7 @@ def iterate_with_gates(worker, batches):
     session = get_session(worker)
     for batch in batches:
         if batch.step + 1 in GATES:
-            session.wait_until(lambda directive: session.schedule.is_unused(directive.permit))
+            session.wait_until(session.machine.has_unused_permit)
             worker.request_checkpoint()
         marker = DIRECTORY / f"gate-{batch.step - GATE_DELAY}"
         if GATES.get(batch.step - GATE_DELAY) == worker.rank and not marker.exists():

@@ -3,10 +3,10 @@ import itertools
 import operator
 
 import pytest
+from stepmark.worker.boundary import CheckpointSchedule, OutputBuffer
 
 from stepmark.protocol.agent import Permit
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
-from stepmark.worker.boundary import CheckpointSchedule, OutputBuffer
 
 PERMITS = (None, Permit(1), Permit(1, due=True), Permit(1, due=True, hold=True))
 

@@ -1,6 +1,6 @@
 """Runs a process group's collectives in order, beside the backward pass."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import Any
@@ -9,6 +9,7 @@ import torch
 import torch.distributed as dist
 
 from stepmark.exchange.group import ExchangeError, ExchangeGroup
+from stepmark.integrations.torch.checksums import compute_checksum, is_repeatable
 from stepmark.integrations.torch.collectives import TensorCollectives
 from stepmark.protocol.agent import NOT_WAITING, Failure
 from stepmark.transport.sockets import Address
@@ -24,23 +25,30 @@ class CollectiveThread:
     def __init__(
         self, session: Session, name: str, members: list[int], addresses: list[Address]
     ) -> None:
-        resources = session.resources
         self._session = session
         self._members = members
         self.group = ExchangeGroup(
-            resources.listener,
-            resources.config.credentials,
+            session.listener,
+            session.config.credentials,
             session.generation,
             members.index(session.assignment.rank),
             len(members),
             {index: addresses[member] for index, member in enumerate(members)},
-            lambda peer_index: resources.page.set_waiting_for(members[peer_index]),
+            lambda peer_index: session.page.set_waiting_for(members[peer_index]),
             name,
         )
         self._executor = ThreadPoolExecutor(1, "torch-collectives")
 
-    def submit(self, collective: Callable[[TensorCollectives], None], result: object) -> dist.Work:
-        """Start collective. The returned work's future then holds result."""
+    def submit(
+        self,
+        collective: Callable[[TensorCollectives], None],
+        inputs: Sequence[torch.Tensor | None],
+        result: object,
+    ) -> dist.Work:
+        """Start collective, which sends inputs. The returned work's future then holds result."""
+        self._session.check_fence()
+        if self._session.hashers.is_enabled and is_repeatable(inputs):
+            self._session.hashers.add_checksum(self._executor.submit(compute_checksum, inputs))
         outcome: Any = torch.futures.Future()
         collectives = TensorCollectives(self.group, self._session.step)
 
@@ -59,10 +67,9 @@ class CollectiveThread:
                 raise RuntimeError(message)
             return result
 
-        with self._session.enter_library():
-            # C++ callers see an exception only if a callback raises it.
-            work = _FutureWork(self._session, outcome.then(get_result))
-            self._executor.submit(run_collective)
+        # C++ callers see an exception only if a callback raises it.
+        work = _FutureWork(self._session, outcome.then(get_result))
+        self._executor.submit(run_collective)
         return work
 
     def close(self) -> None:
@@ -74,7 +81,7 @@ class CollectiveThread:
     def _run_collective(
         self, collective: Callable[[TensorCollectives], None], collectives: TensorCollectives
     ) -> None:
-        session, resources = self._session, self._session.resources
+        session = self._session
         try:
             self.group.connect()
             with torch.inference_mode():
@@ -84,13 +91,13 @@ class CollectiveThread:
             peer_rank = NOT_WAITING if error.peer_rank is None else self._members[error.peer_rank]
             message = f"torch.distributed with rank {peer_rank} failed: {error.reason}"
             if not session.is_fenced():
-                resources.link.send(
+                session.link.send(
                     Failure(session.generation, "exchange", session.step, message, peer_rank)
                 )
-            resources.link.wait_until(lambda _: session.is_fenced())
+            session.link.wait_until(lambda _: session.is_fenced())
             raise
         finally:
-            resources.page.set_waiting_for(NOT_WAITING)
+            session.page.set_waiting_for(NOT_WAITING)
 
 
 class _FutureWork(dist.Work):

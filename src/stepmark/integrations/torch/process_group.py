@@ -33,40 +33,43 @@ class FencedProcessGroup(dist.ProcessGroup):
 
     def allreduce(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
         [tensor], operation = tensors, _get_operation(opts)
-        return self._submit(lambda group: group.all_reduce(tensor, operation), tensors)
+        return self._submit(lambda group: group.all_reduce(tensor, operation), tensors, tensors)
 
     def reduce(self, tensors: Any, opts: Any) -> dist.Work:  # type: ignore[override]
         [tensor], operation, root = tensors, _get_operation(opts), opts.rootRank
-        return self._submit(lambda group: group.reduce(tensor, operation, root), tensors)
+        return self._submit(lambda group: group.reduce(tensor, operation, root), tensors, tensors)
 
     def reduce_scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
         [output], [pieces], operation = outputs, inputs, _get_operation(opts)
-        return self._submit(lambda group: group.reduce_scatter(output, pieces, operation), outputs)
+        return self._submit(
+            lambda group: group.reduce_scatter(output, pieces, operation), pieces, outputs
+        )
 
     def reduce_scatter_single(self, output: Any, tensor: Any, opts: Any = None) -> dist.Work:
         return self.reduce_scatter([output], [self._split(tensor.flatten())], opts)
 
     def allgather(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
         [pieces], [tensor] = outputs, inputs
-        return self._submit(lambda group: group.all_gather(pieces, tensor), pieces)
+        return self._submit(lambda group: group.all_gather(pieces, tensor), inputs, pieces)
 
     def all_gather_single(self, output: Any, tensor: Any, opts: Any = None) -> dist.Work:
         pieces = self._split(output.view(-1))
-        return self._submit(lambda group: group.all_gather(pieces, tensor), [output])
+        return self._submit(lambda group: group.all_gather(pieces, tensor), [tensor], [output])
 
     def broadcast(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
         [tensor], root = tensors, opts.rootRank if opts else 0
-        return self._submit(lambda group: group.broadcast(tensor, root), tensors)
+        inputs = tensors if root == self.rank() else []
+        return self._submit(lambda group: group.broadcast(tensor, root), inputs, tensors)
 
     def alltoall(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
         result = [output for output in outputs if output is not None]
-        return self._submit(lambda group: group.all_to_all(outputs, inputs), result)
+        return self._submit(lambda group: group.all_to_all(outputs, inputs), inputs, result)
 
     def all_to_all_single(
         self, output: Any, tensor: Any, output_sizes: Any, input_sizes: Any, opts: Any = None
     ) -> dist.Work:
         outputs, inputs = self._split(output, output_sizes), self._split(tensor, input_sizes)
-        return self._submit(lambda group: group.all_to_all(outputs, inputs), [output])
+        return self._submit(lambda group: group.all_to_all(outputs, inputs), inputs, [output])
 
     def gather(self, outputs: Any, inputs: Any, opts: Any) -> dist.Work:  # type: ignore[override]
         pieces = outputs[0] if self.rank() == opts.rootRank else [None] * self.size()
@@ -77,7 +80,7 @@ class FencedProcessGroup(dist.ProcessGroup):
         return self.alltoall(self._list_for_root(outputs[0], opts.rootRank), pieces)
 
     def barrier(self, opts: Any = None) -> dist.Work:
-        return self._submit(lambda group: group.barrier(), [])
+        return self._submit(lambda group: group.barrier(), [], [])
 
     # The names that earlier PyTorch versions call.
     _allgather_base = all_gather_single  # type: ignore[assignment]

@@ -1,0 +1,107 @@
+"""Keeps one worker process, and a standby that has imported the job and replaces it."""
+
+import asyncio
+import os
+import signal
+import time
+from collections.abc import Callable
+
+from stepmark.agent.worker_process import WorkerProcess
+from stepmark.protocol.agent import Progress
+from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.process import adopt_orphans, is_suspended, list_children
+from stepmark.protocol.progress_page import ProgressPage
+from stepmark.protocol.system_calls import create_memory_file
+from stepmark.protocol.worker import WorkerDirective, WorkerMessage, WorkerSetup
+
+EXIT_TIMEOUT_SECONDS = 5.0
+STANDBY_DELAY_SECONDS = 1.0
+"""The standby starts this long after the first step, so that its import delays no recovery."""
+
+
+class WorkerSupervisor:
+    def __init__(
+        self,
+        config: NodeConfig,
+        buffer_descriptors: tuple[int, ...],
+        tasks: asyncio.TaskGroup,
+        handle_message: Callable[[WorkerMessage], None],
+    ) -> None:
+        adopt_orphans()
+        self._tasks = tasks
+        self._handle_message = handle_message
+        self._page = ProgressPage(create_memory_file("stepmark-progress"))
+        self._setup = WorkerSetup(
+            config,
+            buffer_descriptors,
+            self._page.descriptor,
+            create_memory_file("stepmark-digests"),
+        )
+        self._standby: WorkerProcess | None = None
+        self._standby_time: float | None = None
+        self._standby_buffer_size = 0
+        self.worker = self._start_process()
+
+    async def run(self, handle_exit: Callable[[int, Progress], None]) -> None:
+        """handle_exit gets the exit code and the last progress, once the process tree is gone."""
+        delay = 0.0
+        while True:
+            start_time = time.monotonic() + delay
+            exit_code = await self.worker.exit_code
+            progress = self._page.read()
+            self._page.set_activity(0, "idle")
+            await self._kill_orphans()
+            is_crash_loop = time.monotonic() - start_time < 1.0 and exit_code != -signal.SIGKILL
+            delay = min(2 * delay + 0.02, 2.0) if is_crash_loop else 0.0
+            self.worker = self._promote_standby() or self._start_process(delay)
+            handle_exit(exit_code, progress)
+
+    def prepare_standby(self, buffer_size: int) -> bool:
+        """Start a standby when it is due, and have it map the buffers. Return if it is ready."""
+        standby, now = self._standby, time.monotonic()
+        if standby and standby.exit_code.done() and standby.loaded:
+            self._standby = standby = self._standby_time = None
+        if standby is None and self._page.read().activity == "stepping":
+            self._standby_time = self._standby_time or now + STANDBY_DELAY_SECONDS
+            if now >= self._standby_time:
+                self._standby, self._standby_buffer_size = self._start_process(), 0
+        if not (standby and standby.loaded) or standby.loaded.error:
+            return False
+        if buffer_size > self._standby_buffer_size:
+            self._standby_buffer_size = buffer_size
+            standby.send(WorkerDirective(spare_buffer_size=buffer_size))
+        return True
+
+    def read_progress(self) -> Progress:
+        return self._page.read(is_suspended(self.worker.process.pid))
+
+    def wait_for_exit(self) -> None:
+        """After run() is cancelled, let the worker flush its files and run its exit handlers."""
+        self.worker.log_thread.join(EXIT_TIMEOUT_SECONDS)
+
+    def _start_process(self, delay_seconds: float = 0.0) -> WorkerProcess:
+        return WorkerProcess(self._setup, delay_seconds, self._forward_message, self._tasks)
+
+    def _forward_message(self, sender: WorkerProcess, message: WorkerMessage) -> None:
+        if sender is self.worker:
+            self._handle_message(message)
+
+    def _promote_standby(self) -> WorkerProcess | None:
+        """An import that failed beside the worker, such as on its port, may succeed without it."""
+        standby, self._standby, self._standby_time = self._standby, None, None
+        if standby is None or standby.process.poll() is not None:
+            return None
+        if standby.loaded and standby.loaded.error:
+            standby.process.kill()
+            return None
+        standby.process.send_signal(signal.SIGCONT)
+        return standby
+
+    async def _kill_orphans(self) -> None:
+        """The children of a process that has exited become children of the agent."""
+        standby_pid = self._standby and self._standby.process.pid
+        while orphans := [pid for pid in list_children(os.getpid()) if pid != standby_pid]:
+            for pid in orphans:
+                os.kill(pid, signal.SIGKILL)
+            for pid in orphans:
+                await asyncio.to_thread(os.waitpid, pid, 0)

@@ -1,0 +1,49 @@
+"""The trial restore: repeats some steps on purpose, so that an inexact resume fails early.
+
+It ends with a held snapshot that is never committed. The step after that snapshot leaves the
+state's digests with each agent, and the next generation compares them when it gets there.
+"""
+
+import enum
+
+from stepmark.protocol.config import JobConfig
+from stepmark.quorum.record import Record
+
+TRIAL_STEPS = 30
+
+
+class TrialPhase(enum.Enum):
+    WAITING = "The job has not run for long enough, or is about to end."
+    CHECKPOINT = "The checkpoint to restore is due."
+    STEPPING = "The steps to repeat run, with no checkpoint."
+    HOLDING = "The ranks digest their states and stop."
+    COMPLETE = "The control record notes the trial, and then a generation starts."
+
+
+class TrialRestore:
+    def __init__(self, config: JobConfig, record: Record) -> None:
+        self.phase = TrialPhase.WAITING
+        is_needed = config.replay_check and record.trial_step is None
+        self._delay_seconds = config.trial_restore_seconds if is_needed else None
+        self._start_step = 0
+        self._start_seconds = 0.0
+
+    def advance(
+        self, seconds: float, seconds_left: float, step: int, committed_step: int, is_allowed: bool
+    ) -> None:
+        """seconds is how long the generation has been stepping. Without is_allowed, start over."""
+        if self._delay_seconds is None or self.phase is TrialPhase.COMPLETE:
+            return
+        match self.phase:
+            case _ if not is_allowed:
+                self.phase = TrialPhase.WAITING
+            case TrialPhase.WAITING if min(seconds, seconds_left) >= self._delay_seconds:
+                self.phase = TrialPhase.CHECKPOINT
+                self._start_step, self._start_seconds = max(step, committed_step), seconds
+            case TrialPhase.CHECKPOINT if committed_step > self._start_step:
+                self.phase = TrialPhase.STEPPING
+            case TrialPhase.STEPPING if (
+                step + 2 >= committed_step + TRIAL_STEPS
+                or seconds - self._start_seconds >= self._delay_seconds
+            ):
+                self.phase = TrialPhase.HOLDING

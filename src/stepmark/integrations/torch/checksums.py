@@ -1,0 +1,46 @@
+"""Adds the inputs of `torch.distributed` collectives to the replay check.
+
+DistributedDataParallel regroups its gradients after its first iteration, which a resumed run has at
+another step. The checksum is therefore a sum of the elements' bits, which no grouping changes.
+"""
+
+import sys
+from collections.abc import Iterable
+from types import FrameType
+
+import numpy as np
+import torch
+
+_WORD_TYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32}
+
+
+def compute_checksum(tensors: Iterable[torch.Tensor | None]) -> int:
+    """Return a number whose sum over several calls, modulo 2**64, ignores the elements' order."""
+    checksum = 0
+    for tensor in tensors:
+        if tensor is None or not tensor.numel():
+            continue
+        dense = tensor.coalesce().values() if tensor.is_sparse else tensor.detach()
+        flat = dense.resolve_conj().resolve_neg().contiguous().as_strided([dense.numel()], [1])
+        words = flat.view(_WORD_TYPES.get(flat.itemsize, torch.int64)).numpy()
+        # A sum that wraps at the word size is several times as fast as a wider one.
+        checksum += int(np.add.reduce(words, dtype=words.dtype)) << (64 - 8 * words.itemsize)
+    return checksum
+
+
+def is_repeatable(tensors: Iterable[torch.Tensor | None]) -> bool:
+    """Whether the calling collective has the same input when its step runs in another process.
+
+    A pickle holds addresses. The int32 tensors that DistributedDataParallel sends from C++ describe
+    its buckets.
+    """
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals.get("__package__") == __package__:
+        frame = frame.f_back
+    functions = []
+    while frame and frame.f_globals.get("__package__") == "torch.distributed":
+        functions.append(frame.f_code.co_name)
+        frame = frame.f_back
+    if functions:
+        return not any("_object" in name for name in functions)
+    return all(tensor is None or tensor.dtype != torch.int32 for tensor in tensors)

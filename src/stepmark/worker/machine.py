@@ -1,0 +1,198 @@
+"""A rank's checkpoint decisions. No I/O happens here.
+
+Each collective carries control bits, combined over all ranks with OR. All ranks therefore reach
+the same decision at the next boundary, with no barrier of its own.
+"""
+
+import enum
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from stepmark.protocol.agent import Permit
+from stepmark.protocol.config import JobConfig
+from stepmark.protocol.worker import WorkerDirective
+from stepmark.worker.output import OutputBuffer
+
+NOT_READY, DUE, HOLD, FINISH, NOT_FINISH, REQUESTED = (1 << bit for bit in range(6))
+OUTPUT_CHECKPOINT_BYTES = 64 << 20
+"""This much uncommitted output makes a checkpoint due."""
+PERMIT_WAIT_SECONDS = 1.0
+"""A requested checkpoint waits for the previous one until this long after its reference step.
+
+Short steps then miss no multiple of --checkpoint-steps. After a commit that took longer there is no
+wait until one is fast again, so slow storage does not stall the job.
+"""
+
+
+class Phase(enum.Enum):
+    VERIFYING = "The restored manifest's steps are being reproduced. No snapshot is allowed."
+    READY = "A snapshot may be taken at the next boundary."
+    REFERENCE = "The step after a snapshot runs. Its digests go into the manifest."
+    COMMITTING = "Steps go on until the attempt has committed or is aborted."
+    HOLDING = "The rank waits for that result, and goes on only after an abort."
+    STOPPED = "A held snapshot has committed. The job stops, or a generation starts."
+    FINISHED = "The final checkpoint has committed."
+
+
+@dataclass(frozen=True)
+class RunBarrier:
+    control: int = 0
+
+
+@dataclass(frozen=True)
+class TakeSnapshot:
+    attempt: int
+    step: int
+    output_size: int
+    held: bool
+    final: bool
+
+
+@dataclass(frozen=True)
+class Wait:
+    """Block until a directive meets condition. Without a timeout, the rank is holding."""
+
+    condition: Callable[[WorkerDirective], object]
+    timeout: float | None = None
+
+
+WorkerAction = RunBarrier | TakeSnapshot | Wait
+
+
+class WorkerMachine:
+    """The caller performs each action that a method yields before it asks for the next."""
+
+    def __init__(
+        self,
+        config: JobConfig,
+        start_step: int | None,
+        get_directive: Callable[[], WorkerDirective],
+        read_clock: Callable[[], float],
+    ) -> None:
+        self.phase = Phase.VERIFYING
+        self.step = start_step or 0
+        self.step_count = 0
+        self.output = OutputBuffer()
+        self.pending: TakeSnapshot | None = None
+        """The last snapshot, until its attempt is resolved."""
+        self.committed_step = start_step
+        self.abort_count = 0
+        self.is_requested = self.finish_called = False
+        self._config = config
+        self._get_directive = get_directive
+        self._read_clock = read_clock
+        self._verified_step = self._last_attempt = 0
+        self._permit: Permit | None = None
+        self._control: int | None = None
+        self._permit_deadline = 0.0
+        self._was_commit_late = self._is_commit_late = False
+
+    def start_stepping(self, reference_step_count: int) -> None:
+        """The restored manifest holds the digests of reference_step_count steps."""
+        self._verified_step, self._control = self.step + reference_step_count, None
+        self.phase = Phase.VERIFYING if reference_step_count else Phase.READY
+        self._reset_permit_deadline()
+
+    def is_at_end(self) -> bool:
+        return self.finish_called or self.step >= self.step_count
+
+    def has_unused_permit(self, directive: WorkerDirective) -> bool:
+        return directive.permit is not None and directive.permit.attempt > self._last_attempt
+
+    def is_resolved(self, directive: WorkerDirective) -> bool:
+        """Whether the last snapshot's attempt has committed or is aborted."""
+        is_committed = directive.committed_attempt == self._last_attempt
+        return is_committed or self.has_unused_permit(directive)
+
+    def create_control(self) -> int:
+        """Return this rank's bits for the next collective."""
+        directive, control = self._get_directive(), REQUESTED * self.is_requested
+        # The caller compares the last reference step before it calls end_step.
+        may_snapshot = self.phase is not Phase.VERIFYING or self.step + 1 == self._verified_step
+        self._permit = directive.permit if self.has_unused_permit(directive) else None
+        if self._permit is None or not may_snapshot:
+            return control | NOT_READY
+        return control | DUE * self._permit.due | HOLD * self._permit.hold
+
+    def observe_control(self, control: int) -> None:
+        self._control = control
+
+    def end_step(self) -> Iterator[WorkerAction]:
+        """Count the batch as applied, once the step has passed the replay check."""
+        if self.phase is Phase.REFERENCE:
+            yield from self._end_reference()
+        self._observe_directive()
+        if self.output.get_size() - self.output.committed_size >= OUTPUT_CHECKPOINT_BYTES:
+            self.is_requested = True
+        if not self.finish_called and (self._control is None or self.step + 1 >= self.step_count):
+            yield RunBarrier(NOT_FINISH)
+        self.step += 1
+        if self.phase is Phase.VERIFYING and self.step == self._verified_step:
+            self.phase = Phase.READY
+
+    def decide_checkpoint(self) -> Iterator[WorkerAction]:
+        """Call it between two steps. The permit is the one that the last collective saw."""
+        if (self._control or 0) & NOT_READY and self._is_checkpoint_requested():
+            timeout = max(0.0, self._permit_deadline - self._read_clock())
+            yield Wait(self.has_unused_permit, 0.0 if self._was_commit_late else timeout)
+            yield RunBarrier(NOT_READY * (self.phase is Phase.VERIFYING))
+            is_late = self._read_clock() >= self._permit_deadline
+            self._is_commit_late = is_late and self.phase is Phase.COMMITTING
+        control = self._control or 0
+        is_due = control & DUE or self._is_checkpoint_requested()
+        self._control = None
+        if is_due and self._permit and not control & NOT_READY:
+            self._observe_directive()
+            yield self._open_attempt(self._permit, held=bool(control & HOLD), final=False)
+            if not self._config.replay_check:
+                yield from self._end_reference()
+
+    def commit_final_checkpoint(self) -> Iterator[WorkerAction]:
+        """Snapshot the last boundary, again after each abort, until it has committed."""
+        while self.committed_step != self.step:
+            yield Wait(self.has_unused_permit)
+            if permit := self._get_directive().permit:
+                self._observe_directive()
+                yield self._open_attempt(permit, held=True, final=True)
+                yield Wait(self.is_resolved)
+                self._close_attempt()
+        self.phase = Phase.FINISHED
+
+    def _is_checkpoint_requested(self) -> bool:
+        interval = self._config.checkpoint_steps
+        return bool((interval and self.step % interval == 0) or (self._control or 0) & REQUESTED)
+
+    def _reset_permit_deadline(self) -> None:
+        seconds = min(PERMIT_WAIT_SECONDS, self._config.failure_timeout / 2)
+        self._permit_deadline = self._read_clock() + seconds
+
+    def _open_attempt(self, permit: Permit, held: bool, final: bool) -> TakeSnapshot:
+        self.phase = Phase.HOLDING if final else Phase.REFERENCE
+        self._last_attempt, self.is_requested = permit.attempt, False
+        self._was_commit_late, self._is_commit_late = self._is_commit_late, False
+        self.pending = TakeSnapshot(permit.attempt, self.step, self.output.get_size(), held, final)
+        return self.pending
+
+    def _end_reference(self) -> Iterator[WorkerAction]:
+        self.phase = Phase.HOLDING if self.pending and self.pending.held else Phase.COMMITTING
+        self._reset_permit_deadline()
+        if self.phase is Phase.HOLDING:
+            yield Wait(self.is_resolved)
+            if self._close_attempt():
+                self.phase = Phase.STOPPED
+                yield Wait(lambda _: False)
+
+    def _observe_directive(self) -> None:
+        if self.phase is Phase.COMMITTING and self.is_resolved(self._get_directive()):
+            self._close_attempt()
+
+    def _close_attempt(self) -> bool:
+        """Return whether the attempt has committed."""
+        pending, self.pending, self.phase = self.pending, None, Phase.READY
+        assert pending
+        is_committed = self._get_directive().committed_attempt == pending.attempt
+        if is_committed:
+            self.output.commit(pending.output_size)
+            self.committed_step = pending.step
+        self.abort_count += not is_committed
+        return is_committed

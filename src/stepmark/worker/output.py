@@ -1,0 +1,28 @@
+"""A rank's uncommitted output."""
+
+from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
+
+
+class OutputBuffer:
+    """A rank's output from `offset` on. What precedes it is committed in full segments."""
+
+    def __init__(
+        self, tail: bytes = b"", committed_size: int = 0, segment_bytes: int = OUTPUT_SEGMENT_BYTES
+    ) -> None:
+        self._segment_bytes = segment_bytes
+        self.data = bytearray(tail)
+        self.offset = committed_size - len(tail)
+        self.committed_size = committed_size
+
+    def get_size(self) -> int:
+        return self.offset + len(self.data)
+
+    def is_full_segment(self) -> bool:
+        """A shorter tail is saved in the part, so that the next segment can replace it."""
+        return len(self.data) >= self._segment_bytes
+
+    def commit(self, size: int) -> None:
+        self.committed_size = size
+        if size - self.offset >= self._segment_bytes:
+            del self.data[: size - self.offset]
+            self.offset = size
