@@ -1,0 +1,84 @@
+"""Compares a program's two runs, and classifies the outcome."""
+
+import pickle
+import re
+from collections import deque
+from dataclasses import dataclass
+from itertools import zip_longest
+
+import stepmark
+from tests.programs.runs import InterruptedRun, JobEnded, UninterruptedRun
+
+
+@dataclass(frozen=True)
+class Outcome:
+    kind: str
+    """`identical`, `refused`, `wrongly refused`, `silently different`, or else `failed`.
+
+    A refusal is wrong if its message contains none of the program's `refusal_names`.
+    """
+    detail: str
+
+    @property
+    def is_accepted(self):
+        return self.kind in ("identical", "refused")
+
+
+def iterate_leaves(value, path):
+    """Yield each key path with its bytes. This uses none of the digests that are under test."""
+    if isinstance(value, dict | list | tuple | deque | set | frozenset):
+        yield path, type(value).__name__.encode()
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from iterate_leaves(item, f"{path}[{key!r}]")
+    elif hasattr(value, "to_dense"):  # The pickle of a tensor contains a memory address.
+        yield path, pickle.dumps((str(value.dtype), tuple(value.shape), value.to_dense().tolist()))
+    else:
+        yield path, pickle.dumps(value)
+
+
+def read_results(run):
+    """Return the name and the bytes of everything that must be identical."""
+    lines = run.read_output().splitlines(keepends=True)
+    assert lines, "the program emitted no output"
+    results = [(f"output line {index}", line) for index, line in enumerate(lines)]
+    for rank in range(run.program.workers):
+        results += iterate_leaves(stepmark.load_state(run.run_dir, rank), f"rank {rank} state")
+    return results + [(p.name, p.read_bytes()) for p in sorted(run.directory.glob("result*"))]
+
+
+def list_exceptions(run):
+    return [e["message"] for e in run.read_events("failure") if e["cause"] == "exception"]
+
+
+def classify_exit(run):
+    """An exception of the program is no refusal, and a name counts only outside file paths."""
+    message = run.get_status().message if run.read_events("outcome") else run.read_log()
+    text = message.replace(str(run.program.path), "").replace(str(run.directory), "")
+    is_named = any(
+        re.search(rf"(?<!\w){re.escape(n)}(?!\w)", text) for n in run.program.refusal_names
+    )
+    detail = f"the {run.directory.name} run exited with {run.process.returncode}: {message}"
+    if run.process.returncode != 1 or list_exceptions(run):
+        return Outcome("failed", detail)
+    return Outcome("refused" if is_named else "wrongly refused", detail)
+
+
+def compare_runs(program, directory):
+    interrupted = InterruptedRun(program, directory / "interrupted")
+    results = []
+    for run in (UninterruptedRun(program, directory / "uninterrupted"), interrupted):
+        try:
+            run.run_to_end()
+        except JobEnded:
+            return classify_exit(run)
+        finally:
+            run.kill()
+        if exceptions := list_exceptions(run):
+            return Outcome("failed", f"the {run.directory.name} run raised {exceptions[0]}")
+        results.append(read_results(run))
+    resumes = f"resumed from steps {interrupted.resume_steps}"
+    for expected, actual in zip_longest(*results):
+        if expected != actual:
+            detail = f"{resumes}; expected {expected!r:.150}, got {actual!r:.150}"
+            return Outcome("silently different", detail)
+    return Outcome("identical", resumes)
