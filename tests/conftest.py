@@ -10,7 +10,16 @@ from tests.s3_server import s3_server as s3_server  # noqa: E402
 
 GROUPED_FIXTURES = ("s3_server", "local_run")
 """One xdist worker runs all tests that use one of these, because their setup takes 10 to 20 s."""
-RUN_ORDER = ("pytorch", "audit", "acceptance", "faults", "cluster", "s3_server", "simulation")
+RUN_ORDER = (
+    "pytorch",
+    "audit",
+    "programs",
+    "acceptance",
+    "faults",
+    "cluster",
+    "s3_server",
+    "simulation",
+)
 """Directories and fixtures with long tests. The short tests run last, so all workers end together.
 
 The S3 server starts late because it uses CPU time until the session ends.

@@ -9,6 +9,8 @@ from itertools import zip_longest
 import stepmark
 from tests.programs.runs import InterruptedRun, JobEnded, UninterruptedRun
 
+STACK_FRAME = re.compile(r'^  File ".*\n(    .*\n)*', re.MULTILINE)
+
 
 @dataclass(frozen=True)
 class Outcome:
@@ -51,9 +53,10 @@ def list_exceptions(run):
 
 
 def classify_exit(run):
-    """An exception of the program is no refusal, and a name counts only outside file paths."""
+    """A program's own exception is no refusal. Names in paths and stack frames do not count."""
     message = run.get_status().message if run.read_events("outcome") else run.read_log()
-    text = message.replace(str(run.program.path), "").replace(str(run.directory), "")
+    text = STACK_FRAME.sub("", message)
+    text = text.replace(str(run.program.path), "").replace(str(run.directory), "")
     is_named = any(
         re.search(rf"(?<!\w){re.escape(n)}(?!\w)", text) for n in run.program.refusal_names
     )
