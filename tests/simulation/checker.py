@@ -59,6 +59,7 @@ class Checker:
         self.live_objects: dict[ObjectKey, StoredObject] = {}
         self.write_times: dict[tuple[int, FragmentId], float] = {}
         self.max_record_bytes = 0
+        self.accepts_lost_output = False
         self.start_steps: dict[int, int] = {}
         """By generation."""
         self._loop = loop
@@ -72,6 +73,9 @@ class Checker:
         self._contents: dict[ObjectKey, bytes] = {}
         self._prepare_times: dict[tuple[int, int], float] = {}
         self._loss_times: dict[tuple[int, FragmentId], float] = {}
+        self._removal_times: dict[tuple[int, FragmentId], float] = {}
+        """The losses that show without a read of the data."""
+        self._checked_manifests: set[tuple[int, int]] = set()
         self._collected_keys: set[ObjectKey] = set()
         self._checked_keys: set[ObjectKey] = set()
         self._sessions: set[tuple[int, int]] = set()
@@ -107,6 +111,7 @@ class Checker:
 
     def observe_fragment(self, disk: Disk, fragment: FragmentId, content: bytes) -> None:
         self.write_times[disk.state.node_id, fragment] = self._loop.now
+        self.observe_intact(disk, fragment)
         if self._contents.setdefault(fragment.key, content) != content:
             raise Violation("durable", f"{fragment.key} was written with two contents")
 
@@ -117,8 +122,14 @@ class Checker:
     def observe_upload_end(self, at_start: object, at_end: object) -> None:
         require(at_start is at_end, "buffer", "a buffer was overwritten during its upload")
 
-    def observe_loss(self, disk: Disk, fragment: FragmentId) -> None:
-        self._loss_times[disk.state.node_id, fragment] = self._loop.now
+    def observe_intact(self, disk: Disk, fragment: FragmentId) -> None:
+        self._loss_times.pop((disk.state.node_id, fragment), None)
+        self._removal_times.pop((disk.state.node_id, fragment), None)
+
+    def observe_loss(self, disk: Disk, fragment: FragmentId, is_silent: bool = False) -> None:
+        self._loss_times.setdefault((disk.state.node_id, fragment), self._loop.now)
+        if not is_silent:
+            self._removal_times.setdefault((disk.state.node_id, fragment), self._loop.now)
 
     def observe_deletion(self, disk: Disk, fragment: FragmentId) -> None:
         self._collected_keys.add(fragment.key)
@@ -160,7 +171,7 @@ class Checker:
         self._check_history(record, content)
         objects = {stored.key: stored for stored in record.iterate_objects()}
         for key in sorted(objects.keys() - self._checked_keys):
-            self._check_new_object(objects[key])
+            self._check_redundancy(objects[key], self._prepare_times[key[:2]])
         self._checked_keys.update(objects)
         if self.newest is None or record.version > self.newest.version:
             self.newest, self.live_objects = record, objects
@@ -168,6 +179,7 @@ class Checker:
             require(is_intact, "collection", f"{record.version} names a collected object")
         for checkpoint in record.checkpoints:
             self._check_checkpoint(checkpoint)
+        self._check_new_manifest(record)
         self._check_output(record)
         self._check_bounds(record, len(content))
         if record.finished:
@@ -189,12 +201,34 @@ class Checker:
         if self.newest and record.version > self.newest.version:
             require(get_step(record) >= get_step(self.newest), "newest", "the saved step fell")
 
-    def _check_new_object(self, stored: StoredObject) -> None:
+    def _check_new_manifest(self, record: Record) -> None:
+        """Check the objects of earlier attempts that the newest manifest names."""
+        added = record.get_newest_checkpoint()
+        if (
+            added is None
+            or (attempt := (added.generation, added.attempt)) in self._checked_manifests
+        ):
+            return
+        self._checked_manifests.add(attempt)
+        prepare_time = self._prepare_times[attempt]
+        for stored in added.list_objects():
+            if stored.key[:2] <= attempt:  # A later key is of a repair, with a time of its own.
+                self._check_redundancy(stored, prepare_time)
+        for previous in record.checkpoints[-2:-1]:
+            is_independent = set(previous.list_objects()).isdisjoint(added.list_objects())
+            require(is_independent, "independent", f"step {added.step} shares an object")
+        for stored in () if self.accepts_lost_output else record.iterate_output_objects():
+            present_count = sum(
+                self._removal_times.get((node_id, fragment), prepare_time) >= prepare_time
+                for fragment, node_id in stored.list_fragments()
+            )
+            require(present_count >= stored.data_count, "durable", f"{stored.key} is unreadable")
+
+    def _check_redundancy(self, stored: StoredObject, prepare_time: float) -> None:
         """A holder may fail while the commit is in flight, but not before every part is stored."""
         distinct_count = len(set(stored.holders))
         require(distinct_count > stored.data_count, "durable", f"{stored} has no redundancy")
         for fragment, node_id in stored.list_fragments():
-            prepare_time = self._prepare_times[stored.key[:2]]
             if (node_id, fragment) not in self.write_times:
                 raise Violation("durable", f"{fragment} was never synced on its holder")
             if self._loss_times.get((node_id, fragment), prepare_time) < prepare_time:

@@ -156,6 +156,11 @@ class Cluster:
             self.checker.observe_loss(disk, fragment)
             del disk.fragments[fragment]
 
+    def corrupt_fragments(self, disk: Disk, fragments: Iterable[FragmentId]) -> None:
+        for fragment in fragments:
+            self.checker.observe_loss(disk, fragment, is_silent=True)
+            disk.corrupt.add(fragment)
+
     def replace_disk(self, host: Host, image: Disk | None = None) -> None:
         """Kill the storage node, and give it an empty disk or an old image."""
         if node := host.processes.get("storage"):
@@ -164,6 +169,9 @@ class Cluster:
         self.delete_fragments(
             host.disk, (f for f in host.disk.fragments if f not in disk.fragments)
         )
+        for fragment in disk.fragments:  # An image may predate a loss.
+            self.checker.observe_intact(disk, fragment)
+        self.corrupt_fragments(disk, disk.corrupt)
         host.disk = disk
 
     def destroy(self, host: Host) -> None:

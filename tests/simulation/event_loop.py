@@ -16,11 +16,17 @@ class Disk:
 
     state: AcceptorState
     fragments: dict[FragmentId, bytes] = field(default_factory=dict)
+    corrupt: set[FragmentId] = field(default_factory=set)
+    """Only a read of the data shows that these fragments are damaged."""
+    corrupts_writes: bool = False
     is_failing: bool = False
     sync_seconds: float = 0.01
 
     def create_image(self) -> "Disk":
-        return Disk(self.state, dict(self.fragments))
+        return Disk(self.state, dict(self.fragments), set(self.corrupt))
+
+    def is_intact(self, fragment: FragmentId) -> bool:
+        return fragment in self.fragments and fragment not in self.corrupt
 
 
 @dataclass(eq=False)

@@ -9,7 +9,7 @@ import xxhash
 MODULUS = (1 << 61) - 1
 PREFETCH_COUNT = 8
 SLOW_BLOCK_BYTES = 8
-SLOW_BLOCK_STEPS = 5
+SLOW_BLOCK_STEPS = 12
 """A part's first block changes once in this many steps. In between, a delta leaves it out."""
 
 

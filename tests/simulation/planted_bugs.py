@@ -4,12 +4,14 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from stepmark.coordinator.attempt import CheckpointAttempt
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.proposer import Phase, Proposer
-from stepmark.quorum.record import NO_VERSION
+from stepmark.quorum.record import NO_VERSION, Record
 from stepmark.storage.machine import StorageMachine
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
@@ -97,8 +99,36 @@ def plant_no_probe_round() -> AbstractContextManager:
     return _wrap_method(Proposer, "_advance_election", advance_election)
 
 
-def plant_no_holder_confirmation() -> AbstractContextManager:
-    return patch.object(HolderConfirmation, "advance", lambda *_: True)
+@contextmanager
+def plant_no_holder_confirmation() -> Iterator[None]:
+    with patch.object(HolderConfirmation, "advance", lambda *_: True), plant_unchecked_output():
+        yield
+
+
+def plant_unverified_base() -> AbstractContextManager:
+    def initialize(original, confirmation, context, generation, attempt, objects) -> None:
+        uploaded = [stored for stored in objects if stored.key[:2] == (generation, attempt)]
+        original(confirmation, context, generation, attempt, uploaded)
+
+    return _wrap_method(HolderConfirmation, "__init__", initialize)
+
+
+def plant_unread_fragments() -> AbstractContextManager:
+    def create_request(original, confirmation, check):
+        request = original(confirmation, check)
+        return replace(
+            request, fragments=(), presence_only=request.fragments + request.presence_only
+        )
+
+    return _wrap_method(HolderConfirmation, "_create_request", create_request)
+
+
+def plant_shared_base() -> AbstractContextManager:
+    return patch.object(Record, "find_reusable_objects", lambda self: set(self.iterate_objects()))
+
+
+def plant_unchecked_output() -> AbstractContextManager:
+    return patch.object(HolderConfirmation, "find_output_problem", lambda *_: None)
 
 
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
@@ -119,4 +149,8 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "no_unconfirmed_rule": plant_no_unconfirmed_rule,
     "no_probe_round": plant_no_probe_round,
     "no_holder_confirmation": plant_no_holder_confirmation,
+    "unverified_base": plant_unverified_base,
+    "unread_fragments": plant_unread_fragments,
+    "shared_base": plant_shared_base,
+    "unchecked_output": plant_unchecked_output,
 }

@@ -124,13 +124,14 @@ class RandomFaults:
         self._undo_later(setattr, disk, name, getattr(Disk, name))
 
     def corrupt_fragment(self) -> None:
-        """The node notices at the next read or scrub."""
+        """The node notices at the next read or scrub. The job may end before a scrub."""
         cluster, host = self._cluster, self._draw_storage_host()
         fragments = self._rng.sample(list(host.disk.fragments), min(3, len(host.disk.fragments)))
         if can_lose_fragments(cluster, host.disk, fragments):
-            cluster.delete_fragments(host.disk, fragments)
-            if node := host.processes.get("storage"):
-                node.call_later(self._draw_duration(), node.discard_if_absent, fragments)
+            damage = self._rng.choice((cluster.delete_fragments, cluster.corrupt_fragments))
+            damage(host.disk, fragments)
+            if (node := host.processes.get("storage")) and self._rng.random() < 0.5:
+                node.call_later(self._draw_duration(), node.discard_if_damaged, fragments)
 
     def wipe_disk(self, host: Host | None = None) -> None:
         host = host or self._draw_storage_host()

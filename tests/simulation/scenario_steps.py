@@ -60,7 +60,7 @@ def list_voter_names(cluster: Cluster) -> set[str]:
 def has_full_redundancy(cluster: Cluster) -> bool:
     disks = {host.disk.state.node_id: host.disk for host in cluster.list_hosts("storage")}
     return all(
-        node_id in disks and fragment in disks[node_id].fragments
+        node_id in disks and disks[node_id].is_intact(fragment)
         for stored in cluster.checker.live_objects.values()
         for fragment, node_id in stored.list_fragments()
     )

@@ -4,7 +4,13 @@ from stepmark.protocol.actions import Publish, Reply
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import ConfirmFragments, StorageDirective
 from stepmark.quorum.record import FragmentId
-from stepmark.storage.machine import ApplyCommit, PersistState, Relay, StorageMachine
+from stepmark.storage.machine import (
+    ApplyCommit,
+    PersistState,
+    Relay,
+    StorageMachine,
+    VerifyFragments,
+)
 from tests.simulation.network import Node
 
 
@@ -21,8 +27,6 @@ class StorageNode(Node):
         )
 
     def handle_message(self, source, message) -> None:
-        if isinstance(message, ConfirmFragments):
-            self.discard_if_absent(message.fragments)
         self._execute(self.machine.handle_message(self.read_clock(), message), source)
         if (
             isinstance(message, StorageDirective)
@@ -41,17 +45,23 @@ class StorageNode(Node):
         if self._unsynced and self.cluster.rng.random() < 0.3:
             self._write_state(self._unsynced)
 
-    def discard_if_absent(self, fragments) -> None:
+    def discard_if_damaged(self, fragments, check_data: bool = True) -> None:
         for fragment in fragments:
-            if fragment not in self.disk.fragments:
+            if fragment not in self.disk.fragments or (
+                check_data and fragment in self.disk.corrupt
+            ):
                 self.machine.discard_fragment(fragment)
+                self.disk.fragments.pop(fragment, None)
 
     def write_fragment(self, fragment: FragmentId, content: bytes) -> str | None:
         """Sync an admitted fragment. Return the reason for a refusal, or None to acknowledge."""
         if self.disk.is_failing:
             return "write_failed"
         self.disk.fragments[fragment] = content
+        self.disk.corrupt.discard(fragment)
         self.cluster.checker.observe_fragment(self.disk, fragment, content)
+        if self.disk.corrupts_writes:
+            self.cluster.corrupt_fragments(self.disk, [fragment])
         if refusal := self.machine.add_fragment(fragment):
             return refusal.reason
         self.cluster.checker.observe_access(self.disk, fragment.key.generation)
@@ -62,7 +72,7 @@ class StorageNode(Node):
         if refusal := self.machine.check_access(job_id, generation):
             return refusal.reason
         self.cluster.checker.observe_access(self.disk, generation)
-        self.discard_if_absent([fragment])
+        self.discard_if_damaged([fragment])
         return self.disk.fragments.get(fragment, "lost")
 
     def _execute(self, actions, sender: Node | None = None) -> None:
@@ -76,10 +86,17 @@ class StorageNode(Node):
                 case PersistState():
                     self._unsynced = action.state
                     self.call_later(self._draw_sync_seconds(), self._finish_sync)
+                case VerifyFragments():
+                    self.call_later(self._draw_sync_seconds(), self._verify, action.request, sender)
                 case ApplyCommit():
                     self.call_later(self._draw_sync_seconds(), self._delete, action.retired)
                 case Relay():
                     network.send(self, network.nodes_by_address.get(action.address), action.message)
+
+    def _verify(self, request: ConfirmFragments, sender: Node) -> None:
+        self.discard_if_damaged(request.fragments)
+        self.discard_if_damaged(request.presence_only, check_data=False)
+        self._execute(self.machine.handle_verified(self.read_clock(), request), sender)
 
     def _draw_sync_seconds(self) -> float:
         return 2 * self.disk.sync_seconds * self.cluster.rng.random()

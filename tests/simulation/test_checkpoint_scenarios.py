@@ -49,21 +49,32 @@ def test_paused_agent_that_wakes_after_a_restart_cannot_write_its_old_part():
     assert (1, snapshot.attempt, 1, "part") not in cluster.checker.stored
 
 
-@pytest.mark.parametrize("fault", ["wipe", "restart", "destroy"])
-def test_holder_that_fails_while_the_last_rank_uploads_aborts_the_checkpoint(fault):
+def fail_holder_while_the_last_rank_uploads(fault):
     cluster = start_cluster(storage_nodes=5, options={"data_fragments": 1, "checkpoint_steps": 4})
     cluster.run_until(lambda: count_prepared_ranks(cluster) == 0)
     find_agent(cluster, 1).transfers.upload_seconds = 0.3
     cluster.run_until(lambda: count_prepared_ranks(cluster) == 1)
     holder = cluster.list_hosts("storage")[1]  # Holds a fragment of rank 0, and none of rank 1.
-    {"wipe": cluster.replace_disk, "restart": cluster.cut_power, "destroy": cluster.destroy}[fault](
-        holder
-    )
+    if fault == "corrupt_and_restart":
+        cluster.corrupt_fragments(holder.disk, holder.disk.fragments)
+    {"wipe": cluster.replace_disk, "destroy": cluster.destroy}.get(fault, cluster.cut_power)(holder)
     cluster.start(holder)
     cluster.run_until(lambda: cluster.list_events("abort") or cluster.get_committed_step() > 4)
+    return cluster
+
+
+@pytest.mark.parametrize("fault", ["wipe", "corrupt_and_restart", "destroy"])
+def test_holder_that_fails_while_the_last_rank_uploads_aborts_the_checkpoint(fault):
+    cluster = fail_holder_while_the_last_rank_uploads(fault)
     assert cluster.get_committed_step() == 4
     cluster.run_to_end()
     assert not cluster.list_events("failure")
+
+
+def test_holder_that_restarts_with_intact_fragments_verifies_them_for_the_commit():
+    cluster = fail_holder_while_the_last_rank_uploads("restart")
+    assert cluster.get_committed_step() == 8
+    assert has_full_redundancy(cluster)
 
 
 def test_buffer_is_not_reused_until_a_stalled_upload_has_ended():

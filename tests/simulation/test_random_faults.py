@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation import test_checkpoint_scenarios as checkpoints
+from tests.simulation import test_damage_scenarios as damage
 from tests.simulation import test_election_scenarios as elections
 from tests.simulation.checker import Violation
 from tests.simulation.planted_bugs import PLANTED_BUGS
@@ -51,6 +52,10 @@ CATCHING_SCENARIOS = {
         ),
         "durable",
     ),
+    "unverified_base": (lambda: damage.test_corrupt_base_is_uploaded_again(3, "stop"), "durable"),
+    "unread_fragments": (damage.test_disk_that_corrupts_every_write_is_avoided, "durable"),
+    "shared_base": (damage.test_checkpoints_alternate_between_two_bases, "independent"),
+    "unchecked_output": (damage.test_lost_output_stops_the_job_until_it_is_accepted, "durable"),
 }
 
 

@@ -22,12 +22,12 @@ def can_lose_fragments(cluster: Cluster, disk: Disk, fragments: Collection[Fragm
     if checker.newest is None:
         return False
     for key in {fragment.key for fragment in fragments} & checker.stored.keys():
-        if key not in checker.live_objects and checker.newest.is_attempt_resolved(key):
+        if key not in checker.live_objects and checker.newest.is_attempt_resolved(*key[:2]):
             continue
         stored = checker.stored[key]
         remaining_count = sum(
             node_id in disks
-            and fragment in disks[node_id].fragments
+            and disks[node_id].is_intact(fragment)
             and not (disks[node_id] is disk and fragment in fragments)
             for fragment, node_id in stored.list_fragments()
         )

@@ -23,7 +23,7 @@ class Transfers:
         self._agent = agent
         self._cluster = agent.cluster
         self._holders: dict[int, Holder] = {}
-        self._slow_blocks: dict[bytes, bytes | None] = {}
+        self._slow_blocks: dict[bytes, bytes] = {}
         """The first block of each base that a delta may refer to, by the base's digest."""
 
     def update_holders(self, holders: Iterable[Holder]) -> None:
@@ -57,7 +57,7 @@ class Transfers:
                 yield 0.2
             else:
                 buffers[action.buffer_index] = (data, b"")
-                self._slow_blocks = {part.base.digest: base[:SLOW_BLOCK_BYTES]}
+                self._slow_blocks[part.base.digest] = base[:SLOW_BLOCK_BYTES]
                 return True, None
         return False, None
 
@@ -85,20 +85,19 @@ class Transfers:
     def _prepare_part(self, action: StartUpload, part: bytes, output: bytes) -> Iterator[float]:
         snapshot, placement = action.snapshot, action.placement
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
-        digest, delta_base = compute_digest(part), action.delta_base or b""
-        base_block = self._slow_blocks.get(delta_base)
-        base = delta = segment = None
+        digest, base, delta, segment = compute_digest(part), action.delta_base, None, None
+        base_block = base and self._slow_blocks.get(base.digest)
         if self._cluster.config.delta_uploads and base_block == part[:SLOW_BLOCK_BYTES]:
             delta = yield from self._store("upload", part[SLOW_BLOCK_BYTES:], key, placement)
         else:
             base = yield from self._store("upload", part, key, placement)
-            self._slow_blocks = {delta_base: base_block, digest: part[:SLOW_BLOCK_BYTES]}
-        if snapshot.has_new_output:
+            self._slow_blocks[digest] = part[:SLOW_BLOCK_BYTES]
+        if output:
             stored = yield from self._store(
                 "upload", output, key._replace(kind="output"), placement
             )
             segment = OutputSegment(snapshot.output_offset, len(output), stored)
-        return PreparedPart(digest, base, delta, delta_base if delta else b"", output=segment)
+        return PreparedPart(digest, base, delta, output=segment)
 
     def _store(
         self, task: str, data: bytes, key: ObjectKey, placement: Placement

@@ -216,7 +216,6 @@ class Session:
             output_start=len(part),
             output_offset=output.offset,
             output_size=size,
-            has_new_output=size > output.committed_size,
             held=action.held,
             final=action.final,
             input_fingerprint={},

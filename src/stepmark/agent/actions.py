@@ -6,6 +6,7 @@ from typing import Literal
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import Placement, Restore, Rewrite, Snapshot
 from stepmark.protocol.worker import WorkerDirective
+from stepmark.quorum.record import StoredObject
 
 
 @dataclass(frozen=True)
@@ -16,7 +17,7 @@ class StartUpload:
     rank: int
     buffer_index: int
     placement: Placement
-    delta_base: bytes | None
+    delta_base: StoredObject | None
 
 
 @dataclass(frozen=True)

@@ -15,9 +15,11 @@ from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.upload import Transfer, TransferError, Uploader
 from stepmark.protocol.agent import PreparedPart, Rewrite, RewriteResult, Upload
 from stepmark.protocol.config import NodeConfig
-from stepmark.quorum.record import ObjectKey, OutputSegment
+from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject
 
 MAX_DELTA_FRACTION = 0.5
+KNOWN_BASE_COUNT = 4
+"""The two bases that checkpoints alternate between, and those of aborted attempts."""
 
 
 class Transfers:
@@ -29,6 +31,7 @@ class Transfers:
         self._uploader = Uploader(config.credentials, config.job)
         self._rewrite_uploader = Uploader(config.credentials, config.job)
         self._base_digests: dict[bytes, list[bytes]] = {}
+        """Block digests by the digest of their object, least recently used first."""
 
     def upload(self, action: StartUpload, transfer: Transfer) -> Upload:
         lower_thread_priority(self._job.background_niceness)
@@ -59,7 +62,7 @@ class Transfers:
                 self.source.timeout_seconds = min(1.5 * self.source.timeout_seconds, 60.0)
                 transfer.cancelled.wait(delay)
             else:
-                self._base_digests = {part.base.digest: digests}
+                self._remember_base(part.base, digests)
                 return True, None
         return False, None
 
@@ -84,18 +87,19 @@ class Transfers:
         part = buffer[: snapshot.part_size]
         digests = BlockView(part).compute_block_digests()
         digest = combine_digests(digests)
-        delta_base = action.delta_base or b""
-        base_digests = self._base_digests.get(delta_base, [])
+        base, delta, output = action.delta_base, None, None
+        base_digests = self._base_digests.get(base.digest, []) if base else []
         changed = find_changed_blocks(base_digests, digests)
-        base = delta = output = None
-        if self._job.delta_uploads and 0 < len(changed) <= MAX_DELTA_FRACTION * len(digests):
+        is_sparse = 0 < len(changed) <= MAX_DELTA_FRACTION * len(digests)
+        if base and is_sparse and self._job.delta_uploads:
             delta_digest = combine_digests([digests[index] for index in changed])
             view = BlockView(part, changed)
             delta = self._uploader.upload(view, key, delta_digest, placement, transfer)
         else:
             base = self._uploader.upload(BlockView(part), key, digest, placement, transfer)
-            self._base_digests = {delta_base: base_digests, digest: digests}
-        if snapshot.has_new_output:
+            base_digests = digests
+        self._remember_base(base, base_digests)
+        if output_end > snapshot.output_start:
             view = BlockView(buffer[snapshot.output_start : output_end])
             output_digest = combine_digests(view.compute_block_digests())
             output_key = key._replace(kind="output")
@@ -105,12 +109,15 @@ class Transfers:
             digest,
             base,
             delta,
-            delta_base=delta_base if delta else b"",
             changed_blocks=encode_bitmap(changed) if delta else b"",
             output=output,
             sent_bytes=transfer.remote_bytes,
             stored_bytes=transfer.total_bytes,
         )
+
+    def _remember_base(self, base: StoredObject, block_digests: list[bytes]) -> None:
+        others = [item for item in self._base_digests.items() if item[0] != base.digest]
+        self._base_digests = dict([*others, (base.digest, block_digests)][-KNOWN_BASE_COUNT:])
 
     def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> BlockView:
         """Concatenate the sources in a temporary file."""

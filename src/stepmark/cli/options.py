@@ -96,6 +96,10 @@ def create_job_config(
             "old disk image.",
         ),
     ] = False,
+    accept_lost_output: Annotated[
+        bool,
+        Option("--accept-lost-output", help="Continue although committed output cannot be read."),
+    ] = False,
     from_archive: Annotated[
         str | None, Option(help="Create the job from this archive (a directory or URL).")
     ] = None,
@@ -148,6 +152,7 @@ def create_job_config(
         restart_limit=restart_limit,
         allowed_changes=tuple(allow_change or ()),
         accept_bare_majority=accept_bare_majority,
+        accept_lost_output=accept_lost_output,
         replay_check=replay_check,
         trial_restore_seconds=trial_restore_seconds if trial_restore else None,
         continue_after=continue_after,

@@ -6,7 +6,7 @@ from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
 from stepmark.errors import MismatchError
-from stepmark.protocol.agent import AgentReport, PreparedPart, Snapshot, Upload
+from stepmark.protocol.agent import AgentReport, Snapshot, Upload
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import Checkpoint, Part, Record, StoredObject, truncate_output
@@ -33,12 +33,13 @@ class CheckpointAttempt:
         self._progress: tuple[int, ...] = ()
         self._progress_time = 0.0
 
-    def advance(self, now: float, reports: list[AgentReport]) -> bool:
+    def advance(self, now: float, record: Record, reports: list[AgentReport]) -> bool:
         """Return whether the manifest may be committed now. reports is indexed by rank."""
         if self.confirmation is None:
             self._collect_uploads(now, reports)
-        if self.confirmation is None:
-            return False
+            if not self.uploads:
+                return False
+            self.confirmation = self._create_confirmation(record)
         is_confirmed = self.confirmation.advance(now)
         if self.confirmation.error:
             raise AttemptFailed(self.confirmation.error)
@@ -48,7 +49,6 @@ class CheckpointAttempt:
         self, record: Record, reports: list[AgentReport], storage: StorageMap, unix_time: float
     ) -> Record:
         snapshot = self.uploads[0].snapshot
-        previous = record.get_newest_checkpoint()
         parts, outputs = [], dict(record.outputs)
         for rank, (upload, report) in enumerate(zip(self.uploads, reports, strict=True)):
             prepared, output_size = upload.prepared, upload.snapshot.output_size
@@ -58,18 +58,18 @@ class CheckpointAttempt:
                 outputs[rank] = (*truncate_output(outputs.get(rank, ()), segment.offset), segment)
             if sum(segment.size for segment in outputs.get(rank, ())) != output_size:
                 raise AttemptFailed(f"the output of rank {rank} has a gap before {output_size}")
-            base = prepared.base or _find_delta_base(previous, rank, prepared, storage)
             parts.append(
                 Part(
                     upload.snapshot.part_size,
                     prepared.digest,
-                    base,
+                    prepared.base,
                     prepared.delta,
                     prepared.changed_blocks,
                     output_size,
                     reference=report.reference if self._is_own(report.upload) else b"",
                 )
             )
+        self._check_earlier_objects(replace(record, outputs=outputs), storage)
         added = Checkpoint(snapshot.step, self._generation, self.number, unix_time, tuple(parts))
         checkpoints = (*record.checkpoints, added)
         first_kept = len(checkpoints) - self._context.config.keep_checkpoints
@@ -90,6 +90,37 @@ class CheckpointAttempt:
         """Whether the rank has taken a snapshot after which it runs only the reference step."""
         upload = report.upload if self._is_own(report.upload) else None
         return upload is not None and upload.snapshot.held and not upload.snapshot.final
+
+    def _list_objects(self) -> list[StoredObject]:
+        return [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
+
+    def _create_confirmation(self, record: Record) -> HolderConfirmation:
+        """Only the final checkpoint reads all output: in each one it would take quadratic time."""
+        confirmation = HolderConfirmation(
+            self._context, self._generation, self.number, self._list_objects()
+        )
+        if not self._context.config.accept_lost_output:
+            confirmation.add_committed_output(
+                record.iterate_output_objects(),
+                record.node_names,
+                check_data=self.uploads[0].snapshot.final,
+            )
+        return confirmation
+
+    def _check_earlier_objects(self, record: Record, storage: StorageMap) -> None:
+        """Check what this attempt did not upload. A rewrite may have replaced it meanwhile."""
+        assert self.confirmation
+        reusable = record.find_reusable_objects()
+        for stored in self._list_objects():
+            is_new = stored.key[:2] == (self._generation, self.number)
+            if not is_new and not (stored in reusable and storage.may_reuse(stored)):
+                raise AttemptFailed(
+                    f"rank {stored.key.rank} reused an object that was replaced or lost a fragment"
+                )
+        for segments in record.outputs.values():
+            for segment in segments:
+                if problem := self.confirmation.find_output_problem(segment, record.node_names):
+                    raise AttemptFailed(problem)
 
     def _is_own(self, upload: Upload | None) -> bool:
         expected = (self._generation, self.number)
@@ -118,10 +149,6 @@ class CheckpointAttempt:
             if has_next_step and not all(report.reference for report in reports):
                 return  # A step that never ends is the failure detector's to find.
             self.uploads = list(prepared.values())
-            objects = [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
-            self.confirmation = HolderConfirmation(
-                self._context, self._generation, self.number, objects
-            )
         elif (progress := (started_count, len(prepared), transferred_bytes)) != self._progress:
             self._progress, self._progress_time = progress, now
         elif started_count and now - self._progress_time > self._timeout:
@@ -135,14 +162,3 @@ def _check_same_boundary(rank: int, snapshot: Snapshot, first: Snapshot) -> None
         raise AttemptFailed(f"rank {rank} is at step {snapshot.step}, rank 0 at {first.step}")
     if differences := describe_differences(first.input_fingerprint, snapshot.input_fingerprint):
         raise MismatchError(f"the loader of rank {rank} differs from rank 0's: {differences}")
-
-
-def _find_delta_base(
-    previous: Checkpoint | None, rank: int, prepared: PreparedPart, storage: StorageMap
-) -> StoredObject:
-    base = previous.parts[rank].base if previous else None
-    if base is None or base.digest != prepared.delta_base:
-        raise AttemptFailed(f"rank {rank} sent changes to a part that is not the newest")
-    if storage.get_redundancy(base) < storage.parity_count:
-        raise AttemptFailed(f"rank {rank} sent changes to a part that has lost a fragment")
-    return base

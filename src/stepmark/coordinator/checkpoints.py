@@ -69,6 +69,7 @@ class Checkpoints:
     def advance(
         self,
         now: float,
+        record: Record,
         reports: list[AgentReport],
         may_start: bool,
         due: bool,
@@ -88,12 +89,12 @@ class Checkpoints:
         if now - (self._hold_time or now) >= STOP_TIMEOUTS * self._context.config.failure_timeout:
             self.attempt.needs_references = False
         try:
-            self._is_ready = self.attempt.advance(now, reports) and may_commit
+            self._is_ready = self.attempt.advance(now, record, reports) and may_commit
         except AttemptFailed as error:
             self._abort(now, error)
             return
         if self.attempt.snapshot_time is None or self.permit is None:
-            self.permit = Permit(self.attempt.number, due or hold, hold)
+            self.permit = Permit(self.attempt.number, due or hold or self._abort_count > 0, hold)
         elif hold:  # Too late for this snapshot, but it ends the pacing of the uploads.
             self.permit = Permit(self.attempt.number, self.permit.due, hold)
 

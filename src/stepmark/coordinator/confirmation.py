@@ -1,49 +1,133 @@
-"""Asks the holders of new objects, just before a commit, whether they still hold them."""
+"""Has holders check, just before a commit, the objects that it names."""
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
 
 from stepmark.coordinator.context import Context
+from stepmark.errors import CorruptionError
+from stepmark.protocol.text import join_names
 from stepmark.quorum.messages import ConfirmFragments, FragmentsConfirmed
-from stepmark.quorum.record import FragmentId, StoredObject
+from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, StoredObject
+
+STALL_TIMEOUTS = 2
+LOST_OUTPUT_ADVICE = "to continue without it, rerun with --accept-lost-output"
+
+
+@dataclass
+class _NodeCheck:
+    fragments: list[FragmentId] = field(default_factory=list)
+    """All must be intact."""
+    output_fragments: list[FragmentId] = field(default_factory=list)
+    """Of committed output, which only has to be readable."""
+    result: FragmentsConfirmed | None = None
+    read_count: int = 0
+    progress_time: float | None = None
+    """None until the advance() that follows the progress."""
 
 
 class HolderConfirmation:
     def __init__(
         self, context: Context, generation: int, attempt: int, objects: Iterable[StoredObject]
     ) -> None:
+        """Every fragment of objects is read from its disk, and must be intact."""
         self.error: str | None = None
         self._context = context
         self._id = (generation, attempt)
-        self._fragments: dict[int, list[FragmentId]] = defaultdict(list)
-        for stored in objects:
+        self._checks: dict[int, _NodeCheck] = defaultdict(_NodeCheck)
+        for stored in dict.fromkeys(objects):
             for fragment, node_id in stored.list_fragments():
-                self._fragments[node_id].append(fragment)
-        self._replies: dict[int, FragmentsConfirmed] = {}
-        self._start_time: float | None = None
+                self._checks[node_id].fragments.append(fragment)
+        self._needed_counts: Counter[ObjectKey] = Counter()
+        """How many more fragments of each output object must be found."""
+        self._lost: set[FragmentId] = set()
+        self._reads_output = False
         self._send_time = float("-inf")
 
+    def add_committed_output(
+        self, objects: Iterable[StoredObject], names: Mapping[int, str], check_data: bool
+    ) -> None:
+        """A node that lost its identity answers for it, as it does in a read."""
+        nodes = self._context.registry.storage
+        live_ids = {report.info.name: node_id for node_id, report in nodes.items()}
+        self._reads_output = check_data
+        for stored in objects:
+            self._needed_counts[stored.key] = stored.data_count
+            for fragment, holder in stored.list_fragments():
+                node_id = holder if holder in nodes else live_ids.get(names[holder], holder)
+                self._checks[node_id].output_fragments.append(fragment)
+
     def handle_reply(self, reply: FragmentsConfirmed) -> None:
-        if (reply.generation, reply.attempt) == self._id and reply.node_id in self._fragments:
-            self._replies[reply.node_id] = reply
+        check = self._checks.get(reply.node_id)
+        if (reply.generation, reply.attempt) != self._id or check is None or check.result:
+            return
+        if reply.lost is None:
+            if reply.read_count > check.read_count:
+                check.read_count, check.progress_time = reply.read_count, None
+            return
+        check.result = reply
+        self._lost.update(reply.lost)
+        self._needed_counts.subtract(f.key for f in check.output_fragments if f not in self._lost)
 
     def advance(self, now: float) -> bool:
-        """Return whether every holder has confirmed and is still the same live process."""
-        config, nodes = self._context.config, self._context.registry.storage
-        self._start_time = now if self._start_time is None else self._start_time
-        is_overdue = now - self._start_time > 2 * config.failure_timeout
+        """Return whether every holder has confirmed and is still the same live process.
+
+        Holders of committed output are waited for only until all of it is known to be readable.
+        """
+        config, registry = self._context.config, self._context.registry
         is_send_due = now - self._send_time >= config.retry_seconds
         if is_send_due:
             self._send_time = now
-        for node_id, fragments in self._fragments.items():
-            report, reply = nodes.get(node_id), self._replies.get(node_id)
-            if report is None:
-                self.error = "a storage node failed after it acknowledged a fragment"
-            elif reply is None and is_overdue:
-                self.error = f"storage node {report.info.name} did not confirm its fragments"
-            elif reply is None and is_send_due:
-                request = ConfirmFragments(*self._id, tuple(fragments))
-                self._context.send(report.info.process_id, request)
-            elif reply and not (reply.present and reply.process_id == report.info.process_id):
-                self.error = f"storage node {report.info.name} restarted or lost a fragment"
-        return self.error is None and len(self._replies) == len(self._fragments)
+        is_output_found = max(self._needed_counts.values(), default=0) <= 0
+        is_complete, problems = True, {}
+        for node_id, check in self._checks.items():
+            if (report := registry.storage.get(node_id)) is None:
+                if check.fragments:
+                    self.error = "a storage node failed after it acknowledged a fragment"
+                continue
+            name, process_id = report.info.name, report.info.process_id
+            check.progress_time = now if check.progress_time is None else check.progress_time
+            is_stalled = now - check.progress_time > STALL_TIMEOUTS * config.failure_timeout
+            if check.result is None and not is_stalled:
+                is_complete &= is_output_found and not check.fragments
+                if is_send_due:
+                    self._context.send(process_id, self._create_request(check))
+            elif not check.fragments:
+                continue
+            elif check.result is None:
+                problems[node_id] = f"storage node {name} did not confirm its fragments"
+            elif not self._lost.isdisjoint(check.fragments):
+                problems[node_id] = f"a fragment on storage node {name} is corrupt or missing"
+            elif check.result.process_id != process_id:
+                self.error = f"storage node {name} restarted after it confirmed its fragments"
+        if is_complete:  # Only now, so that one aborted attempt finds all the damage.
+            for node_id, check in self._checks.items():
+                if check.fragments:
+                    registry.record_verification(now, node_id, node_id not in problems)
+            self.error = next(iter(problems.values()), self.error)
+        return is_complete and self.error is None
+
+    def find_output_problem(self, segment: OutputSegment, names: Mapping[int, str]) -> str | None:
+        """Say why segment cannot be read now. Raises CorruptionError if it never can."""
+        stored = segment.stored
+        if self._needed_counts[stored.key] <= 0:
+            return None
+        end = segment.offset + segment.size
+        subject = f"the output of rank {stored.key.rank}, bytes {segment.offset} to {end},"
+        lost = [node for fragment, node in stored.list_fragments() if fragment in self._lost]
+        if len(stored.holders) - len(lost) < stored.data_count:
+            raise CorruptionError(
+                f"{subject} is damaged beyond repair on {join_names(names[n] for n in lost)}; "
+                f"roll back to a checkpoint before it or, {LOST_OUTPUT_ADVICE}"
+            )
+        silent = (n for n in stored.holders if n in self._checks and not self._checks[n].result)
+        return (
+            f"{subject} is on unavailable storage nodes: {join_names(names[n] for n in silent)}; "
+            f"{LOST_OUTPUT_ADVICE}"
+        )
+
+    def _create_request(self, check: _NodeCheck) -> ConfirmFragments:
+        fragments, output = tuple(check.fragments), tuple(check.output_fragments)
+        if self._reads_output:
+            return ConfirmFragments(*self._id, fragments + output)
+        return ConfirmFragments(*self._id, fragments, presence_only=output)

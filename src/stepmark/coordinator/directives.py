@@ -15,7 +15,7 @@ from stepmark.protocol.agent import (
     Restore,
     Rewrite,
 )
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import Record, StoredObject
 from stepmark.transport.sockets import Address
 
 
@@ -62,9 +62,10 @@ class Directives:
         self._sequence += 1
         checkpoint = inputs.record.get_newest_checkpoint()
         buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
+        bases = _choose_delta_bases(inputs.record, inputs.storage)
         previous, self._directives = self._directives, {}
         for process_id, report in self._context.registry.agents.items():
-            built = _build_directive(inputs, process_id, report.info.machine, buffer_size)
+            built = _build_directive(inputs, process_id, report.info.machine, buffer_size, bases)
             directive = previous.get(process_id)
             if directive is None or replace(built, sequence=directive.sequence) != directive:
                 directive = replace(built, sequence=self._sequence)
@@ -77,20 +78,32 @@ def _is_reported(directive: AgentDirective, report: AgentReport) -> bool:
     return reported >= (directive.generation, directive.sequence)
 
 
+def _choose_delta_bases(record: Record, storage: StorageMap) -> dict[int, StoredObject]:
+    """Return the newest base that each rank may reuse."""
+    reusable = record.find_reusable_objects()
+    return {
+        rank: part.base
+        for checkpoint in record.checkpoints
+        for rank, part in enumerate(checkpoint.parts)
+        if part.base in reusable and storage.may_reuse(part.base)
+    }
+
+
 def _build_directive(
-    inputs: DirectiveInputs, process_id: int, machine: str, buffer_size: int
+    inputs: DirectiveInputs,
+    process_id: int,
+    machine: str,
+    buffer_size: int,
+    delta_bases: Mapping[int, StoredObject],
 ) -> AgentDirective:
     record, storage = inputs.record, inputs.storage
     checkpoint = record.get_newest_checkpoint()
     assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
-    restore = delta_base = placement = None
+    restore = placement = None
     if checkpoint and (rank := inputs.restores.get(process_id)) is not None:
         part = checkpoint.parts[rank]
         holders = (node for stored in part.list_objects() for node in stored.holders)
         restore = Restore(rank, checkpoint.step, part, storage.resolve_holders(record, holders))
-    if checkpoint and assignment:
-        base = checkpoint.parts[assignment.rank].base
-        delta_base = base.digest if storage.get_redundancy(base) >= storage.parity_count else None
     if assignment:
         placement = storage.get_placement(machine, assignment.rank / record.world_size)
     elif rewrite:
@@ -105,7 +118,7 @@ def _build_directive(
         permit=inputs.permit if assignment else None,
         committed_attempt=inputs.committed_attempt,
         placement=placement,
-        delta_base=delta_base,
+        delta_base=delta_bases.get(assignment.rank) if assignment else None,
         rewrite=rewrite,
         spare_buffer_size=buffer_size if is_spare else None,
         coordinators=inputs.coordinators,

@@ -177,7 +177,9 @@ class Group:
             return None
         return self.detector.check(now, self.reports, now - self.checkpoints.boundary_time)
 
-    def advance_checkpoints(self, now: float, can_store: bool, due: bool, hold: bool) -> None:
+    def advance_checkpoints(
+        self, now: float, record: Record, can_store: bool, due: bool, hold: bool
+    ) -> None:
         """due and hold are an operator's requests, which take priority over the trial restore."""
         checkpoints, trial, reports = self.checkpoints, self.trial, self.reports
         is_held = checkpoints.is_held(reports)
@@ -202,6 +204,7 @@ class Group:
         is_trial = trial.phase in (TrialPhase.HOLDING, TrialPhase.COMPLETE)
         checkpoints.advance(
             now,
+            record,
             reports,
             may_start=can_store and trial.phase is not TrialPhase.STEPPING,
             due=due or trial.phase is TrialPhase.CHECKPOINT,

@@ -116,7 +116,12 @@ class Leader:
             self._storage_inputs = inputs
             width = self._context.config.data_fragments
             self.storage = StorageMap(
-                registry.storage, self.draining, record.parity_count, width, slow_machines
+                registry.storage,
+                self.draining,
+                record.parity_count,
+                width,
+                slow_machines,
+                registry.unreliable_nodes,
             )
         self._membership.observe(now, record, registry.storage)
         self.rewrites.plan(record, self.storage, self._membership.recently_absent)
@@ -157,7 +162,7 @@ class Leader:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
             hold = self._must_stop or is_moving
-            group.advance_checkpoints(now, self.storage.can_store(), due, hold)
+            group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return Decision.CONTINUE
 
     def _form_group(self, now: float) -> None:

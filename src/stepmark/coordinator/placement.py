@@ -31,6 +31,7 @@ class StorageMap:
         parity_count: int,
         data_fragments: int,
         slow_machines: Collection[str] = (),
+        unreliable_nodes: Collection[int] = (),
     ) -> None:
         self.parity_count = parity_count
         self._nodes = dict(nodes)
@@ -41,9 +42,13 @@ class StorageMap:
             for node, report in nodes.items()
             if report.disk_is_healthy and report.info.process_id not in draining
         }
+        self._writable = {node for node in self._usable if nodes[node].confirmed}
+        reliable = self._writable.difference(unreliable_nodes)
+        if count_domains(nodes[node] for node in reliable) > parity_count:
+            self._writable = reliable
         by_domain: dict[str, list[StorageReport]] = defaultdict(list)
         for report in sorted(nodes.values(), key=lambda r: get_natural_order(r.info.name)):
-            if report.node_id in self._usable and report.confirmed:
+            if report.node_id in self._writable:
                 by_domain[report.info.failure_domain].append(report)
         # Neighbours on the ring are in different domains, and change only near a failed node.
         rows = itertools.zip_longest(*by_domain.values())
@@ -100,6 +105,11 @@ class StorageMap:
             for node in stored.holders
         )
         return intact_count - stored.data_count
+
+    def may_reuse(self, stored: StoredObject) -> bool:
+        """Whether stored has full redundancy, on nodes that would get a new fragment too."""
+        is_redundant = self.get_redundancy(stored) >= self.parity_count
+        return is_redundant and self._writable.issuperset(stored.holders)
 
     def may_be_readable(self, record: Record, stored: StoredObject) -> bool:
         holders = self.resolve_holders(record, stored.holders)

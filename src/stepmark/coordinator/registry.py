@@ -7,6 +7,8 @@ from stepmark.protocol.control import CoordinatorReport
 from stepmark.quorum.messages import NodeInfo, StorageReport
 
 Report = StorageReport | AgentReport | CoordinatorReport
+VERIFICATION_FAILURE_LIMIT = 2
+AVOID_SECONDS = 600.0
 
 
 class Registry:
@@ -22,6 +24,9 @@ class Registry:
         """Of every process that has reported, also if it is down now."""
         self.timed_out: dict[int, float] = {}
         """Seconds of silence of the processes that the last check removed."""
+        self.unreliable_nodes: dict[int, float] = {}
+        """Until when fragments avoid each node that has failed consecutive verifications."""
+        self._verification_failures: Counter[int] = Counter()
         self._failure_timeout = failure_timeout
         self._reports: dict[int, Report] = {}
         self._report_times: dict[int, float] = {}
@@ -57,6 +62,18 @@ class Registry:
         self.timed_out = {key: now - t for key, t in self._report_times.items() if t < deadline}
         for process_id in self.timed_out:
             self.remove_process(process_id)
+
+    def record_verification(self, now: float, node_id: int, has_passed: bool) -> None:
+        """A disk that accepts writes and cannot read them back would abort every attempt."""
+        unreliable = {node: end for node, end in self.unreliable_nodes.items() if end > now}
+        if has_passed:
+            del self._verification_failures[node_id]
+        else:
+            self._verification_failures[node_id] += 1
+        if self._verification_failures[node_id] >= VERIFICATION_FAILURE_LIMIT:
+            unreliable[node_id] = now + AVOID_SECONDS
+        self.storage_revision += unreliable.keys() != self.unreliable_nodes.keys()
+        self.unreliable_nodes = unreliable
 
     def extend_deadlines(self, seconds: float) -> None:
         """Discount time in which this process was paused and could hear nobody."""

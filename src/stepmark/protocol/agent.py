@@ -83,8 +83,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     permit: Permit | None = None
     committed_attempt: int = 0
     placement: Placement | None = None
-    delta_base: bytes | None = None
-    """The digest of a fully redundant base that the next part may refer to."""
+    delta_base: StoredObject | None = None
+    """A fully redundant base that the next part may refer to."""
     rewrite: Rewrite | None = None
     spare_buffer_size: int | None = None
     """Set for a spare: the bytes to touch in advance in each buffer."""
@@ -116,7 +116,6 @@ class Snapshot(Struct, frozen=True, tag=True):
     output_start: int
     output_offset: int
     output_size: int
-    has_new_output: bool
     held: bool
     final: bool
     input_fingerprint: dict[str, str]
@@ -131,12 +130,11 @@ class Snapshot(Struct, frozen=True, tag=True):
 
 
 class PreparedPart(Struct, frozen=True, array_like=True):
-    """Objects whose every fragment is verified and synced. With a delta, base is None."""
+    """The objects that a part names: uploaded for this attempt, or reused from the record."""
 
     digest: bytes
-    base: StoredObject | None
+    base: StoredObject
     delta: StoredObject | None = None
-    delta_base: bytes = b""
     changed_blocks: bytes = b""
     output: OutputSegment | None = None
     sent_bytes: int = 0

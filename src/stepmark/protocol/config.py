@@ -38,6 +38,10 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     """Starts a job after disks were lost while it was down. It is off because one old disk image
     could then hide a commit: turn it on only if none was restored. See journal/control-record.md.
     """
+    accept_lost_output: bool = False
+    """Commits checkpoints although earlier output cannot be read. It is off because the job would
+    end with a gap in its output: turn it on to keep the state. See journal/verified-commits.md.
+    """
     replay_check: bool = True
     trial_restore_seconds: float | None = 60.0
     continue_after: int | None = None

@@ -9,7 +9,8 @@ import xxhash
 from stepmark.errors import CorruptionError, StepmarkError
 
 MAGIC = b"STEPMARK"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Each version only adds fields with defaults, so one decoder reads them all."""
 _PREFIX = struct.Struct("<8sII")
 _CHECKSUM_BYTES = 8
 ValueT = TypeVar("ValueT")
@@ -29,11 +30,11 @@ def decode_envelope(data: bytes, value_type: type[ValueT]) -> ValueT:
     end = _PREFIX.size + size
     if data[end : end + _CHECKSUM_BYTES] != xxhash.xxh3_64_digest(data[:end]):
         raise CorruptionError(f"{value_type.__name__} does not match its checksum")
-    if version != FORMAT_VERSION:
+    if not 1 <= version <= FORMAT_VERSION:
         # Not a CorruptionError: intact data of a newer release must never be discarded.
         raise StepmarkError(
             f"{value_type.__name__} has format version {version}; "
-            f"this release reads version {FORMAT_VERSION}"
+            f"this release reads versions 1 to {FORMAT_VERSION}"
         )
     try:
         return msgspec.msgpack.decode(data[_PREFIX.size : end], type=value_type)

@@ -70,11 +70,14 @@ class RecordContent(Struct, frozen=True, tag=True):
 
 
 class ConfirmFragments(Struct, frozen=True, tag=True):
-    """Asks whether this process verified each fragment and still holds it."""
+    """Asks a node to check fragments on its disk. A repetition asks for the progress."""
 
     generation: int
     attempt: int
     fragments: tuple[FragmentId, ...]
+    """Read in full and compared with their checksums."""
+    presence_only: tuple[FragmentId, ...] = ()
+    """Checked only for their name and size."""
 
 
 class FragmentsConfirmed(Struct, frozen=True, tag=True):
@@ -82,7 +85,10 @@ class FragmentsConfirmed(Struct, frozen=True, tag=True):
     attempt: int
     node_id: int
     process_id: int
-    present: bool
+    lost: tuple[FragmentId, ...] | None
+    """The fragments that are missing or corrupt; None while the check runs."""
+    read_count: int = 0
+    """Grows as long as the disk answers."""
 
 
 MessageToStorage = StorageDirective | WriteRecord | ReadRecord | ConfirmFragments

@@ -95,6 +95,9 @@ class Checkpoint(Struct, frozen=True):
         """Whether a resume can be compared with the step that followed."""
         return all(part.reference for part in self.parts)
 
+    def list_objects(self) -> list[StoredObject]:
+        return [stored for part in self.parts for stored in part.list_objects()]
+
 
 class Outcome(Struct, frozen=True):
     """Why the launches in launch_ids ended. A later launch clears it unless it is blocking."""
@@ -136,17 +139,27 @@ class Record(Struct, frozen=True):
     def iterate_objects(self) -> Iterator[StoredObject]:
         """Yield every live object. A base that several checkpoints share is yielded for each."""
         for checkpoint in reversed(self.checkpoints):
-            for part in checkpoint.parts:
-                yield from part.list_objects()
+            yield from checkpoint.list_objects()
+        yield from self.iterate_output_objects()
+
+    def iterate_output_objects(self) -> Iterator[StoredObject]:
         for segments in self.outputs.values():
             for segment in segments:
                 yield segment.stored
 
-    def is_attempt_resolved(self, key: ObjectKey) -> bool:
-        """Whether no later record can name key unless this one does."""
-        if key.generation != self.version.generation:
-            return key.generation < self.version.generation
-        return key.attempt < self.next_attempt and key.attempt not in self.open_attempts
+    def find_reusable_objects(self) -> set[StoredObject]:
+        """Return the objects that the next checkpoint's parts may name without an upload.
+
+        Consecutive checkpoints share none, so one damaged object leaves a checkpoint intact.
+        """
+        older = {stored for older in self.checkpoints[:-1] for stored in older.list_objects()}
+        return older.difference(*(newest.list_objects() for newest in self.checkpoints[-1:]))
+
+    def is_attempt_resolved(self, generation: int, attempt: int) -> bool:
+        """Whether no later record can name an object of attempt unless this one does."""
+        if generation != self.version.generation:
+            return generation < self.version.generation
+        return attempt < self.next_attempt and attempt not in self.open_attempts
 
     def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "Record":
         def replace_in_part(part: Part) -> Part:

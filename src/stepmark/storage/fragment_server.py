@@ -24,8 +24,9 @@ from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import NodeConfig
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import FragmentId
-from stepmark.storage.fragment_store import FragmentStore, get_fragment_path, open_fragment
+from stepmark.storage.fragment_store import FragmentStore, open_fragment
 from stepmark.storage.machine import StorageMachine
+from stepmark.storage.verifier import FragmentVerifier
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.sockets import (
     authenticate_client,
@@ -56,16 +57,12 @@ class FragmentServer:
         self._warnings = WarningLog(logger)
         self._machine = machine
         self._lock = machine_lock
+        self.verifier = FragmentVerifier(config.job, store, machine, machine_lock)
         self._handle_relayed_write = handle_relayed_write
 
     def start(self, listener: socket.socket) -> None:
         threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
-        threading.Thread(target=self._scrub_periodically, daemon=True).start()
-
-    def discard_if_absent(self, fragments: tuple[FragmentId, ...]) -> None:
-        for fragment in fragments:
-            if not get_fragment_path(self._store.data_dir, fragment).exists():
-                self._discard(fragment)
+        threading.Thread(target=self.verifier.scrub_periodically, daemon=True).start()
 
     def _accept_connections(self, listener: socket.socket) -> None:
         listener.setblocking(True)
@@ -91,7 +88,7 @@ class FragmentServer:
                     case WriteRecord():
                         self._handle_relayed_write(request)
                     case CheckFragment():
-                        self._scrub(request.fragment)
+                        self.verifier.scrub(request.fragment)
                     case _ if refusal := self._handle_transfer(connection, request):
                         send_message(connection, refusal)
                         return
@@ -114,7 +111,7 @@ class FragmentServer:
                 if header.size and connection.sendfile(file, 0, header.size) != header.size:
                     raise ConnectionAbortedError(f"{fragment} was truncated during the read")
         except (FileNotFoundError, CorruptionError) as error:
-            self._discard(fragment)
+            self.verifier.discard(fragment)
             return Refusal("lost", str(error))
         return None
 
@@ -151,31 +148,3 @@ class FragmentServer:
         if refusal:
             raise ConnectionAbortedError(refusal.message)
         receive_into(connection, buffer)
-
-    def _scrub_periodically(self) -> None:
-        """Check each fragment that has outlived one interval. Newer ones were just verified."""
-        lower_thread_priority(self._config.job.background_niceness)
-        previous: set[FragmentId] = set()
-        while True:
-            with self._lock:
-                current = set(self._machine.inventory)
-            for fragment in sorted(previous & current):
-                try:
-                    self._scrub(fragment)
-                except OSError as error:
-                    self._warnings.log("cannot scrub %s: %s", fragment, error)
-            previous = current
-            time.sleep(self._config.job.scrub_seconds)
-
-    def _scrub(self, fragment: FragmentId) -> None:
-        if not self._store.is_intact(fragment):
-            self._discard(fragment)
-
-    def _discard(self, fragment: FragmentId) -> None:
-        """Report the fragment as missing from now on, which starts its repair."""
-        with self._lock:
-            was_listed = fragment in self._machine.inventory
-            self._machine.discard_fragment(fragment)
-        if was_listed:
-            logger.warning("%s is corrupt or missing", fragment)
-            get_fragment_path(self._store.data_dir, fragment).unlink(missing_ok=True)

@@ -48,12 +48,16 @@ def open_fragment(
     """Raises FileNotFoundError, or CorruptionError for a wrong trailer or a media error."""
     path = get_fragment_path(data_dir, fragment)
     with convert_media_errors(path), path.open("rb", buffering=0) as file:
-        file_size = os.fstat(file.fileno()).st_size
-        trailer = os.pread(file.fileno(), BLOCK_BYTES, max(0, file_size - BLOCK_BYTES))
-        header = decode_envelope(trailer, FragmentHeader)
-        if header.fragment != fragment or _round_up(header.size) + BLOCK_BYTES != file_size:
-            raise CorruptionError(f"{file.name} holds {header} in {file_size} bytes")
-        yield file, header
+        yield file, _read_trailer(file, fragment)
+
+
+def _read_trailer(file: io.FileIO, fragment: FragmentId) -> FragmentHeader:
+    file_size = os.fstat(file.fileno()).st_size
+    trailer = os.pread(file.fileno(), BLOCK_BYTES, max(0, file_size - BLOCK_BYTES))
+    header = decode_envelope(trailer, FragmentHeader)
+    if header.fragment != fragment or _round_up(header.size) + BLOCK_BYTES != file_size:
+        raise CorruptionError(f"{file.name} holds {header} in {file_size} bytes")
+    return header
 
 
 class FragmentStore:
@@ -119,13 +123,26 @@ class FragmentStore:
                 path.unlink(missing_ok=True)
             raise
 
-    def is_intact(self, fragment: FragmentId) -> bool:
-        """Read the whole fragment from the disk, not from the page cache, and check it."""
+    def is_intact(
+        self,
+        fragment: FragmentId,
+        check_data: bool = True,
+        begin_read: Callable[[], None] = lambda: None,
+    ) -> bool:
+        """Check the trailer, and the data if check_data, as read from the disk and no cache."""
+        path = get_fragment_path(self.data_dir, fragment)
+        begin_read()
         try:
-            with open_fragment(self.data_dir, fragment) as (file, header):
+            with convert_media_errors(path), path.open("rb", buffering=0) as file:
+                # For the trailer, and for the data on a file system without O_DIRECT.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                header = _read_trailer(file, fragment)
+                if not check_data:
+                    return True
                 _enable_direct_io(file.fileno())
-                buffer, hasher = memoryview(mmap.mmap(-1, IO_BYTES)), xxhash.xxh3_64()
+                buffer, hasher = _allocate_buffer(header.size), xxhash.xxh3_64()
                 for offset in range(0, header.size, IO_BYTES):
+                    begin_read()
                     count = os.preadv(file.fileno(), [buffer], offset)
                     hasher.update(buffer[: min(count, header.size - offset)])
                 return hasher.intdigest() == header.digest
@@ -193,8 +210,7 @@ def _copy_to_file(
 ) -> int:
     """Write size received bytes and the trailer. Return the digest of those bytes."""
     _enable_direct_io(descriptor)
-    buffer = memoryview(mmap.mmap(-1, min(IO_BYTES, _round_up(size) + BLOCK_BYTES)))
-    hasher = xxhash.xxh3_64()
+    buffer, hasher = _allocate_buffer(size), xxhash.xxh3_64()
     for offset in range(0, size, IO_BYTES):
         data = buffer[: min(IO_BYTES, size - offset)]
         receive_into(data)
@@ -205,6 +221,11 @@ def _copy_to_file(
     _write_fully(descriptor, buffer[:BLOCK_BYTES], _round_up(size))
     os.ftruncate(descriptor, _round_up(size) + BLOCK_BYTES)
     return hasher.intdigest()
+
+
+def _allocate_buffer(fragment_size: int) -> memoryview:
+    """The buffer is aligned for direct I/O."""
+    return memoryview(mmap.mmap(-1, min(IO_BYTES, _round_up(fragment_size) + BLOCK_BYTES)))
 
 
 def _enable_direct_io(descriptor: int) -> None:

@@ -42,12 +42,19 @@ class ApplyCommit:
 
 
 @dataclass(frozen=True)
+class VerifyFragments:
+    """Call discard_fragment for each fragment that fails its check, then handle_verified."""
+
+    request: ConfirmFragments
+
+
+@dataclass(frozen=True)
 class Relay:
     address: Address
     message: WriteRecord
 
 
-StorageAction = Publish | Reply | PersistState | ApplyCommit | Relay
+StorageAction = Publish | Reply | PersistState | ApplyCommit | VerifyFragments | Relay
 
 
 class StorageMachine:
@@ -60,9 +67,11 @@ class StorageMachine:
     ) -> None:
         self.acceptor = Acceptor(state, info.process_id)
         self.inventory = set(fragments)
+        self.read_count = 0
         self._info = info
         self._failure_timeout = failure_timeout
-        self._verified: set[FragmentId] = set()
+        self._is_verified: dict[ConfirmFragments, bool] = {}
+        """Whether the check has ended, for each request whose attempt is unresolved."""
         self._expected: set[FragmentId] = set()
         self._commit_notice = self._applied = NO_VERSION
         self._leader_time = float("-inf")
@@ -80,12 +89,7 @@ class StorageMachine:
             case WriteRecord() if acceptor.admits(message.job_id, message.version.generation):
                 return self._handle_write(message)
             case ConfirmFragments() if not self._check_generation(message.generation):
-                present = self._verified.issuperset(message.fragments)
-                node_id, process_id = acceptor.state.node_id, self._info.process_id
-                generation, attempt = message.generation, message.attempt
-                return [
-                    Reply(FragmentsConfirmed(generation, attempt, node_id, process_id, present))
-                ]
+                return self._confirm_fragments(message)
         return []
 
     def handle_persisted(self, now: float, state: AcceptorState | None) -> list[StorageAction]:
@@ -96,6 +100,13 @@ class StorageMachine:
             return []
         self.acceptor.durable = state
         return [self._publish_report(now), *self._apply_commit(NO_VERSION), *self._persist()]
+
+    def handle_verified(self, now: float, request: ConfirmFragments) -> list[StorageAction]:
+        """The report comes first, so that the next attempt reuses no damaged object."""
+        if request not in self._is_verified:
+            return []
+        self._is_verified[request] = True
+        return [self._publish_report(now), *self.handle_message(now, request)]
 
     def handle_leader_disconnected(self, now: float) -> list[StorageAction]:
         self._leader_time = float("-inf")
@@ -113,14 +124,26 @@ class StorageMachine:
     def add_fragment(self, fragment: FragmentId) -> Refusal | None:
         """Register a verified and synced fragment. It may be acknowledged if this returns None."""
         self.inventory.add(fragment)
-        refusal = self._check_generation(fragment.key.generation)
-        if refusal is None:
-            self._verified.add(fragment)
-        return refusal
+        return self._check_generation(fragment.key.generation)
 
     def discard_fragment(self, fragment: FragmentId) -> None:
         self.inventory.discard(fragment)
-        self._verified.discard(fragment)
+
+    def _confirm_fragments(self, request: ConfirmFragments) -> list[StorageAction]:
+        if request not in self._is_verified:
+            self._is_verified[request] = False
+            return [VerifyFragments(request)]
+        fragments = request.fragments + request.presence_only
+        lost = tuple(fragment for fragment in fragments if fragment not in self.inventory)
+        reply = FragmentsConfirmed(
+            request.generation,
+            request.attempt,
+            self.acceptor.state.node_id,
+            self._info.process_id,
+            lost if self._is_verified[request] else None,
+            self.read_count,
+        )
+        return [Reply(reply)]
 
     def _check_generation(self, generation: int) -> Refusal | None:
         current = self.acceptor.state.promised_generation
@@ -174,10 +197,15 @@ class StorageMachine:
         retired = sorted(
             fragment
             for fragment in self.inventory
-            if fragment.key not in live_keys and record.is_attempt_resolved(fragment.key)
+            if fragment.key not in live_keys and record.is_attempt_resolved(*fragment.key[:2])
         )
         for fragment in retired:
             self.discard_fragment(fragment)
+        self._is_verified = {
+            request: is_verified
+            for request, is_verified in self._is_verified.items()
+            if not record.is_attempt_resolved(request.generation, request.attempt)
+        }
         return [ApplyCommit(durable.encoded_record, tuple(retired), record.outcome is not None)]
 
     def _publish_report(self, now: float) -> Publish:

@@ -36,6 +36,7 @@ from stepmark.storage.machine import (
     Relay,
     StorageAction,
     StorageMachine,
+    VerifyFragments,
 )
 from stepmark.storage.validation import find_write_problem
 from stepmark.storage.warning_log import WarningLog
@@ -108,8 +109,6 @@ class StorageNode:
         if isinstance(message, WriteRecord) and (problem := find_write_problem(message)):
             self._warnings.log("refused a record of %s: %s", message.version, problem)
             return
-        if isinstance(message, ConfirmFragments):
-            self._server.discard_if_absent(message.fragments)
         self._dispatch(partial(self._machine.handle_message, message=message), channel)
         if isinstance(message, StorageDirective):
             state = self._machine.acceptor.state
@@ -136,6 +135,8 @@ class StorageNode:
                     sender.send(action.message)
                 case PersistState():
                     self._tasks.create_task(self._persist(action.state))
+                case VerifyFragments():
+                    self._tasks.create_task(self._verify(action.request, sender))
                 case ApplyCommit():
                     future = self._collector.submit(self._apply_commit, action)
                     future.add_done_callback(Future.result)  # Logs an unexpected exception.
@@ -146,6 +147,10 @@ class StorageNode:
     async def _persist(self, state: AcceptorState) -> None:
         persisted = await asyncio.wrap_future(self._state_writer.submit(self._write_state, state))
         self._dispatch(partial(self._machine.handle_persisted, state=persisted))
+
+    async def _verify(self, request: ConfirmFragments, sender: Channel | None) -> None:
+        if await self._server.verifier.verify(request):
+            self._dispatch(partial(self._machine.handle_verified, request=request), sender)
 
     def _write_state(self, state: AcceptorState) -> AcceptorState | None:
         try:

@@ -77,7 +77,6 @@ class Snapshots:
             output_start,
             output.offset,
             output_size,
-            has_new_output=output_size > output.committed_size,
             held=action.held,
             final=action.final,
             input_fingerprint=self._input_fingerprint,

@@ -20,6 +20,8 @@ class JobSettings:
     step_count: int = 1_000_000
     step_seconds: float = 0.02
     state_bytes: int = 1 << 20
+    frozen_bytes: int = 0
+    """State that never changes, in addition to state_bytes."""
     output_bytes: int = 0
     """Random bytes that each step emits in addition to its digest."""
     slow_ranks: tuple[int, ...] = ()
@@ -58,6 +60,7 @@ def hang_if_requested(settings, rank):
 def train(worker):
     settings = JobSettings(**json.loads(worker.args[0]))
     state = {"values": create_values(settings, worker.rank)}
+    state["frozen"] = np.arange(settings.frozen_bytes // 8)
     dataset = stepmark.GeneratedDataset(
         lambda ids: ids, record_count=settings.step_count * worker.world_size
     )

@@ -131,7 +131,7 @@ def test_coordinator_and_workers_ignore_nonsensical_messages(scenario, nodes):
     messages = [
         RecordContent(b"not a record"),
         RecordContent(encode_envelope("not a record")),
-        FragmentsConfirmed(generation, -1, -1, -1, False),
+        FragmentsConfirmed(generation, -1, -1, -1, ()),
         Command("rollback", step=-1),
         Command("pin", step=1 << 62),
         Command("drain", machine="unknown"),

@@ -1,0 +1,97 @@
+"""Checks stored fragments: for a commit, after a failed read, and periodically."""
+
+import asyncio
+import logging
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from stepmark.parts.priority import lower_thread_priority
+from stepmark.protocol.config import JobConfig
+from stepmark.quorum.messages import ConfirmFragments
+from stepmark.quorum.record import FragmentId
+from stepmark.storage.fragment_store import FragmentStore, get_fragment_path
+from stepmark.storage.machine import StorageMachine
+from stepmark.storage.warning_log import WarningLog
+
+READ_THREAD_COUNT = 4
+logger = logging.getLogger(__name__)
+
+
+class _FencedError(Exception):
+    """Further reads would only delay the restore of the next generation."""
+
+
+class FragmentVerifier:
+    def __init__(
+        self,
+        config: JobConfig,
+        store: FragmentStore,
+        machine: StorageMachine,
+        machine_lock: threading.Lock,
+    ) -> None:
+        self._config = config
+        self._store = store
+        self._machine = machine
+        self._lock = machine_lock
+        self._warnings = WarningLog(logger)
+        self._readers = ThreadPoolExecutor(
+            READ_THREAD_COUNT,
+            initializer=lower_thread_priority,
+            initargs=(config.background_niceness,),
+        )
+
+    async def verify(self, request: ConfirmFragments) -> bool:
+        """Discard the damaged fragments of request. Return whether every check has ended."""
+        batches: list[tuple[tuple[FragmentId, ...], bool]] = [(request.presence_only, False)]
+        batches += (((fragment,), True) for fragment in request.fragments)
+        futures = [self._readers.submit(self._verify_batch, request, *batch) for batch in batches]
+        return all(await asyncio.gather(*map(asyncio.wrap_future, futures)))
+
+    def scrub_periodically(self) -> None:
+        """Check each fragment that has outlived one interval. Newer ones were just verified."""
+        lower_thread_priority(self._config.background_niceness)
+        previous: set[FragmentId] = set()
+        while True:
+            with self._lock:
+                current = set(self._machine.inventory)
+            for fragment in sorted(previous & current):
+                try:
+                    self.scrub(fragment)
+                except OSError as error:
+                    self._warnings.log("cannot scrub %s: %s", fragment, error)
+            previous = current
+            time.sleep(self._config.scrub_seconds)
+
+    def scrub(self, fragment: FragmentId) -> None:
+        if not self._store.is_intact(fragment):
+            self.discard(fragment)
+
+    def discard(self, fragment: FragmentId) -> None:
+        """Report the fragment as missing from now on, which starts its repair."""
+        with self._lock:
+            was_listed = fragment in self._machine.inventory
+            self._machine.discard_fragment(fragment)
+        if was_listed:
+            logger.warning("%s is corrupt or missing", fragment)
+            get_fragment_path(self._store.data_dir, fragment).unlink(missing_ok=True)
+
+    def _verify_batch(
+        self, request: ConfirmFragments, fragments: tuple[FragmentId, ...], check_data: bool
+    ) -> bool:
+        def begin_read() -> None:
+            with self._lock:
+                self._machine.read_count += 1
+                if request.generation < self._machine.acceptor.state.promised_generation:
+                    raise _FencedError
+
+        try:
+            for fragment in fragments:
+                if not self._store.is_intact(fragment, check_data, begin_read):
+                    self.discard(fragment)
+        except _FencedError:
+            return False
+        except OSError as error:  # Such as a lack of descriptors, which is no proof of a loss.
+            self._warnings.log("cannot verify a fragment: %s", error)
+            return False
+        return True

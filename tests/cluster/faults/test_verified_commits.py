@@ -1,0 +1,61 @@
+"""A commit names no object that was damaged before it."""
+
+import pytest
+
+from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
+from tests.cluster.faults.scenario import STOPPED_EXIT_CODE, flip_bit, truncate_file
+from tests.cluster.harness import run_command
+
+
+def commit_delta_checkpoints(scenario):
+    """Return two delta checkpoints, after which the job takes none by itself."""
+    scenario.configure_job(state_bytes=1 << 14, frozen_bytes=4 << 20)
+    scenario.launch(checkpoint_steps=None, checkpoint_seconds=3600)
+    scenario.wait_for_status(lambda s: s.state == "running")
+    for _ in range(4):
+        run_command("checkpoint", "--dir", scenario.run_dir)
+    checkpoints = scenario.read_record().checkpoints
+    assert all(part.delta for checkpoint in checkpoints for part in checkpoint.parts)
+    return checkpoints
+
+
+@pytest.mark.parametrize("corrupt_count", [2, 3])
+def test_corrupt_bases_are_uploaded_again(scenario, corrupt_count):
+    commit_delta_checkpoints(scenario)
+    for index in range(corrupt_count):
+        for path in scenario.run_dir.glob(f"storage-{index}/fragments/*"):
+            flip_bit(path, 0)
+    run_command("checkpoint", "--dir", scenario.run_dir)
+    run_command("stop", "--dir", scenario.run_dir)
+    scenario.wait(STOPPED_EXIT_CODE)
+    assert scenario.measure_redundancy() == 2
+    step = scenario.check_output()
+    scenario.wipe_storage("storage-4")
+    scenario.launch_and_commit(checkpoint_steps=5, checkpoint_seconds=None)
+    assert scenario.read_events("running")[-1]["step"] == step
+    scenario.stop_and_check(redundancy=2)
+
+
+def test_destroyed_base_leaves_the_previous_checkpoint(scenario):
+    commit_delta_checkpoints(scenario)
+    scenario.stop_and_check()
+    older, newest = scenario.read_record().checkpoints
+    for path in scenario.list_fragment_paths(newest.parts[0].base):
+        flip_bit(path)
+    run_command("rollback", "--dir", scenario.run_dir, "--step", older.step)
+    scenario.launch_and_commit(checkpoint_steps=5, checkpoint_seconds=None)
+    assert scenario.read_events("running")[-1]["step"] == older.step
+    scenario.stop_and_check(redundancy=2)
+
+
+def test_lost_output_stops_the_job_until_it_is_accepted(scenario):
+    scenario.configure_job(state_bytes=1 << 14, output_bytes=OUTPUT_SEGMENT_BYTES // 4)
+    scenario.launch_and_commit()
+    step = scenario.stop_and_check()
+    for path in scenario.list_fragment_paths(scenario.read_record().outputs[1][0].stored)[:3]:
+        truncate_file(path)
+    log = scenario.launch().wait(1).read_log()
+    assert "the output of rank 1, bytes 0 to" in log
+    assert "--accept-lost-output" in log
+    assert scenario.read_record().checkpoints[-1].step == step
+    assert scenario.launch_and_commit(accept_lost_output=True).committed_step > step
