@@ -6,7 +6,7 @@ from stepmark.protocol.config import JobConfig
 
 
 def create_snapshot(cost_seconds, size=400_000_000, held=False):
-    return Snapshot(1, 1, 1, size, 0, 0, 0, False, held, False, {}, cost_seconds=cost_seconds)
+    return Snapshot(1, 1, 1, size, 0, 0, 0, held, False, {}, cost_seconds=cost_seconds)
 
 
 def test_upload_takes_a_tenth_of_the_best_interval():
