@@ -24,7 +24,8 @@ logger = logging.getLogger(__name__)
 
 def is_permanent(error: Exception) -> bool:
     """EINVAL includes a range that lies beyond the end of a truncated object."""
-    return isinstance(error, _PERMANENT_ERRORS) or getattr(error, "errno", None) == errno.EINVAL
+    error_number = getattr(error, "errno", None)
+    return isinstance(error, _PERMANENT_ERRORS) or error_number in (errno.EINVAL, errno.ELOOP)
 
 
 def call_with_retries(

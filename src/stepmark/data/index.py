@@ -10,7 +10,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from stepmark.data.layout import compute_starts, divide_up
+from stepmark.data.layout import IntArray, compute_starts, divide_up
 from stepmark.data.shard_files import ShardFile
 
 BLOCK_DTYPE = np.dtype(
@@ -19,7 +19,7 @@ BLOCK_DTYPE = np.dtype(
 # The fields of BLOCK_DTYPE.
 Block = tuple[int, int, int, int]
 
-_CACHE_HEADER = b"stepmark shard index 1\n"
+_CACHE_HEADER = b"stepmark shard index 2\n"
 _CHANGES_NAME = "shard-changes.txt"
 _CHECKSUM_SIZE = 16
 
@@ -41,8 +41,10 @@ class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
     Attributes:
         packed_blocks: A BLOCK_DTYPE array. No block is empty.
         payload_bytes: The size of all records, without separators or compression.
-        record_type: A description that must be equal in all shards that have records.
+        record_type: A description of the records. That of the first shard enters the fingerprint.
         footer: The byte range of metadata that decoding requires.
+        details: What else the file format needs to decode a block.
+        partition: The column values that the file's directory names hold.
     """
 
     file: ShardFile
@@ -50,17 +52,29 @@ class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
     payload_bytes: int
     record_type: str = ""
     footer: Block | None = None
+    details: bytes = b""
+    partition: dict[str, str | None] = {}
 
     @property
     def blocks(self) -> NDArray[np.void]:
         return np.frombuffer(self.packed_blocks, BLOCK_DTYPE)
 
+    @property
+    def block_count(self) -> int:
+        return len(self.packed_blocks) // BLOCK_DTYPE.itemsize
+
 
 class IndexData(msgspec.Struct, array_like=True, frozen=True):
-    """The stored form of an index. `block_bytes` is the block size that the scan aimed for."""
+    """The stored form of an index.
+
+    Attributes:
+        block_bytes: The block size that the scan aimed for.
+        schema: The result of FileDataset.merge_schemas.
+    """
 
     block_bytes: int
     shards: list[Shard]
+    schema: bytes
 
 
 class ShardIndex:
@@ -70,7 +84,7 @@ class ShardIndex:
         self.checksum = xxhash.xxh3_128_digest(encoded)
         self.data = msgspec.msgpack.decode(encoded, type=IndexData)
         shards = self.data.shards
-        block_counts = [len(shard.packed_blocks) // BLOCK_DTYPE.itemsize for shard in shards]
+        block_counts = [shard.block_count for shard in shards]
         self._first_blocks = compute_starts(block_counts)
         table = b"".join([shard.packed_blocks for shard in shards])
         self.block_starts = compute_starts(np.frombuffer(table, BLOCK_DTYPE)["record_count"])
@@ -83,15 +97,18 @@ class ShardIndex:
         digest = xxhash.xxh3_64(table)
         footers = [shard.footer for shard in shards]
         digest.update(msgspec.msgpack.encode([block_counts, self.record_type, footers]))
+        if any(partitions := [shard.partition for shard in shards]):
+            digest.update(msgspec.msgpack.encode(partitions))
         self.content_digest = digest.hexdigest()
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self.data)
 
-    def locate_block(self, block_index: int) -> tuple[Shard, Block]:
-        shard_index = int(self._first_blocks.searchsorted(block_index, side="right")) - 1
-        shard = self.data.shards[shard_index]
-        return shard, shard.blocks[block_index - self._first_blocks[shard_index]].item()
+    def locate_blocks(self, blocks: IntArray) -> list[tuple[Shard, int]]:
+        """Return the shard of each block, and the block's index in that shard."""
+        shard_indexes = self._first_blocks.searchsorted(blocks, side="right") - 1
+        shards = [self.data.shards[index] for index in shard_indexes.tolist()]
+        return list(zip(shards, (blocks - self._first_blocks[shard_indexes]).tolist(), strict=True))
 
 
 def load_index(path: Path) -> ShardIndex | None:

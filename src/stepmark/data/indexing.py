@@ -27,8 +27,7 @@ _FILE_COST_BYTES = 64 * 1024  # Opening a file costs about as much as reading th
 _PROGRESS_INTERVAL_SECONDS = 0.1
 _MAX_LISTED_CHANGES = 10
 
-# The indexes in use by this process, by cache path. Later generations keep the file list that the
-# job started with and do not list again; block digests detect changes from then on.
+# The indexes in use by this process, by cache path.
 active_indexes: dict[Path, ShardIndex] = {}
 
 
@@ -46,12 +45,13 @@ class _Plan(msgspec.Struct, array_like=True):
 
 @dataclass(frozen=True)
 class Indexer:
-    """Obtains the index of `files`. `scan_shard` takes a file and the target block size."""
+    """Obtains the index of `files`, with the FileDataset methods of the same names."""
 
     context: InputContext
     files: ShardFiles
     format_name: str
     scan_shard: Callable[[ShardFile, int], Shard]
+    merge_schemas: Callable[[list[Shard]], bytes]
 
     def obtain_index(self) -> ShardIndex:
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
@@ -61,7 +61,10 @@ class Indexer:
         cache_path = self.context.cache_directory / cache_name
         known = active_indexes.get(cache_path) or load_index(cache_path)
         checksum = known.checksum if known else None
-        status = _Status(definition, checksum, cache_path in active_indexes)
+        # A recovery keeps the file list that the job started with. Block digests detect changes.
+        is_saved = known is not None and known.content_digest in self.context.saved_dataset
+        is_active = cache_path in active_indexes or (self.context.is_recovery and is_saved)
+        status = _Status(definition, checksum, is_active)
         statuses = self._gather_results(lambda: status, _Status)
         for rank, other in enumerate(statuses):
             if other.definition != statuses[0].definition:
@@ -124,14 +127,11 @@ class Indexer:
         shards = plan.unchanged + [shard for share in shares for shard in share]
         shards.sort(key=lambda shard: shard.file.name)
         nonempty = [shard for shard in shards if shard.packed_blocks]
-        for shard in nonempty:
-            if shard.record_type != nonempty[0].record_type:
-                raise DataError(
-                    f"{self.files.get_path(shard.file.name)!r} has record type "
-                    f"{shard.record_type}, but {self.files.get_path(nonempty[0].file.name)!r} "
-                    f"has {nonempty[0].record_type}"
-                )
-        return ShardIndex(msgspec.msgpack.encode(IndexData(plan.block_bytes, shards)))
+        schema = self._gather_results(
+            lambda: self.merge_schemas(nonempty) if nonempty and self.context.rank == 0 else b"",
+            bytes,
+        )[0]
+        return ShardIndex(msgspec.msgpack.encode(IndexData(plan.block_bytes, shards, schema)))
 
     def _scan_share(self, plan: _Plan) -> list[Shard]:
         share = _assign_files(plan.pending, self.context.world_size)[self.context.rank]
@@ -197,4 +197,4 @@ def _assign_files(files: list[ShardFile], world_size: int) -> list[list[ShardFil
 
 
 def _hash_value(value: object) -> str:
-    return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(value))
+    return xxhash.xxh3_64_hexdigest(ascii(value).encode())

@@ -47,12 +47,14 @@ class Layout:
         block_starts: The first record id of each block, followed by the record count.
         block_bytes: The approximate size of a full block in memory.
         create_reader: Takes an event that cancels pending reads. A reader serves one thread.
+        read_ahead_records: Smaller batches are read together, to share the cost of a call.
     """
 
     fingerprint: str
     block_starts: IntArray
     block_bytes: int
     create_reader: Callable[[threading.Event], RecordReader]
+    read_ahead_records: int = 0
 
     @property
     def record_count(self) -> int:
@@ -74,6 +76,18 @@ def compute_starts(sizes: NDArray[Any] | list[int]) -> IntArray:
     starts = np.zeros(len(sizes) + 1, np.int64)
     starts[1:] = sizes
     return np.cumsum(starts, out=starts)
+
+
+def group_offsets(
+    starts: IntArray, offsets: IntArray
+) -> tuple[list[tuple[int, IntArray]], IntArray]:
+    """Return (index in `starts`, relative offsets) pairs, and the permutation that undoes that."""
+    order = offsets.argsort()
+    offsets = offsets[order]
+    indexes = starts.searchsorted(offsets, side="right") - 1
+    distinct, firsts = np.unique(indexes, return_index=True)
+    groups = np.split(offsets - starts[indexes], firsts)[1:]
+    return list(zip(distinct.tolist(), groups, strict=True)), order.argsort()
 
 
 def divide_up(dividend: int, divisor: int) -> int:

@@ -10,11 +10,12 @@ import numpy as np
 
 from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
+from stepmark.data.epoch_reader import EpochReader
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.generated import Dataset, compute_layout
 from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.data.layout import IntArray, Layout, divide_up
-from stepmark.data.order import SAMPLER_VERSION, EpochOrder, compute_rank_range
+from stepmark.data.order import SAMPLER_VERSION, compute_rank_range
 from stepmark.data.permutation import create_record_generators
 from stepmark.data.prefetch import Prefetcher
 from stepmark.data.source import InputContext
@@ -24,7 +25,6 @@ Transform = Callable[[Any, np.random.Generator], Any]
 
 MAX_PREFETCH = 65536
 _SYNCHRONOUS = "synchronous"
-_NO_IDS = np.empty(0, np.int64)
 
 
 @dataclass(frozen=True)
@@ -226,21 +226,15 @@ class Loader:
     ) -> Iterator[tuple[Batch, set[str]]]:
         """Yield each batch with the watched generators that changed. End after such a change."""
         schedule = self._get_schedule()
-        read_records = schedule.layout.create_reader(cancelled)
         shuffle_seed = self._seed if self._shuffle else None
-        order = None
+        reader = EpochReader(schedule.layout, shuffle_seed, schedule.window_blocks, cancelled)
         for step in range(first_step, schedule.step_count):
             epoch, epoch_step = divmod(step + self._skip_steps, schedule.steps_per_epoch)
-            if order is None or order.epoch != epoch:
-                order = EpochOrder(schedule.layout, shuffle_seed, epoch, schedule.window_blocks)
-            start = epoch_step * self._batch_size
-            segments = order.compute_segments(schedule.positions[start : start + self._batch_size])
-            ids = np.concatenate([_NO_IDS, *(segment.ids for segment in segments)])
+            request = epoch, schedule.positions, epoch_step * self._batch_size, self._batch_size
             # The retries of a file system's client may draw from `random`.
-            is_file = isinstance(self._dataset, FileDataset)
-            records = read_records(ids, segments) if is_file else None
+            result = reader.read_range(*request) if isinstance(self._dataset, FileDataset) else None
             with record_draws(self._watched_names) as drawn_names:
-                records = records if is_file else read_records(ids, segments)
+                ids, records = result or reader.read_range(*request)
                 if (transform := self._transform) is not None:
                     records = self._transform_records(transform, records, ids, epoch, cancelled)
             yield Batch(step, epoch, ids, records), drawn_names

@@ -1,31 +1,49 @@
 """Parquet shards. Each row group is a block, and pyarrow decodes only verified bytes."""
 
-import functools
-import importlib.util
-import io
+import copy
+import math
+import threading
+from bisect import bisect_right
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from dataclasses import replace
+from itertools import groupby, starmap
 from typing import Any
 
+import msgspec
+import numpy as np
 import xxhash
 
+from stepmark.data import tables
 from stepmark.data.file_dataset import FileDataset, FileReader, LoadedBlock
-from stepmark.data.index import Block, Shard, describe_block, pack_blocks
-from stepmark.data.layout import IntArray
-from stepmark.data.shard_files import Paths
-from stepmark.errors import DataError, UsageError
+from stepmark.data.index import Shard, describe_block, pack_blocks
+from stepmark.data.layout import IntArray, Layout
+from stepmark.data.parquet_footer import (
+    CHUNK_FORMAT,
+    Chunk,
+    FooterTemplate,
+    create_template,
+    describe_chunk,
+    parse_footer,
+    read_footer,
+)
+from stepmark.data.partitions import choose_partition_types, parse_partition
+from stepmark.data.shard_files import Paths, Ranges
+from stepmark.data.source import InputContext
+from stepmark.errors import DataError
 
-MAX_ROW_GROUP_BYTES = 2**31
-_MAGIC = b"PAR1"
-_TRAILER_BYTES = 8
-_MAX_SCHEMA_CHARACTERS = 120
-_CACHED_FOOTER_COUNT = 32
+# Shard.details is the digest of the file's FooterTemplate, followed by its selected chunks.
+_TEMPLATE_DIGEST_BYTES = 16
+_MAX_CACHED_TEMPLATES = 1024
+_MAX_GAP_BYTES = 4096  # Some writers put metadata between chunks. A shorter gap is read too.
 
 
-class ParquetDataset(FileDataset[Any]):
-    """Parquet files with one schema. `Batch.records` is a list with one dict per row.
+class ParquetDataset(FileDataset[tables.TableWindow]):
+    """Parquet files, or directories of them. `Batch.records` is a list with one dict per row.
 
-    `columns` selects top-level columns; the default is all of them.
+    Args:
+        columns: The top-level and partition columns to read. The default is all of them.
+        partition_types: Arrow types, such as {"zip": "string"}, for columns whose values are in
+            directory names. The default is inferred from the values.
     """
 
     def __init__(
@@ -33,166 +51,203 @@ class ParquetDataset(FileDataset[Any]):
         paths: Paths,
         columns: Sequence[str] | None = None,
         *,
+        partition_types: Mapping[str, Any] | None = None,
         storage_options: Mapping[str, Any] | None = None,
     ) -> None:
-        if importlib.util.find_spec("pyarrow") is None:
-            raise UsageError("ParquetDataset requires pyarrow; install 'stepmark[parquet]'")
-        if columns is not None and (isinstance(columns, str) or not columns):
-            raise UsageError(f"columns must be a non-empty list of names, got {columns!r}")
-        self._columns = None if columns is None else list(dict.fromkeys(columns))
-        self._load_footer = functools.lru_cache(_CACHED_FOOTER_COUNT)(_load_footer)
-        super().__init__(paths, storage_options, f"parquet(columns={self._columns})")
+        self._columns = tables.check_columns("ParquetDataset", columns)
+        self._partition_types = dict(sorted((partition_types or {}).items()))
+        self._templates: dict[bytes, FooterTemplate] = {}
+        self._max_gap_bytes = _MAX_GAP_BYTES if self._columns else math.inf
+        options = "".join(f", {name!r}: {value}" for name, value in self._partition_types.items())
+        format_name = f"parquet(columns={self._columns}{options})"
+        super().__init__(paths, storage_options, format_name, "**/*.parquet")
+
+    def open(self, context: InputContext) -> Layout:
+        layout = super().open(context)
+        saved, (description, _, _) = context.saved_dataset, layout.fingerprint.rpartition(" ")
+        if self._columns and saved != layout.fingerprint and saved.startswith(description):
+            # Version 0.1.0 digested the columns between the selected ones too.
+            variant = copy.copy(self)
+            variant._max_gap_bytes, variant._format_name = (
+                math.inf,
+                f"{self._format_name} with gaps",
+            )
+            stored = FileDataset.open(variant, context)
+            if stored.fingerprint.endswith(saved.removeprefix(description)):
+                return replace(stored, fingerprint=saved)
+        return layout
 
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
-        footer = _read_footer(reader)
+        footer = read_footer(reader)
         footer_offset = reader.file.size - len(footer)
-        with _report_arrow_errors(reader, footer_offset):
-            metadata = _parse_footer(footer)
-            schema = _remove_dictionary_types(metadata.schema.to_arrow_schema())
-        record_type = self._describe_schema(reader, schema)
-        column_indexes = [
-            index
-            for index in range(metadata.num_columns)
-            if self._is_selected(metadata.schema.column(index).path)
-        ]
-        blocks = []
-        payload_bytes = 0
-        for row_group in _list_row_groups(metadata).values():
-            chunks = [row_group.column(index) for index in column_indexes]
-            start = min(map(_get_chunk_offset, chunks))
-            end = max(_get_chunk_offset(chunk) + chunk.total_compressed_size for chunk in chunks)
-            if not 0 < start < end <= min(footer_offset, start + MAX_ROW_GROUP_BYTES):
+        with tables.report_arrow_errors(reader.path, "Parquet", footer_offset):
+            metadata = parse_footer(footer)
+            schema = metadata.schema.to_arrow_schema()
+            template = create_template(footer, metadata, self._select_leaf_columns(metadata.schema))
+        partition = {
+            name: value
+            for name, value in parse_partition(reader.files.root, reader.file.name).items()
+            if name not in schema.names and name in (self._columns or [name])
+        }
+        fields = self._select_fields(reader.path, schema, partition)
+        blocks, all_chunks, payload_bytes = [], [], 0
+        for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
+            if not row_group.num_rows:
+                continue
+            columns = list(map(row_group.column, template.column_types))
+            chunks = list(map(describe_chunk, columns))
+            ranges = self._merge_ranges(chunks)
+            start, end = (ranges[0][0], sum(ranges[-1])) if ranges else (footer_offset,) * 2
+            if (
+                not 0 < start <= end <= footer_offset
+                or sum(length for _, length in ranges) > tables.MAX_BLOCK_BYTES
+                or min(map(min, chunks), default=0) < 0
+            ):
                 raise DataError(
                     f"{reader.path!r} has a row group at bytes {start} to {end}; expected at most "
-                    f"{MAX_ROW_GROUP_BYTES} bytes that end before the footer at {footer_offset}"
+                    f"{tables.MAX_BLOCK_BYTES} bytes that end before the footer at {footer_offset}"
                 )
-            data = reader.read_range(start, end - start)
-            blocks.append(describe_block(start, data, row_group.num_rows))
-            payload_bytes += sum(chunk.total_uncompressed_size for chunk in chunks)
-        footer_block = describe_block(footer_offset, footer, 0)
-        return Shard(reader.file, pack_blocks(blocks), payload_bytes, record_type, footer_block)
-
-    def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> Any:
-        import pyarrow
-
-        tables = [self._decode_row_group(block) for block in blocks]
-        # Shards may differ in nullability. One chunk per column makes take() O(batch size).
-        return pyarrow.concat_tables(tables, promote_options="default").combine_chunks()
-
-    def take_records(self, window: Any, offsets: IntArray) -> Any:
-        return window.take(offsets).to_pylist()
-
-    def _decode_row_group(self, block: LoadedBlock) -> Any:
-        import pyarrow.parquet
-
-        assert block.shard.footer is not None
-        metadata, row_group_indexes = self._load_footer(block.reader, block.shard.footer)
-        row_group_index = row_group_indexes[(block.shard.blocks["offset"] == block.offset).argmax()]
-        with _report_arrow_errors(block.reader, block.offset):
-            file = pyarrow.parquet.ParquetFile(
-                _BlockStream(block),
-                metadata=metadata,
-                pre_buffer=False,
-                page_checksum_verification=True,
-            )
-            table = file.read_row_group(row_group_index, self._columns, use_threads=False)
-            if table.num_rows != block.record_count:
-                raise ValueError(f"expected {block.record_count} rows, got {table.num_rows}")
-            table.validate(full=True)
-        return table.cast(_remove_dictionary_types(table.schema))
-
-    def _is_selected(self, column_path: str) -> bool:
-        return self._columns is None or any(
-            f"{column_path}.".startswith(f"{name}.") for name in self._columns
+            blocks.append(describe_block(start, reader.read_ranges(ranges), row_group.num_rows))
+            all_chunks += chunks
+            payload_bytes += sum([column.total_uncompressed_size for column in columns])
+        return Shard(
+            reader.file,
+            pack_blocks(blocks),
+            payload_bytes,
+            tables.describe_fields(fields),
+            describe_block(footer_offset, footer, 0),
+            xxhash.xxh3_128_digest(msgspec.msgpack.encode(template))
+            + b"".join(starmap(CHUNK_FORMAT.pack, all_chunks)),
+            partition,
         )
 
-    def _describe_schema(self, reader: FileReader, schema: Any) -> str:
-        names = self._columns or schema.names
-        for name in names:
-            if schema.names.count(name) != 1:
-                raise DataError(
-                    f"{reader.path!r} must have one column {name!r}; it has {schema.names}"
-                )
-        text = ", ".join(f"{name!r}: {schema.field(name).type}" for name in names)
-        if len(text) > _MAX_SCHEMA_CHARACTERS:
-            digest = xxhash.xxh3_64_hexdigest(text.encode())
-            text = f"{text[:_MAX_SCHEMA_CHARACTERS]}... (digest {digest})"
-        return f"{{{text}}}"
+    def merge_schemas(self, shards: list[Shard]) -> bytes:
+        import pyarrow
+
+        distinct: dict[object, Shard] = {}
+        for shard in shards:
+            distinct.setdefault((shard.record_type, *shard.partition), shard)
+        files, types = [], None
+        for shard in distinct.values():
+            reader = FileReader(self._files, shard.file, threading.Event())
+            schema = parse_footer(read_footer(reader)).schema.to_arrow_schema()
+            if types is None:
+                partitions = [shard.partition for shard in shards]
+                types = choose_partition_types(partitions, schema, self._partition_types)
+            fields = self._select_fields(reader.path, schema, shard.partition)
+            fields += [pyarrow.field(name, types[name]) for name in shard.partition]
+            if columns := self._columns:
+                fields.sort(key=lambda field: columns.index(field.name))
+            files.append((reader.path, fields))
+        return tables.merge_fields(files)
+
+    def get_block_ranges(self, shard: Shard, index: int) -> Ranges:
+        return self._merge_ranges(_get_chunks(shard, index))
+
+    def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
+        parts = []
+        for is_large, group in groupby(
+            blocks, lambda block: len(block.data) >= tables.LARGE_BLOCK_BYTES
+        ):
+            if is_large:
+                parts += [self._decode_row_groups([block]) for block in group]
+            else:
+                runs = groupby(group, lambda block: block.shard.details[:_TEMPLATE_DIGEST_BYTES])
+                parts += [self._decode_row_groups(list(run)) for _, run in runs]
+        return tables.TableWindow(parts)
+
+    def take_records(self, window: tables.TableWindow, offsets: IntArray) -> Any:
+        return window.take_rows(offsets)
+
+    def _decode_row_groups(self, blocks: list[LoadedBlock]) -> Any:
+        """Decode blocks that have the same footer template."""
+        import pyarrow.parquet
+
+        row_groups, offset = [], 0
+        for block in blocks:
+            chunks = _get_chunks(block.shard, block.index)
+            row_groups.append((block.record_count, self._relocate_chunks(chunks, offset)))
+            offset += len(block.data)
+        file = pyarrow.parquet.ParquetFile(
+            pyarrow.BufferReader(b"".join([block.data for block in blocks])),
+            metadata=self._load_template(blocks[0]).build_metadata(row_groups),
+            pre_buffer=False,
+            page_checksum_verification=True,
+        )
+        schema, partition = tables.load_schema(blocks[0].schema), blocks[0].shard.partition
+        names = self._columns and [name for name in self._columns if name not in partition]
+
+        def read_row_groups(start: int, stop: int) -> Any:
+            with tables.report_arrow_errors(
+                blocks[start].reader.path, "Parquet", blocks[start].offset
+            ):
+                table = file.read_row_groups(range(start, stop), names, use_threads=False)
+                if len(table) != (count := sum(block.record_count for block in blocks[start:stop])):
+                    raise ValueError(f"expected {count} rows, got {len(table)}")
+                table.validate(full=True)
+            return table
+
+        try:
+            table = read_row_groups(0, len(blocks))
+        except DataError:
+            # This locates the error. pyarrow also cannot join nested columns with dictionaries.
+            table = pyarrow.concat_tables(
+                read_row_groups(index, index + 1) for index in range(len(blocks))
+            )
+        columns = dict(zip(table.column_names, table.columns, strict=True))
+        for name in partition:
+            values = pyarrow.array([block.shard.partition[name] for block in blocks], "string")
+            indexes = np.arange(len(blocks)).repeat([block.record_count for block in blocks])
+            columns[name] = values.cast(schema.field(name).type).take(indexes)
+        return tables.cast_table(columns, schema)
+
+    def _load_template(self, block: LoadedBlock) -> FooterTemplate:
+        key = block.shard.details[:_TEMPLATE_DIGEST_BYTES]
+        if (template := self._templates.get(key)) is None:
+            assert block.shard.footer is not None
+            footer = block.reader.read_block(block.shard.footer)
+            metadata = parse_footer(footer)
+            template = create_template(footer, metadata, self._select_leaf_columns(metadata.schema))
+            if len(self._templates) < _MAX_CACHED_TEMPLATES:
+                self._templates[key] = template
+        return template
+
+    def _select_leaf_columns(self, schema: Any) -> list[int]:
+        prefixes = tuple(f"{name}." for name in self._columns) if self._columns else ""
+        indexes = range(len(schema))
+        return [index for index in indexes if f"{schema.column(index).path}.".startswith(prefixes)]
+
+    def _select_fields(self, path: str, schema: Any, partition: Mapping[str, Any]) -> list[Any]:
+        names = [name for name in self._columns or schema.names if name not in partition]
+        return tables.select_fields(path, schema, names)
+
+    def _merge_ranges(self, chunks: list[Chunk]) -> Ranges:
+        """Return the byte ranges of `chunks` in file order, with adjacent ones merged."""
+        ranges: Ranges = []
+        start = end = -1
+        for offset, length, _, _ in sorted(chunks):
+            if ranges and offset - end <= self._max_gap_bytes:
+                ranges.pop()
+            else:
+                start = offset
+            end = max(end, offset + length)
+            ranges.append((start, end - start))
+        return ranges
+
+    def _relocate_chunks(self, chunks: list[Chunk], position: int) -> list[Chunk]:
+        """Return `chunks` with their offsets in a buffer that has their ranges at `position`."""
+        starts, shifts = [], []
+        for start, length in self._merge_ranges(chunks):
+            starts.append(start)
+            shifts.append(position - start)
+            position += length
+        return [
+            (offset + shifts[bisect_right(starts, offset) - 1], length, value_count, codec)
+            for offset, length, value_count, codec in chunks
+        ]
 
 
-class _BlockStream(io.RawIOBase):
-    """A view of a file in which only one loaded block is readable."""
-
-    def __init__(self, block: LoadedBlock) -> None:
-        self._block = block
-        self._position = 0
-
-    def readable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
-        return True
-
-    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        self._position = offset + (0, self._position, self._block.shard.file.size)[whence]
-        return self._position
-
-    def read(self, size: int = -1) -> bytes:
-        start = self._position - self._block.offset
-        if not 0 <= start <= len(self._block.data):
-            raise ValueError(f"byte {self._position} is outside the row group")
-        # For files from old writers, pyarrow requests up to 100 unused bytes past a column chunk.
-        self._position += size
-        return self._block.data[start : start + size].ljust(size, b"\0")
-
-
-def _read_footer(reader: FileReader) -> bytes:
-    size = reader.file.size
-    trailer = reader.read_range(max(0, size - _TRAILER_BYTES), _TRAILER_BYTES)
-    footer_size = int.from_bytes(trailer[:4], "little") + _TRAILER_BYTES
-    if not trailer.endswith(_MAGIC) or footer_size > size:
-        raise DataError(f"{reader.path!r} has no Parquet footer at its end, byte {size}")
-    return reader.read_range(size - footer_size, footer_size)
-
-
-def _load_footer(reader: FileReader, footer: Block) -> tuple[Any, list[int]]:
-    """Return an indexed file's verified metadata, and the row group index of each block."""
-    metadata = _parse_footer(reader.read_block(footer))
-    return metadata, list(_list_row_groups(metadata))
-
-
-def _parse_footer(footer: bytes) -> Any:
-    import pyarrow.parquet
-
-    return pyarrow.parquet.read_metadata(pyarrow.BufferReader(_MAGIC + footer))
-
-
-def _remove_dictionary_types(schema: Any) -> Any:
-    """Use plain values, since the shards' merged dictionary can overflow their index type."""
-    import pyarrow
-
-    return pyarrow.schema(
-        field.with_type(field.type.value_type) if pyarrow.types.is_dictionary(field.type) else field
-        for field in schema
-    )
-
-
-def _list_row_groups(metadata: Any) -> dict[int, Any]:
-    """Return the row groups that have rows, by index."""
-    row_groups = map(metadata.row_group, range(metadata.num_row_groups))
-    return {index: group for index, group in enumerate(row_groups) if group.num_rows}
-
-
-def _get_chunk_offset(chunk: Any) -> int:
-    return int(min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset))
-
-
-@contextmanager
-def _report_arrow_errors(reader: FileReader, offset: int) -> Iterator[None]:
-    """Convert decoding errors. pyarrow reports some as OSError, although it does no I/O here."""
-    try:
-        yield
-    except (OSError, ValueError, NotImplementedError) as error:
-        raise DataError(
-            f"{reader.path!r} has malformed Parquet data at byte {offset}: {str(error)!r}"
-        ) from error
+def _get_chunks(shard: Shard, index: int) -> list[Chunk]:
+    size = (len(shard.details) - _TEMPLATE_DIGEST_BYTES) // shard.block_count
+    start = _TEMPLATE_DIGEST_BYTES + index * size
+    return list(CHUNK_FORMAT.iter_unpack(shard.details[start : start + size]))

@@ -20,6 +20,8 @@ class InputContext:
             they first ran. Empty if none are known, or if the user has accepted other input.
         is_input_changed: The user has accepted input that differs from the checkpoint's, so
             digests in the cursor may no longer apply.
+        saved_dataset: The "dataset" fingerprint of the checkpoint. Empty for a new job.
+        is_recovery: This machine has run an earlier generation since it was started.
     """
 
     rank: int
@@ -29,6 +31,8 @@ class InputContext:
     report_progress: Callable[[str, int, int], None]
     reference_batches: tuple[int, ...] = ()
     is_input_changed: bool = False
+    saved_dataset: str = ""
+    is_recovery: bool = False
 
 
 class BatchSource(Protocol[BatchT]):

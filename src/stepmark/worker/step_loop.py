@@ -52,6 +52,8 @@ class StepLoop(Generic[BatchT]):
             self._report_progress,
             tuple(entry.batch for entry in replay.reference_steps.values()),
             replay.is_input_changed,
+            assignment.input_fingerprint.get("dataset", ""),
+            session.generation > session.link.directive.first_generation,
         )
         session.cleanup.callback(source.close)
         fingerprint = self._open_source(context)

@@ -93,6 +93,12 @@ def read_records(dataset, cache_directory, **options):
     return [pair for _, _, ids, records in batches for pair in zip(ids, records, strict=True)]
 
 
+def read_values(dataset, cache_directory, **options):
+    """Return the records of one shuffled epoch, sorted by id."""
+    pairs = read_records(dataset, cache_directory, **options)
+    return [record for _, record in sorted(pairs, key=lambda pair: pair[0])]
+
+
 def encode_jsonl(records):
     return "".join(json.dumps(record) + "\n" for record in records).encode()
 

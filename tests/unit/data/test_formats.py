@@ -138,6 +138,6 @@ def test_parquet_schema_and_page_errors_name_the_file(tmp_path):
         read_records(dataset, tmp_path)
 
     simulate_process_restart()
-    pyarrow.parquet.write_table(pyarrow.table({"id": [1.5]}), tmp_path / "1.parquet")
-    with pytest.raises(DataError, match=r"1\.parquet' has record type \{'id': double\}"):
+    pyarrow.parquet.write_table(pyarrow.table({"id": [1.5], "text": ["a"]}), tmp_path / "1.parquet")
+    with pytest.raises(DataError, match=r"'id' has type 'double' in .*1\.parquet', but 'int64'"):
         open_loader(dataset, tmp_path)

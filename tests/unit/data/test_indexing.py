@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from dataclasses import replace
 
 import pytest
 
@@ -10,6 +11,7 @@ from stepmark.data.index import load_changes
 from stepmark.errors import DataError, MismatchError, UsageError
 from tests.unit.data.support import (
     ThreadGroup,
+    create_context,
     open_loader,
     read_batches,
     read_records,
@@ -101,9 +103,7 @@ def test_ranks_must_name_the_same_files(tmp_path, pattern):
 def test_fingerprint_survives_copying_and_listing_the_files_explicitly(tmp_path, pattern):
     copy = shutil.copytree(pattern.parent, tmp_path / "copy [1]", copy_function=shutil.copyfile)
     paths = sorted(copy.iterdir(), reverse=True)
-    assert compute_fingerprint(paths + paths[:1], tmp_path) == compute_fingerprint(
-        pattern, tmp_path
-    )
+    assert compute_fingerprint(paths, tmp_path) == compute_fingerprint(pattern, tmp_path)
 
 
 def test_edit_with_equal_size_and_mtime_changes_the_fingerprint(tmp_path, pattern, scanned_names):
@@ -131,7 +131,12 @@ def test_renamed_shard_changes_the_fingerprint_with_the_order(tmp_path, pattern)
 def test_running_job_keeps_its_file_list(tmp_path, pattern):
     original = compute_fingerprint(pattern, tmp_path)
     (pattern.parent / "new.jsonl").write_text("1\n")
-    assert open_loader(JsonlDataset(pattern), tmp_path).get_fingerprint() == original
+    context = replace(create_context(tmp_path), saved_dataset=original["dataset"])
+    for is_recovery in (True, False):
+        simulate_process_restart()
+        loader = Loader(JsonlDataset(pattern), 7)
+        loader.open(replace(context, is_recovery=is_recovery))
+        assert (loader.get_fingerprint() == original) == is_recovery
 
 
 def test_damaged_or_unwritable_cache_does_not_stop_the_job(tmp_path, pattern, caplog):

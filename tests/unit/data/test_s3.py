@@ -92,6 +92,14 @@ def test_changed_object_changes_the_fingerprint_between_runs(tmp_path, s3_server
     assert open_loader(dataset, tmp_path).get_fingerprint() != original
 
 
+def test_empty_partial_content_reply_is_retried(tmp_path, s3_server, proxy, prefix, dataset):
+    options = s3_server.get_storage_options(proxy.server_port)
+    loader = open_loader(JsonlDataset(f"{prefix}/a.jsonl", storage_options=options), tmp_path)
+    proxy.faults.extend([206, None, 206])
+    assert read_batches(loader)[0][3] == [1]
+    assert not proxy.faults
+
+
 def test_lasting_outage_is_a_connection_error(tmp_path, proxy, dataset):
     loader = open_loader(dataset, tmp_path)
     proxy.faults.extend([500] * 100)

@@ -1,0 +1,211 @@
+"""What the formats that pyarrow decodes have in common: schemas, and rows as dicts."""
+
+import functools
+import importlib.util
+import re
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from itertools import groupby, repeat
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from stepmark.data.layout import IntArray, compute_starts, group_offsets
+from stepmark.errors import DataError, UsageError
+
+MAX_BLOCK_BYTES = 2**31
+LARGE_BLOCK_BYTES = 4 * 2**20
+_MAX_SCHEMA_CHARACTERS = 120
+
+
+def check_columns(class_name: str, columns: Sequence[str] | None) -> list[str] | None:
+    if importlib.util.find_spec("pyarrow") is None:
+        raise UsageError(f"{class_name} requires pyarrow; install 'stepmark[parquet]'")
+    if columns is not None and (isinstance(columns, str) or not columns):
+        raise UsageError(f"columns must be a non-empty list of names, got {columns!r}")
+    return None if columns is None else list(dict.fromkeys(columns))
+
+
+def select_fields(path: str, schema: Any, names: list[str]) -> list[Any]:
+    for name in names:
+        if schema.get_field_index(name) < 0:
+            raise DataError(f"{path!r} must have one column {name!r}; it has {schema.names}")
+    return [schema.field(name) for name in names]
+
+
+def describe_fields(fields: list[Any]) -> str:
+    """Return Shard.record_type."""
+    from pyarrow.types import is_dictionary
+
+    text = ", ".join(
+        f"{field.name!r}: {field.type.value_type if is_dictionary(field.type) else field.type}"
+        for field in fields
+    )
+    if len(text) > _MAX_SCHEMA_CHARACTERS:
+        digest = xxhash.xxh3_64_hexdigest(text.encode())
+        text = f"{text[:_MAX_SCHEMA_CHARACTERS]}... (digest {digest})"
+    return f"{{{text}}}"
+
+
+def merge_fields(files: Iterable[tuple[str, list[Any]]]) -> bytes:
+    """Return the serialized schema that holds the fields of each (path, fields) without loss."""
+    import pyarrow
+
+    merged: dict[str, tuple[str, Any]] = {}
+    for path, fields in files:
+        types = {field.name: _normalize_type(field.type) for field in fields}
+        merged = merged or {name: (path, data_type) for name, data_type in types.items()}
+        if names := sorted(types.keys() ^ merged.keys()):
+            other_path, _ = next(iter(merged.values()))
+            raise DataError(
+                f"only one of {path!r} and {other_path!r} has the columns {names}; "
+                "pass columns=[...] to select those that all files have"
+            )
+        for name, data_type in types.items():
+            other_path, other_type = merged[name]
+            schemas = [pyarrow.schema({name: option}) for option in (other_type, data_type)]
+            try:
+                [common_type] = pyarrow.unify_schemas(schemas).types
+                is_compatible = _have_equal_keys(data_type, other_type)
+            except pyarrow.ArrowException:
+                is_compatible = False
+            if not is_compatible:
+                raise DataError(
+                    f"column {name!r} has type {_describe_type(data_type)} in {path!r}, but "
+                    f"{_describe_type(other_type)} in {other_path!r}"
+                )
+            if common_type != other_type:
+                merged[name] = path, common_type
+    schema = pyarrow.schema({name: data_type for name, (_, data_type) in merged.items()})
+    return bytes(schema.serialize())
+
+
+def _describe_type(data_type: Any) -> str:
+    return repr(re.sub(r"\blarge_(string|binary|list)\b", r"\1", str(data_type)))
+
+
+def _have_equal_keys(first: Any, second: Any) -> bool:
+    """unify_schemas would add the fields that only one of two structs has."""
+    children = [
+        {field.name: field.type for field in map(data_type.field, range(data_type.num_fields))}
+        for data_type in (first, second)
+    ]
+    return not all(children) or (
+        children[0].keys() == children[1].keys()
+        and all(_have_equal_keys(child, children[1][name]) for name, child in children[0].items())
+    )
+
+
+def _normalize_type(data_type: Any) -> Any:
+    """Return one type for all encodings of the same values. It has 64-bit offsets."""
+    import pyarrow
+    from pyarrow import types
+
+    if types.is_dictionary(data_type):
+        return _normalize_type(data_type.value_type)
+    if types.is_string(data_type) or types.is_string_view(data_type):
+        return pyarrow.large_string()
+    if types.is_binary(data_type) or types.is_binary_view(data_type):
+        return pyarrow.large_binary()
+    if types.is_struct(data_type):
+        return pyarrow.struct([(field.name, _normalize_type(field.type)) for field in data_type])
+    if types.is_map(data_type):
+        return pyarrow.map_(*map(_normalize_type, (data_type.key_type, data_type.item_type)))
+    if isinstance(data_type, pyarrow.ListType | pyarrow.LargeListType | pyarrow.FixedSizeListType):
+        return pyarrow.large_list(_normalize_type(data_type.value_type))
+    if isinstance(data_type, pyarrow.ExtensionType):  # It exists only once its module is imported.
+        return _normalize_type(data_type.storage_type)
+    return data_type
+
+
+@functools.lru_cache(16)
+def load_schema(serialized: bytes) -> Any:
+    import pyarrow
+
+    return pyarrow.ipc.read_schema(pyarrow.py_buffer(serialized))
+
+
+def cast_table(table: Any, schema: Any) -> Any:
+    """Convert a table, or a dict of columns, to the result of merge_fields."""
+    import pyarrow
+
+    columns = [table[field.name] for field in schema]
+    return pyarrow.Table.from_arrays(columns, schema=schema)
+
+
+class TableWindow:
+    """Consecutive tables with one schema, for random access."""
+
+    def __init__(self, tables: Iterable[Any]) -> None:
+        import pyarrow
+
+        # take() is O(batch size) only with one chunk per column. Large tables are not copied.
+        self.parts = []
+        for is_large, group in groupby(tables, lambda table: table.nbytes >= LARGE_BLOCK_BYTES):
+            run = list(group)
+            parts = run if is_large else [pyarrow.concat_tables(run)]
+            self.parts += [part.combine_chunks() for part in parts]
+        self._starts = compute_starts(list(map(len, self.parts)))
+
+    def take_rows(self, offsets: IntArray) -> list[dict[str, Any]]:
+        import pyarrow
+
+        if len(self.parts) == 1:
+            return _convert_rows(self.parts[0].take(offsets))
+        groups, inverse = group_offsets(self._starts, offsets)
+        tables = [self.parts[index].take(part_offsets) for index, part_offsets in groups]
+        rows = _convert_rows(pyarrow.concat_tables(tables))
+        return list(map(rows.__getitem__, inverse.tolist()))
+
+
+def _convert_rows(table: Any) -> list[dict[str, Any]]:
+    """Equivalent to Table.to_pylist, which takes twice as long for short rows."""
+    rows = list(map(dict.copy, repeat(dict.fromkeys(table.column_names), len(table))))
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        for row, value in zip(rows, _convert_column(name, column), strict=True):
+            row[name] = value
+    return rows
+
+
+def _convert_column(name: str, column: Any) -> Any:
+    # pyarrow truncates the nanoseconds of a time, and needs pandas for those of other types.
+    if "time64[ns]" not in str(column.type):
+        with suppress(ValueError, OverflowError):
+            return column.to_pylist()
+    try:
+        return list(map(_convert_scalar, column))
+    except (ValueError, OverflowError) as error:
+        raise DataError(f"column {name!r} has a value that Python cannot hold: {error}") from error
+
+
+def _convert_scalar(scalar: Any) -> Any:
+    """Like as_py, but return a NumPy scalar for nanoseconds that it cannot represent."""
+    import pyarrow
+
+    if not scalar.is_valid:
+        return None
+    if isinstance(scalar, pyarrow.StructScalar):
+        return {name: _convert_scalar(value) for name, value in scalar.items()}
+    if isinstance(scalar, pyarrow.MapScalar):
+        return [tuple(_convert_scalar(entry).values()) for entry in scalar.values]
+    if isinstance(scalar, pyarrow.ListScalar):
+        return list(map(_convert_scalar, scalar.values))
+    if getattr(scalar.type, "unit", "") != "ns" or scalar.value % 1000 == 0:
+        return scalar.as_py()
+    if not isinstance(scalar, pyarrow.Time64Scalar):
+        with suppress(ValueError):
+            return scalar.as_py()
+    is_timestamp = isinstance(scalar, pyarrow.TimestampScalar)
+    return (np.datetime64 if is_timestamp else np.timedelta64)(scalar.value, "ns")
+
+
+@contextmanager
+def report_arrow_errors(path: str, format_name: str, offset: int) -> Iterator[None]:
+    """Convert decoding errors. pyarrow reports some as OSError, although it does no I/O here."""
+    try:
+        yield
+    except (OSError, ValueError, OverflowError, NotImplementedError) as error:
+        raise DataError(
+            f"{path!r} has malformed {format_name} data at byte {offset}: {str(error)!r}"
+        ) from error
