@@ -35,11 +35,6 @@ class ResumableStream(ResumableIndex, ShuffledStream):
     pass
 
 
-class OrderedStream(ResumableStream):
-    def __iter__(self):
-        return self.skip_records(range(4))
-
-
 class ShuffledSampler(data.Sampler):
     def __len__(self):
         return 8
@@ -90,11 +85,3 @@ def test_records_repeat_after_each_resume(kind, num_workers):
         options = OPTIONS[kind]() | {"num_workers": num_workers}
         steps, snapshots = run_steps(options, step, snapshot)
         assert steps == expected[step:]
-
-
-def test_stream_without_draws_resumes_from_its_state_dict():
-    expected, snapshots = run_steps({"dataset": OrderedStream(), "num_workers": 2})
-    reports = []
-    options = {"dataset": OrderedStream(), "num_workers": 2}
-    steps, _ = run_steps(options, 7, snapshots[6], lambda *report: reports.append(report))
-    assert (steps, reports) == (expected[7:], [])

@@ -27,7 +27,7 @@ def read_batches(start_step=0, cursor=None, **options):
     torch.manual_seed(0)
     loader = StatefulDataLoader(AugmentedRecords(), batch_size=2, num_workers=2, **options)
     source = TorchLoader(loader, epochs=2)
-    source.open(InputContext(0, 1, None, lambda own: [own], None))
+    source.open(InputContext(0, 1, None, lambda own: [own], lambda *_: None))
     source.start(start_step, cursor)
     batches, cursors = [], []
     for _ in range(start_step, source.get_step_count()):

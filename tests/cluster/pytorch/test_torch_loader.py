@@ -38,7 +38,9 @@ OPTIONS = {
 
 
 def open_source(source, peer_batch_count):
-    source.open(InputContext(0, 2, None, lambda own: [own, b"%d" % peer_batch_count], None))
+    source.open(
+        InputContext(0, 2, None, lambda own: [own, b"%d" % peer_batch_count], lambda *_: None)
+    )
     return source
 
 

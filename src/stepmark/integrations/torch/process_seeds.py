@@ -5,22 +5,10 @@ here before each batch.
 """
 
 import random
-from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 import torch
-
-
-def create_iterator_with_hooks(loader: Any, hooks: Any) -> Iterator[Any]:
-    """Return iter(loader). Its processes call hooks.initialize_process and hooks.collate_batch."""
-    original_functions = loader.worker_init_fn, loader.collate_fn
-    loader.worker_init_fn, loader.collate_fn = hooks.initialize_process, hooks.collate_batch
-    try:
-        iterator: Iterator[Any] = iter(loader)
-        return iterator
-    finally:
-        loader.worker_init_fn, loader.collate_fn = original_functions
 
 
 def draw_keys() -> list[int]:

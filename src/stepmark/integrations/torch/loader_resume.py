@@ -1,0 +1,173 @@
+"""Brings a BatchReader to a checkpoint's step, by the shortest way that reproduces its history.
+
+Reading everything again is exact by construction. A later position is a hint: it is used only if,
+in a forked process, reading from it gives the recorded batches and ends with the recorded
+variables. Positions lie before the checkpoint, so nothing is ever read ahead of the steps.
+"""
+
+import logging
+from collections.abc import Iterator
+from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from stepmark.data.digests import compute_batch_digest
+from stepmark.data.source import InputContext
+from stepmark.errors import MismatchError
+from stepmark.integrations.torch.batch_reader import BatchReader
+from stepmark.integrations.torch.epoch_reader import can_seek, has_own_order
+from stepmark.integrations.torch.generator_use import preserve_global_generators
+from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step
+from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
+from stepmark.state.generators import get_global_states, set_global_states
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _Attempt:
+    position: Position
+    compares_batches: bool = True
+    compares_variables: bool = True
+
+
+def resume_reader(reader: BatchReader, step: int, encoded: Any, context: InputContext) -> None:
+    """Afterwards, `reader` returns the batch of `step`. Raise MismatchError if it cannot."""
+    if step == 0:
+        reader.cursor.seeds = encoded["seeds"]
+    elif "origin" in encoded:
+        resume = _Resume(reader, step, msgspec.convert(encoded, Cursor), context)
+        resume.run_attempts(list(resume.generate_attempts()))
+    else:
+        saved, position = _convert_first_format(reader, step, encoded)
+        resume = _Resume(reader, step, saved, context)
+        fallback = Position((step - 1) // saved.epoch_steps)
+        positions = [position, fallback] if context.is_input_changed else [position]
+        resume.run_attempts([_Attempt(start, False, False) for start in positions])
+
+
+def _convert_first_format(reader: BatchReader, step: int, encoded: Any) -> tuple[Cursor, Position]:
+    """A cursor of version 0.1.0 has no digests, so start as early as its keys allow."""
+    epoch_steps = reader.cursor.epoch_steps
+    epoch, last_index = divmod(step - 1, epoch_steps)
+    saved = Cursor(encoded["seeds"], epoch_steps, {epoch: encoded["keys"]})
+    if not has_own_order(reader.loader):
+        return saved, Position(epoch, last_index + 1, encoded["loader"])
+    if epoch and encoded["needs_replay"]:
+        return saved, Position(epoch, 0, encoded["epoch_start"])
+    return saved, Position()
+
+
+class _Resume:
+    def __init__(self, reader: BatchReader, step: int, saved: Cursor, context: InputContext):
+        self._reader = reader
+        self._step = step
+        self._saved = saved
+        self._context = context
+
+    def generate_attempts(self) -> Iterator[_Attempt]:
+        saved, origin = self._saved, self._saved.origin
+        epoch, last_index = divmod(self._step - 1, self._reader.cursor.epoch_steps)
+        new_epoch = Position(epoch, 0, {}, saved.epoch_start.checksum)
+        if (epoch, last_index) == divmod(self._step - 1, saved.epoch_steps):
+            hints = [saved.recent[0]] if saved.recent[0].index > saved.epoch_start.index else []
+            hints += [saved.epoch_start, new_epoch] if epoch > origin.epoch else []
+            for hint in hints:
+                # A hint's batches are read twice, so it must skip at least as many.
+                hint_step = compute_step(saved, hint)
+                is_shorter = self._step - hint_step < hint_step - compute_step(saved, origin)
+                if is_shorter and (not hint.loader_state or can_seek(hint.loader_state)):
+                    yield _Attempt(hint)
+            yield _Attempt(origin, compares_variables=False)
+            # The restore has changed a variable of the loader, so earlier batches depended on
+            # earlier values of the state, and only the next batch can be compared.
+            if self._reader.monitor.compute_changes():
+                if can_seek(saved.loader_state):
+                    yield _Attempt(
+                        Position(epoch, last_index + 1, saved.loader_state), False, False
+                    )
+                yield _Attempt(new_epoch, compares_batches=False)
+                yield _Attempt(Position(), compares_batches=False)
+        if self._context.is_input_changed or saved.epoch_steps != self._reader.cursor.epoch_steps:
+            yield _Attempt(new_epoch, False, False)
+
+    def run_attempts(self, attempts: list[_Attempt]) -> None:
+        report_progress = partial(self._context.report_progress, "reading the input again")
+        failures: list[str] = []
+        for attempt in attempts:
+            failure = ""
+            if attempt is not attempts[-1]:
+                report_trial = partial(
+                    self._context.report_progress, "verifying the loader's position"
+                )
+                failure = run_trial(partial(self._try_attempt, attempt), report_trial)
+            if failure:
+                failures.append(failure)
+                continue
+            if failures and attempt.compares_batches:
+                logger.warning(
+                    "TorchLoader reads its input again from epoch %d, because after a seek %s",
+                    attempt.position.epoch,
+                    failures[-1],
+                )
+            if failure := self._replay_batches(attempt, report_progress):
+                # The loader's objects are no longer new, so no other attempt would be exact.
+                raise MismatchError(
+                    f"the dataset of TorchLoader differs from the checkpoint's: {failure}. Either "
+                    "its data or code has changed (--allow-change dataset accepts this, and "
+                    "resumes by count), or it depends on an unseeded generator, the time, or a "
+                    "value that the loop changes outside `state`"
+                )
+            return
+
+    def _try_attempt(self, attempt: _Attempt, report_progress: ReportProgress) -> str:
+        with closing(self._reader) as reader:
+            if failure := self._replay_batches(attempt, report_progress):
+                return failure
+            # Later reference batches may depend on what the steps draw or change.
+            for expected in self._context.reference_batches[:1]:
+                if compute_batch_digest(reader.read_batch(report_progress)) != expected:
+                    return f"the batch of step {self._step} has other records"
+            return ""
+
+    def _replay_batches(self, attempt: _Attempt, report_progress: ReportProgress) -> str:
+        """Read from the position to the checkpoint's step. Return the first difference, if any."""
+        reader, saved = self._reader, self._prepare_cursor(attempt)
+        with preserve_global_generators():
+            reader.seek(saved, attempt.position)
+            first_step = reader.step
+            if attempt.position.index == saved.epoch_steps:
+                reader.end_epoch(report_progress)
+            for step in range(first_step, self._step):
+                report_progress(step - first_step, self._step - first_step)
+                expected, generator_states = saved.samples.get(step, (None, {}))
+                if generator_states:
+                    set_global_states(get_global_states() | generator_states)
+                if expected not in (None, compute_batch_digest(reader.read_batch(report_progress))):
+                    return f"the batch of step {step} has other records"
+        if attempt.compares_batches and reader.cursor.checksum != saved.checksum:
+            return f"a batch of steps {first_step} to {self._step - 1} has other records"
+        differences = [
+            (path, process)
+            for process, changes in reader.compute_changes().items()
+            for path, digest in saved.variables.get(process, {}).items()
+            if changes.get(path) != digest and path not in saved.ignored_paths
+        ]
+        if differences and attempt.compares_variables:
+            return "{} has another value in {}".format(*differences[0])
+        if attempt.compares_batches:
+            reader.cursor.ignored_paths = sorted({*saved.ignored_paths, *dict(differences)})
+        return ""
+
+    def _prepare_cursor(self, attempt: _Attempt) -> Cursor:
+        """An attempt that does not compare batches begins a new history."""
+        current, position = self._reader.cursor, attempt.position
+        cursor = msgspec.structs.replace(self._saved, epoch_steps=current.epoch_steps)
+        if len(cursor.seeds) != len(current.seeds):  # Another sampler.
+            cursor.seeds = current.seeds
+        if not attempt.compares_batches:
+            cursor.origin, cursor.epoch_start, cursor.samples = position, position, {}
+        return cursor

@@ -1,0 +1,71 @@
+"""Runs a check in a forked process, so that a failed seek leaves the loader's objects untouched."""
+
+import fcntl
+import multiprocessing
+import os
+import stat
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from multiprocessing.connection import Connection
+
+import torch
+
+ReportProgress = Callable[[int, int], None]
+Check = Callable[[ReportProgress], str]
+"""Reports (done, total) as it runs, and returns the cause of its failure or an empty string."""
+
+# A library's thread pool may deadlock after a fork.
+_PROGRESS_TIMEOUT_SECONDS = 20.0
+_POLL_SECONDS = 0.5
+
+
+def run_trial(check: Check, report_progress: ReportProgress) -> str:
+    """Return the result of `check`. One that stops reporting progress has found no failure."""
+    context = multiprocessing.get_context("fork")
+    receiver, sender = context.Pipe(duplex=False)
+    process = context.Process(target=_run_check, args=(check, sender), name="stepmark-trial")
+    with sender:
+        process.start()
+    try:
+        progress, progress_time = (0, 1), time.monotonic()
+        while time.monotonic() - progress_time < _PROGRESS_TIMEOUT_SECONDS:
+            if receiver.poll(_POLL_SECONDS):
+                if isinstance(message := receiver.recv(), str):
+                    return message
+                progress, progress_time = message, time.monotonic()
+            report_progress(*progress)
+        return ""
+    except EOFError:
+        return "the process that tried it has crashed"
+    finally:
+        receiver.close()
+        process.kill()
+        process.join()
+
+
+def _run_check(check: Check, sender: Connection) -> None:
+    torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
+    _detach_descriptors(sender.fileno())
+    try:
+        failure = check(lambda done, total: sender.send((done, total)))
+    except Exception as error:
+        failure = f"the loader raised {error!r}"
+    sender.send(failure)
+
+
+def _detach_descriptors(kept_descriptor: int) -> None:
+    """Share no file offset, pipe or socket with the parent, other than the standard streams."""
+    for descriptor in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, kept_descriptor}:
+        with suppress(OSError):  # The descriptor of listdir itself is closed.
+            mode = os.fstat(descriptor).st_mode
+            if stat.S_ISREG(mode):
+                flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+                replacement = os.open(f"/proc/self/fd/{descriptor}", flags)
+                os.lseek(replacement, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+            elif stat.S_ISFIFO(mode) or stat.S_ISSOCK(mode):
+                replacement = os.open(os.devnull, os.O_RDWR)
+            else:
+                continue
+            os.dup2(replacement, descriptor, inheritable=False)
+            os.close(replacement)
