@@ -8,6 +8,7 @@ import math
 import sys
 from typing import Any
 
+import msgspec
 import numpy as np
 import safetensors
 
@@ -67,7 +68,15 @@ def encode_safetensors(tree: object) -> bytes:
         specifications[name] = safetensors.TensorSpec(
             dtype=dtype, shape=shape, data_ptr=data.ctypes.data, data_len=data.size
         )
-    return bytes(safetensors.serialize(specifications, metadata=metadata or None))
+    return _sort_header(safetensors.serialize(specifications, metadata=metadata or None))
+
+
+def _sort_header(encoded: bytes) -> bytes:
+    """safetensors writes the metadata in the order of a randomly seeded hash map."""
+    data_offset = 8 + int.from_bytes(encoded[:8], "little")
+    header = msgspec.json.encode(msgspec.json.decode(encoded[8:data_offset]), order="sorted")
+    header += b" " * (-len(header) % 8)
+    return b"".join([len(header).to_bytes(8, "little"), header, memoryview(encoded)[data_offset:]])
 
 
 def _is_strided_array(value: Any) -> bool:

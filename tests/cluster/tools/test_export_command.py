@@ -1,11 +1,13 @@
 from contextlib import closing
 
+import numpy as np
 import pytest
 
 import stepmark
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.safetensors_writer import export_checkpoint
 from stepmark.reader.job import Job
+from stepmark.state import encode_safetensors
 from tests.cluster.harness import run_command
 from tests.cluster.tools.support import (
     OPTIONS,
@@ -31,6 +33,20 @@ def test_export_writes_any_retained_step_and_overwrites_only_on_request(finished
     run_command(*command, "--step", first_step, "--rank", 2, "--overwrite")
     (destination / "notes.txt").unlink()
     assert assert_expected_export(destination, ranks=[2]) == first_step < STEP_COUNT
+
+
+@pytest.mark.parametrize("command", ["export", "archive"])
+def test_same_checkpoint_gives_the_same_bytes(finished_run_dir, tmp_path, command):
+    def read_copy(directory):
+        run_command(command, directory, "--dir", finished_run_dir)
+        return {path.name: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+    assert read_copy(tmp_path / "first") == read_copy(tmp_path / "second")
+
+
+def test_metadata_has_a_fixed_order():
+    state = {"weights": np.ones(3), "counts": list(range(30)), "name": "\u00e9\n"}
+    assert len({encode_safetensors(state) for _ in range(5)}) == 1
 
 
 @pytest.mark.parametrize(
