@@ -8,6 +8,7 @@ import typer
 from stepmark.cli import benchmark, inspect, operate, run, tools
 from stepmark.cli.display import escape_controls
 from stepmark.errors import StepmarkError, UsageError
+from stepmark.protocol.limits import describe_limit
 
 app = typer.Typer(
     help="Consistent checkpoints and bit-exact restarts for lockstep jobs.",
@@ -43,6 +44,9 @@ def main() -> None:
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.
     try:
         app(prog_name="stepmark")
-    except (StepmarkError, OSError) as error:
-        print(f"error: {escape_controls(str(error))}", file=sys.stderr)
+    except (StepmarkError, OSError, MemoryError) as error:
+        print(
+            f"error: {escape_controls(str(error) or repr(error))}{describe_limit(error)}",
+            file=sys.stderr,
+        )
         sys.exit(2 if isinstance(error, UsageError) else 1)

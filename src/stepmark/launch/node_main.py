@@ -5,6 +5,7 @@ A byte in the other direction tells the launcher that the node got SIGTERM.
 """
 
 import asyncio
+import errno
 import logging
 import os
 import secrets
@@ -19,6 +20,7 @@ import msgspec
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.config import NodeConfig, Role
+from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import bind_to_parent
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.sockets import receive_message
@@ -75,9 +77,14 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
     except* StepmarkError as errors:
         logging.error("%s", errors.exceptions[0])
         exit_code = PERMANENT_FAILURE_EXIT_CODE
-    except* Exception:
-        logging.exception("the node failed, and will be restarted")
-        exit_code = 1
+    except* Exception as errors:
+        error = errors.exceptions[0]
+        if isinstance(error, OSError) and error.errno == errno.EFBIG:
+            logging.error("%s%s", error, describe_limit(error))
+            exit_code = PERMANENT_FAILURE_EXIT_CODE
+        else:
+            logging.exception("the node failed, and will be restarted%s", describe_limit(error))
+            exit_code = 1
     os._exit(exit_code)  # Transfer threads may be blocked on a silent peer.
 
 

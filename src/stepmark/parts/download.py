@@ -13,6 +13,7 @@ from stepmark.parts.coding import Code
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.messages import Refusal, RefusedError
 from stepmark.parts.upload import Transfer, TransferError
+from stepmark.protocol.limits import describe_allocation
 from stepmark.quorum.record import Part, StoredObject
 
 READ_BYTES = 1 << 20
@@ -25,7 +26,8 @@ class _SlowReadError(Exception):
 
 
 def allocate_buffer(size: int) -> memoryview:
-    return memoryview(mmap.mmap(-1, size + 1, mmap.MAP_PRIVATE))[:size]
+    with describe_allocation(size, "reading a stored object"):
+        return memoryview(mmap.mmap(-1, size + 1, mmap.MAP_PRIVATE))[:size]
 
 
 class Workspace:

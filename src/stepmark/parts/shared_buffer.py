@@ -5,6 +5,8 @@ import os
 import threading
 from contextlib import suppress
 
+from stepmark.protocol.limits import describe_allocation
+
 MADV_POPULATE_WRITE = 23  # Linux 5.14
 _PREFAULT_STEP_BYTES = 1 << 20
 _PREFAULT_LOCK = threading.Lock()
@@ -39,15 +41,16 @@ class SharedBuffer:
             if self._mapping is None or len(self._mapping) < size:
                 # Unused capacity costs no memory, and a growing state rarely needs a new mapping.
                 capacity = 2 * size + mmap.PAGESIZE
-                os.posix_fallocate(self.descriptor, capacity - 1, 1)  # Never shrinks the file.
-                self._mapping = mmap.mmap(self.descriptor, capacity)
+                with describe_allocation(capacity, f"the shared buffer of a {size}-byte snapshot"):
+                    os.posix_fallocate(self.descriptor, capacity - 1, 1)  # Never shrinks the file.
+                    self._mapping = mmap.mmap(self.descriptor, capacity)
                 self.prefaulted_size = 0
             return self._mapping
 
 
 def prefault_in_background(buffers: list[SharedBuffer], size: int) -> None:
     def prefault() -> None:
-        with _PREFAULT_LOCK:
+        with _PREFAULT_LOCK, suppress(OSError):  # The snapshot reports the same error.
             for buffer in buffers:
                 buffer.prefault(size)
 

@@ -4,6 +4,8 @@ import argparse
 import os
 import traceback
 
+from stepmark.protocol.limits import describe_limit
+
 MAX_ERROR_CHARACTERS = 8000
 USAGE_EXIT_CODE = 2
 """What argparse, optparse and Click exit with when they refuse an argument."""
@@ -16,7 +18,8 @@ def is_usage_exit(error: BaseException) -> bool:
 def describe_error(error: BaseException) -> str:
     """Return argparse's own message, or the error with a traceback of the user's frames."""
     text = _find_parser_message(error) or _format_traceback(error)
-    return text.rstrip()[-MAX_ERROR_CHARACTERS:].encode(errors="backslashreplace").decode()
+    text = text.rstrip() + describe_limit(error)
+    return text[-MAX_ERROR_CHARACTERS:].encode(errors="backslashreplace").decode()
 
 
 def _find_parser_message(error: BaseException) -> str | None:
