@@ -1,6 +1,7 @@
 """The commands that read a job."""
 
 import datetime
+import os
 import sys
 from collections import Counter
 from typing import Annotated
@@ -12,15 +13,21 @@ from typer import Option
 from stepmark.cli.display import escape_controls, format_duration, format_status_line
 from stepmark.cli.options import open_job, use_options
 from stepmark.protocol.text import join_names
-from stepmark.reader.job import Job
+from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import iterate_job_output
-from stepmark.reader.verify import verify_job
+from stepmark.reader.retention import keep_readable
+from stepmark.reader.run_directory import count_nodes_per_disk
+from stepmark.reader.verify import check_still_serving, verify_job
 
 JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
 
 
 def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
+
+
+def _describe_shared_disk(node_count: int | None) -> str:
+    return f", but {node_count} storage nodes share one disk" if (node_count or 0) > 1 else ""
 
 
 @use_options(job=open_job)
@@ -36,7 +43,8 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
     if status.redundancy is not None and status.redundancy < 0:
         lines.append("redundancy: some data is unreadable; `stepmark verify` names it")
     elif status.redundancy is not None:
-        lines.append(f"redundancy: {status.redundancy} more storage nodes may be lost")
+        sharing = _describe_shared_disk(status.storage_nodes_per_disk)
+        lines.append(f"redundancy: {status.redundancy} more storage nodes may be lost{sharing}")
     if status.waiting_for_ranks:
         lines.append(f"others wait for rank: {join_names(status.waiting_for_ranks)}")
     if status.nodes:
@@ -60,7 +68,8 @@ def write_output(
     if rank is not None and view.record.world_size:
         view.check_rank(rank)
     ranks = range(view.record.world_size) if rank is None else (rank,)
-    sys.stdout.buffer.writelines(iterate_job_output(job, view.record, ranks))
+    with keep_readable(job):
+        sys.stdout.buffer.writelines(iterate_job_output(job, view.record, ranks))
     sys.stdout.buffer.flush()
 
 
@@ -92,19 +101,36 @@ def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
 @use_options(job=open_job)
 def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
     """Read every retained byte and report the remaining redundancy. Exit 1 if data is lost."""
-    results = list(verify_job(job))
+    try:
+        checkpoint = job.get_view().record.get_newest_checkpoint()
+        with keep_readable(job, checkpoint.step if checkpoint else None):
+            results = verify_job(job)
+        if job.local_dir is None and any(health.has_silent_holder for health in results):
+            check_still_serving(job)
+    except UnreachableError as error:
+        print(escape_controls(f"not verified: {error}"), file=sys.stderr)
+        raise typer.Exit(os.EX_TEMPFAIL) from None
+    nodes_per_disk = count_nodes_per_disk(job.local_dir) if job.local_dir else None
     problems = [problem for health in results for problem in health.problems]
     redundancy = min((health.redundancy for health in results), default=None)
     lost_count = sum(health.redundancy < 0 for health in results)
     size = sum(health.stored.size for health in results)
     if as_json:
         counts = {"objects": len(results), "bytes": size, "unreadable_objects": lost_count}
-        print_json({**counts, "redundancy": redundancy, "problems": problems})
+        print_json(
+            {
+                **counts,
+                "redundancy": redundancy,
+                "storage_nodes_per_disk": nodes_per_disk,
+                "problems": problems,
+            }
+        )
     else:
         summary = f"verified {len(results)} objects ({size} bytes): "
         if lost_count:
             summary += f"{lost_count} cannot be read"
         elif redundancy is not None:
             summary += f"all are readable; redundancy {redundancy}"
+            summary += _describe_shared_disk(nodes_per_disk)
         print(escape_controls("\n".join([*problems, summary.removesuffix(": ")])))
     raise typer.Exit(1 if lost_count else 0)

@@ -11,6 +11,7 @@ from stepmark.cli.display import ProgressDisplay, escape_controls
 from stepmark.cli.options import MAX_WORKERS, open_job, use_options
 from stepmark.cli.run import TARGET_HELP, Arguments
 from stepmark.errors import UsageError
+from stepmark.files import write_private_file
 from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.text import join_names
@@ -113,7 +114,7 @@ def write_report(
         raise UsageError(f"no event in {join_names(paths)} shows a job that has started")
     name = (run_dir or paths[0]).resolve().name
     page = render_report(timeline, name, invalid_line_count)
-    output.write_bytes(page.encode(errors="replace"))
+    write_private_file(output, page.encode(errors="replace"))
     print(escape_controls(f"wrote {output}"))
 
 

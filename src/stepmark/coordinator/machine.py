@@ -31,6 +31,7 @@ from stepmark.quorum.record import Record
 
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
 LEASE_SECONDS = 15.0
+READER_TIMEOUT_SECONDS = 3.0
 
 
 class CoordinatorMachine:
@@ -56,7 +57,7 @@ class CoordinatorMachine:
         self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
-        self._start_time = self._announcement_time = 0.0
+        self._start_time = self._announcement_time = self._reader_deadline = 0.0
         self._report_count = 0
         self._outnumbered_time: float | None = None
 
@@ -71,6 +72,9 @@ class CoordinatorMachine:
                     self.leader.handle_confirmation(message)
             case Command(action="lease"):
                 self.context.leases[message.step] = now + LEASE_SECONDS
+                return False
+            case Command(action="read"):
+                self._reader_deadline = now + READER_TIMEOUT_SECONDS
                 return False
             case Command():
                 self._operations.handle_command(message, self.leader is not None)
@@ -141,6 +145,7 @@ class CoordinatorMachine:
             record_sequence=record.version.sequence if record else 0,
             is_leader=self.proposer.is_proven(),
             has_quorum=self._has_quorum(now),
+            has_readers=now < self._reader_deadline,
             coordinators=self.proposer.coordinators,
             counters=counters | context.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),

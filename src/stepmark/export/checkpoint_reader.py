@@ -1,20 +1,19 @@
 """Reads one checkpoint from several threads while its job may go on committing."""
 
 import os
-import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager
 from typing import TypeVar
 
 from rich.console import Console
 from rich.progress import track
 
 from stepmark.errors import StepmarkError, UsageError
-from stepmark.protocol.control import Command
-from stepmark.reader.job import CommittedView, Job
+from stepmark.reader.job import Job
+from stepmark.reader.retention import keep_readable
+from stepmark.reader.view import CommittedView
 
-LEASE_RENEWAL_SECONDS = 1.0
 MAX_THREADS = 8
 COPIES_PER_RANK = 4
 """A rank in progress holds its part, the decoded state and two copies of the encoded file."""
@@ -62,27 +61,8 @@ class CheckpointReader:
         self._check_retained(self._job.get_view())
         return results
 
-    @contextmanager
-    def hold_lease(self) -> Iterator[None]:
-        """Retain the checkpoint. Unlike a pin, a lease expires if this process is killed."""
-        is_done = threading.Event()
-
-        def renew() -> None:
-            with suppress(StepmarkError):  # A failover; the next renewal reaches the new leader.
-                self._job.get_status([Command("lease", self.checkpoint.step)])
-
-        def keep_renewing() -> None:
-            while not is_done.wait(LEASE_RENEWAL_SECONDS):
-                renew()
-
-        renew()
-        thread = threading.Thread(target=keep_renewing, daemon=True)
-        thread.start()
-        try:
-            yield
-        finally:
-            is_done.set()
-            thread.join()
+    def hold_lease(self) -> AbstractContextManager[None]:
+        return keep_readable(self._job, self.checkpoint.step)
 
     def _choose_thread_count(self) -> int:
         machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")

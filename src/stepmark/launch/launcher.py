@@ -23,6 +23,7 @@ POLL_SECONDS = 0.05
 MINIMUM_FAILURE_NOTICE_SECONDS = 3.0
 LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
+MAX_READER_WAIT_SECONDS = 300.0
 
 
 class Observer(Protocol):
@@ -108,6 +109,7 @@ def run_launch(
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
                     time.sleep(max(MINIMUM_FAILURE_NOTICE_SECONDS, plan.job.failure_timeout))
+                _wait_for_readers(supervisor, poller, is_terminating)
                 supervisor.stop(["storage"])
                 _wait_for_other_machines(plan, supervisor, poller, status)
             exit_timeout = EXIT_TIMEOUT_SECONDS
@@ -175,6 +177,17 @@ def _wait_for_end(
 def _read_boot_time() -> float:
     """Unlike time.monotonic, it advances while the system is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def _wait_for_readers(
+    supervisor: Supervisor, poller: _StatusPoller, is_terminating: threading.Event
+) -> None:
+    """Let the commands finish that began to read before the job ended."""
+    deadline = time.monotonic() + MAX_READER_WAIT_SECONDS
+    while (status := poller.status) and status.has_readers and time.monotonic() < deadline:
+        if is_terminating.is_set():
+            return
+        supervisor.poll(POLL_SECONDS)
 
 
 def _wait_for_other_machines(

@@ -51,10 +51,12 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     last_commit_age_seconds: float | None = None
     checkpoint_interval_seconds: float | None = None
     redundancy: int | None = None
+    storage_nodes_per_disk: int | None = None
     waiting_for_ranks: tuple[int, ...] = ()
     record_sequence: int = 0
     is_leader: bool = False
     has_quorum: bool = False
+    has_readers: bool = False
     draining: tuple[str, ...] = ()
     drained: tuple[str, ...] = ()
     coordinators: tuple[Address, ...] = ()
@@ -73,9 +75,10 @@ class Command(Struct, frozen=True, tag=True):
     pin, unpin, rollback: apply to the retained checkpoint of `step`. A rollback applies only
     while `newest_step` is the newest checkpoint's, so that a repeat discards nothing more.
     lease: retain the checkpoint of `step` for some seconds more, without a record write.
+    read: keep the nodes up for some seconds more, also if the job ends.
     """
 
-    action: Literal["stop", "checkpoint", "drain", "pin", "unpin", "rollback", "lease"]
+    action: Literal["stop", "checkpoint", "drain", "pin", "unpin", "rollback", "lease", "read"]
     step: int = 0
     newest_step: int = 0
     machine: str = ""

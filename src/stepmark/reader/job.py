@@ -3,7 +3,6 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -11,18 +10,22 @@ from typing import NoReturn, TypeVar
 from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
-from stepmark.parts.blocks import BlockView
-from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
-from stepmark.parts.fragment_source import FragmentSource, RemoteFragmentSource
-from stepmark.parts.upload import Transfer, TransferError
+from stepmark.parts.fragment_source import RemoteFragmentSource
+from stepmark.parts.upload import TransferError
 from stepmark.protocol.control import Command, JobState, JobStatus
 from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import NO_VERSION, Checkpoint, Record, StoredObject
+from stepmark.quorum.record import NO_VERSION, Record
 from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, wait_for_committed_record
 from stepmark.reader.lease import find_remote_holder
-from stepmark.reader.run_directory import CREATED_NAME, is_running_on_this_host, read_launch_info
+from stepmark.reader.run_directory import (
+    CREATED_NAME,
+    count_nodes_per_disk,
+    is_running_on_this_host,
+    read_launch_info,
+)
+from stepmark.reader.view import CommittedView
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
@@ -35,47 +38,8 @@ LAUNCH_TIMEOUT_SECONDS = 2.0
 ResultT = TypeVar("ResultT")
 
 
-@dataclass(frozen=True)
-class CommittedView:
-    """A committed record, and access to the objects that it names."""
-
-    record: Record
-    source: FragmentSource
-
-    def find_checkpoint(self, step: int | None = None) -> Checkpoint:
-        """Return the retained checkpoint of step; by default the newest."""
-        checkpoints = self.record.checkpoints
-        for checkpoint in reversed(checkpoints):
-            if step in (None, checkpoint.step):
-                return checkpoint
-        if not checkpoints:
-            raise UsageError("the job has no committed checkpoint")
-        steps = join_names(checkpoint.step for checkpoint in checkpoints)
-        raise UsageError(f"no checkpoint of step {step} is retained; retained steps: {steps}")
-
-    def check_rank(self, rank: int) -> None:
-        if not 0 <= rank < self.record.world_size:
-            raise UsageError(f"rank={rank} is outside 0 to {self.record.world_size - 1}")
-
-    def read_object(self, stored: StoredObject) -> memoryview:
-        buffer = allocate_buffer(stored.size)
-        download_object(self.source, stored, BlockView(buffer), Transfer(self.record.job_id))
-        return buffer
-
-    def read_part(self, rank: int, step: int | None = None) -> memoryview:
-        checkpoint = self.find_checkpoint(step)
-        self.check_rank(rank)
-        part = checkpoint.parts[rank]
-        buffer = allocate_buffer(get_buffer_size(part))
-        download_part(self.source, part, buffer, Transfer(self.record.job_id))
-        return buffer[: part.size]
-
-    def read_output(self, rank: int, offset: int) -> memoryview:
-        """Return rank's output from offset to the end of the segment that holds it."""
-        for segment in self.record.outputs.get(rank, ()):
-            if segment.offset <= offset < segment.offset + segment.size:
-                return self.read_object(segment.stored)[offset - segment.offset : segment.size]
-        raise StepmarkError(f"the output of rank {rank} was rolled back below offset {offset}")
+class UnreachableError(StepmarkError):
+    """The job's nodes do not answer, which says nothing about its data."""
 
 
 def merge_status(live: JobStatus | None, stored: JobStatus) -> JobStatus:
@@ -123,6 +87,11 @@ class Job:
         self._client.close()
         self._remote_source.close()
 
+    def send_commands(self, commands: Sequence[Command] = ()) -> JobStatus | None:
+        """Return a coordinator's own answer, without the nodes; None if none answers."""
+        with self._lock:
+            return self._client.get_status(include_nodes=False, commands=commands)
+
     def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
         with self._lock:
             status = self._client.get_status(commands=commands)
@@ -130,7 +99,8 @@ class Job:
                 return self._keep_progress(status or self._raise_unreachable())
         if commands and status is None and (holder := find_remote_holder(self.local_dir)):
             raise UsageError(f"the job runs on host {holder.host}; run this command there")
-        return merge_status(status, self._get_stored_status(self.local_dir))
+        status = merge_status(status, self._get_stored_status(self.local_dir))
+        return replace(status, storage_nodes_per_disk=count_nodes_per_disk(self.local_dir))
 
     def get_leader_status(self) -> JobStatus:
         """Like get_status, but never a status whose progress is unknown."""
@@ -223,7 +193,7 @@ class Job:
 
     def _wait_for_leader(self, status: JobStatus, deadline: float) -> None:
         if time.monotonic() > deadline:
-            raise StepmarkError(f"the job has no leader: {status.message}")
+            raise UnreachableError(f"the job has no leader: {status.message}")
         time.sleep(0.1)
 
     def _get_stored_status(self, run_dir: Path) -> JobStatus:
@@ -257,7 +227,7 @@ class Job:
         if error := self._client.authentication_error:
             raise UsageError(error)
         addresses = join_names(f"{host}:{port}" for host, port in self._coordinators)
-        raise StepmarkError(
+        raise UnreachableError(
             f"no coordinator answers at {addresses}; after a run, `stepmark node` without a "
             "target serves the stored job"
         )

@@ -2,6 +2,8 @@
 
 import os
 import time
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -88,6 +90,15 @@ def read_token(token_file: Path) -> str:
             f"it needs at least {MINIMUM_TOKEN_CHARACTERS}"
         )
     return token
+
+
+def count_nodes_per_disk(run_dir: Path) -> int | None:
+    """Return the largest number of a local run's storage nodes on one file system."""
+    counts: Counter[int] = Counter()
+    for path in list_storage_directories(run_dir):
+        with suppress(FileNotFoundError):
+            counts[path.stat().st_dev] += 1
+    return max(counts.values(), default=None)
 
 
 def list_storage_directories(run_dir: Path) -> list[Path]:

@@ -7,11 +7,13 @@ from typing import Any
 
 from stepmark.parts.layout import split_part
 from stepmark.reader.job import Job
+from stepmark.reader.retention import keep_readable
 from stepmark.state import read_state
 
 
 def read_rank_state(job: Job, rank: int, step: int | None) -> Any:
-    state, _, _ = split_part(job.read(lambda view: view.read_part(rank, step)))
+    with keep_readable(job, job.get_view().find_checkpoint(step).step):
+        state, _, _ = split_part(job.read(lambda view: view.read_part(rank, step)))
     return read_state(state)
 
 

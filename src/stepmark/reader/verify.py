@@ -1,6 +1,6 @@
 """Reads every retained byte, and counts the intact fragments of each object."""
 
-from collections.abc import Iterator
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
@@ -9,15 +9,19 @@ from pathlib import Path
 
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.coding import Code
-from stepmark.parts.download import allocate_buffer, describe_object, read_fragment
+from stepmark.parts.download import allocate_buffer, describe_object, is_lost, read_fragment
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.upload import ROUND_BYTES, Transfer
 from stepmark.protocol.agent import Holder
+from stepmark.protocol.control import FINAL_STATES
 from stepmark.quorum.record import StoredObject
-from stepmark.reader.job import READ_TIMEOUT_SECONDS, CommittedView, Job
+from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job, UnreachableError
 from stepmark.reader.run_directory import read_launch_info
+from stepmark.reader.view import CommittedView
 
 PARALLEL_OBJECTS = 4
+SHUTDOWN_SECONDS = 5.0
+"""After the job's end, its storage nodes exit within this time of each other."""
 
 
 @dataclass(frozen=True)
@@ -26,23 +30,38 @@ class ObjectHealth:
     redundancy: int
     """How many more fragments may be lost. It is negative if the object cannot be read."""
     problems: list[str]
+    has_silent_holder: bool = False
 
 
-def verify_job(job: Job) -> Iterator[ObjectHealth]:
+def verify_job(job: Job) -> list[ObjectHealth]:
     """Objects that a running job retires during the check are left out."""
     view = job.get_view()
     objects = {stored.key: stored for stored in view.record.iterate_objects()}
-    damaged = []
     with ThreadPoolExecutor(PARALLEL_OBJECTS) as executor:
-        for health in executor.map(partial(_verify_object, view), objects.values()):
-            if not health.problems or any(
-                stored.key == health.stored.key
-                for stored in job.get_view(refresh=True).record.iterate_objects()
-            ):
-                damaged += [health.stored] if health.problems else []
-                yield health
+        results = list(executor.map(partial(_verify_object, view), objects.values()))
+    if any(health.problems for health in results):
+        retained = {s.key for s in job.get_view(refresh=True).record.iterate_objects()}
+        results = [h for h in results if not h.problems or h.stored.key in retained]
+    damaged = [health.stored for health in results if health.problems]
     if damaged and job.local_dir and job.is_running():
         _request_scrub(job, job.local_dir, view, damaged)
+    return results
+
+
+def check_still_serving(job: Job) -> None:
+    """Raise UnreachableError if holders are silent because the job's nodes are exiting."""
+    deadline = time.monotonic() + SHUTDOWN_SECONDS
+    status = job.send_commands()
+    if status and status.state not in FINAL_STATES:
+        return
+    while status and status.has_quorum:
+        if time.monotonic() > deadline:
+            return
+        time.sleep(0.1)
+        status = job.send_commands()
+    raise UnreachableError(
+        "the job's nodes have exited; `stepmark node` without a target serves the stored job"
+    )
 
 
 def _request_scrub(
@@ -65,7 +84,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     blocks = BlockView(allocate_buffer(stored.size))
     code = Code(blocks, stored.data_count, len(stored.holders) - stored.data_count)
     intact: dict[int, list[memoryview]] = {}
-    problems = []
+    problems, has_silent_holder = [], False
     for number, node_id in enumerate(stored.holders):
         ranges = code.list_data_ranges(number, 0, code.share_size)
         if code.is_parity(number) or (stored.data_count == 1 and intact):
@@ -73,6 +92,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
         try:
             read_fragment(view.source, stored, number, ranges, Transfer(view.record.job_id))
         except OSError as error:
+            has_silent_holder |= not is_lost(error)
             problems.append(
                 f"{describe_object(stored)} on {view.source.get_name(node_id)}: {error}"
             )
@@ -80,7 +100,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
             intact[number] = ranges
     redundancy = len(intact) - stored.data_count
     if redundancy < 0:
-        return ObjectHealth(stored, redundancy, problems)
+        return ObjectHealth(stored, redundancy, problems, has_silent_holder)
     missing = [number for number in range(stored.data_count) if number not in intact]
     if missing and stored.data_count > 1:
         parity = [(n, ranges[0]) for n, ranges in intact.items() if code.is_parity(n)]
@@ -92,7 +112,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
         name = view.source.get_name(stored.holders[number])
         problems.append(f"{describe_object(stored)} on {name}: fragment does not match the object")
         redundancy -= 1
-    return ObjectHealth(stored, redundancy, problems)
+    return ObjectHealth(stored, redundancy, problems, has_silent_holder)
 
 
 def _find_inconsistent_fragments(code: Code, fragments: dict[int, list[memoryview]]) -> list[int]:

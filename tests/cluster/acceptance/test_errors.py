@@ -40,7 +40,7 @@ def test_changed_settings_are_refused_by_name(job, tmp_path):
     shard.write_text(records)
     script.write_text(script.read_text() + "# An edit.\n")
     message = run_refused("--fast")
-    assert 'args is ["--fast"], expected []' in message
+    assert "args differ at argument 1 (--fast)" in message
     assert "--allow-change code" in message
     status = job.read_json("status")
     assert (status["state"], status["committed_step"]) == ("failed", 5)

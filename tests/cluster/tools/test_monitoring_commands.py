@@ -1,4 +1,5 @@
 import http.client
+import json
 import re
 import signal
 import subprocess
@@ -9,7 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from stepmark.monitoring.events import read_events
 from stepmark.monitoring.timeline import build_timeline
-from tests.cluster.harness import COMMAND, run_command, signal_node, wait_until
+from tests.cluster.harness import COMMAND, read_command_output, run_command, signal_node, wait_until
 from tests.cluster.tools.support import OPTIONS, STEP_COUNT, TARGET, WORKERS
 
 FAILURE_TIMEOUT = 2
@@ -35,6 +36,27 @@ def test_metrics_of_a_finished_job_are_printed_once(finished_run_dir):
     assert metrics["committed_step"] == STEP_COUNT
     assert (metrics["state:finished"], metrics["state:running"]) == (1, 0)
     assert metrics["live_nodes:agent"] == 0 and "commits_total" not in metrics
+
+
+def test_every_report_of_redundancy_names_the_shared_disk(cluster):
+    cluster.start(TARGET, 1_000_000, 0, **OPTIONS).wait_for_status(lambda status: status.redundancy)
+    for command in ("status", "verify"):
+        arguments = (command, "--dir", cluster.run_dir)
+        assert b", but 3 storage nodes share one disk" in read_command_output(*arguments)
+        assert json.loads(read_command_output(*arguments, "--json"))["storage_nodes_per_disk"] == 3
+    metrics = parse_metrics(read_command_output("metrics", "--dir", cluster.run_dir))
+    assert metrics["storage_nodes_per_disk"] == 3
+
+
+def test_report_is_private_and_may_go_to_a_pipe(finished_run_dir, tmp_path):
+    command = ("report", "--dir", finished_run_dir, "--output")
+    (tmp_path / "old.html").write_bytes(b"x" * 1_000_000)
+    (tmp_path / "old.html").chmod(0o644)
+    piped = run_command(*command, "/dev/stdout").stdout
+    for path in (tmp_path / "old.html", tmp_path / "new.html"):
+        read_command_output(*command, path)
+        assert path.stat().st_mode & 0o777 == 0o600
+        assert piped == path.read_bytes() + b"wrote /dev/stdout\n"
 
 
 def test_metrics_and_report_follow_a_failure_and_a_relaunch(cluster, tmp_path):

@@ -17,8 +17,8 @@ from stepmark.parts.download import allocate_buffer, download_object, download_p
 from stepmark.parts.upload import Transfer, TransferError
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import NO_VERSION, Checkpoint, Part, Record
-from stepmark.reader.job import CommittedView
 from stepmark.reader.verify import verify_job
+from stepmark.reader.view import CommittedView
 from stepmark.transport.sockets import create_listener
 from tests.cluster.faults.scenario import flip_bit, truncate_file
 from tests.cluster.harness import wait_until

@@ -1,0 +1,54 @@
+"""Reads the objects that a committed record names."""
+
+from dataclasses import dataclass
+
+from stepmark.errors import StepmarkError, UsageError
+from stepmark.parts.blocks import BlockView
+from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
+from stepmark.parts.fragment_source import FragmentSource
+from stepmark.parts.upload import Transfer
+from stepmark.protocol.text import join_names
+from stepmark.quorum.record import Checkpoint, Record, StoredObject
+
+
+@dataclass(frozen=True)
+class CommittedView:
+    """A committed record, and access to the objects that it names."""
+
+    record: Record
+    source: FragmentSource
+
+    def find_checkpoint(self, step: int | None = None) -> Checkpoint:
+        """Return the retained checkpoint of step; by default the newest."""
+        checkpoints = self.record.checkpoints
+        for checkpoint in reversed(checkpoints):
+            if step in (None, checkpoint.step):
+                return checkpoint
+        if not checkpoints:
+            raise UsageError("the job has no committed checkpoint")
+        steps = join_names(checkpoint.step for checkpoint in checkpoints)
+        raise UsageError(f"no checkpoint of step {step} is retained; retained steps: {steps}")
+
+    def check_rank(self, rank: int) -> None:
+        if not 0 <= rank < self.record.world_size:
+            raise UsageError(f"rank={rank} is outside 0 to {self.record.world_size - 1}")
+
+    def read_object(self, stored: StoredObject) -> memoryview:
+        buffer = allocate_buffer(stored.size)
+        download_object(self.source, stored, BlockView(buffer), Transfer(self.record.job_id))
+        return buffer
+
+    def read_part(self, rank: int, step: int | None = None) -> memoryview:
+        checkpoint = self.find_checkpoint(step)
+        self.check_rank(rank)
+        part = checkpoint.parts[rank]
+        buffer = allocate_buffer(get_buffer_size(part))
+        download_part(self.source, part, buffer, Transfer(self.record.job_id))
+        return buffer[: part.size]
+
+    def read_output(self, rank: int, offset: int) -> memoryview:
+        """Return rank's output from offset to the end of the segment that holds it."""
+        for segment in self.record.outputs.get(rank, ()):
+            if segment.offset <= offset < segment.offset + segment.size:
+                return self.read_object(segment.stored)[offset - segment.offset : segment.size]
+        raise StepmarkError(f"the output of rank {rank} was rolled back below offset {offset}")
