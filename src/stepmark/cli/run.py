@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import sys
+import time
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
@@ -90,6 +91,13 @@ def run_machine(
     create: Annotated[
         bool, Option("--create", help="Create the job if every storage node is empty.")
     ] = False,
+    create_deadline: Annotated[
+        int | None,
+        Option(
+            help="Unix time after which --create and --from-archive create no job.",
+            envvar="STEPMARK_CREATE_DEADLINE",
+        ),
+    ] = None,
     storage_nodes: Annotated[
         int | None,
         Option(
@@ -126,13 +134,14 @@ def run_machine(
         raise UsageError("stepmark node needs --token-file, with the same secret on every machine")
     if target and not workers:
         raise UsageError("stepmark node needs --workers to run a target")
+    may_create = create_deadline is None or time.time() < create_deadline
     job = replace(
         job,
         target=target,
         args=tuple(args or ()),
         workers=workers if target else 0,
         storage_nodes=storage_nodes or max(MINIMUM_VOTERS, workers // max(1, agents)),
-        create=create or job.archive_url is not None,
+        create=may_create and (create or job.archive_url is not None),
     )
     host = parse_host(host or socket.gethostname())
     run_dir = Path(str(run_dir).replace("{host}", host))

@@ -1,0 +1,64 @@
+"""deploy/slurm.sbatch, with an `srun` that returns the highest exit code, as Slurm's does."""
+
+import os
+import shlex
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.acceptance.machines import Machines
+
+SCRIPT = Path(__file__).parents[3] / "deploy" / "slurm.sbatch"
+PROGRAMS = {
+    "scontrol": 'if [ "$1" = requeue ]; then touch requeued; else echo a b c; fi',
+    "stepmark": 'echo "${STEPMARK_CREATE_DEADLINE-none}" "${@@Q}"; exit $TASK_EXIT_CODE',
+    "srun": """while [ "$1" != bash ]; do shift; done; index=0 highest=0
+        for code in $EXIT_CODES; do
+            env SLURM_NODEID=$((index++)) SLURMD_NODENAME=a TASK_EXIT_CODE=$code "$@"
+            highest=$(($? > highest ? $? : highest))
+        done; exit $highest""",
+}
+
+
+def run_script(directory, exit_codes, *arguments, **environment):
+    for name, text in PROGRAMS.items():
+        (directory / name).write_text(f"#!/bin/bash\n{text}\n")
+        (directory / name).chmod(0o700)
+    environment |= {"SLURM_JOB_NAME": "job", "SLURM_JOB_ID": "1", "EXIT_CODES": exit_codes}
+    environment["PATH"] = f"{directory}:{os.environ['PATH']}"
+    command = ["bash", SCRIPT, *arguments]
+    return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(
+    ("exit_codes", "expected"),
+    [
+        ("137 75 75", 75),
+        ("1 75 137", 75),
+        ("137 0 0", 0),
+        ("75 0 0", 0),
+        ("75 1 1", 1),
+        ("137 137 137", 137),
+    ],
+)
+def test_result_is_that_of_the_job_and_not_of_an_earlier_task(tmp_path, exit_codes, expected):
+    assert run_script(tmp_path, exit_codes).returncode == expected
+    assert (tmp_path / "requeued").exists() == (expected == 75)
+
+
+def test_requeue_forbids_creation(tmp_path):
+    arguments = ["--create", "--", "$x 'y'"]
+    first = shlex.split(run_script(tmp_path, "0", *arguments).stdout)
+    assert (first[0], first[-3:]) == ("none", arguments)
+    assert run_script(tmp_path, "0", *arguments, SLURM_RESTART_COUNT="1").stdout.startswith("0 ")
+
+
+@pytest.mark.parametrize(("seconds_left", "exit_code"), [(3600, 0), (-1, 1)])
+def test_job_is_created_only_before_the_deadline(tmp_path, seconds_left, exit_code):
+    machines = Machines(tmp_path)
+    machines.environment["STEPMARK_CREATE_DEADLINE"] = str(int(time.time()) + seconds_left)
+    machines.start(range(3), "--create")
+    machines.wait(exit_code)
+    assert ("their data is lost" in machines.read_logs()) == bool(exit_code)
