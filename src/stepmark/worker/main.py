@@ -11,7 +11,7 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 import msgspec
@@ -19,17 +19,15 @@ import msgspec
 from stepmark.errors import StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
 from stepmark.protocol.agent import NOT_WAITING, Failure
-from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
 from stepmark.protocol.process import bind_to_parent
 from stepmark.protocol.worker import Notice, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import receive_message
 from stepmark.worker.agent_link import AgentLink
-from stepmark.worker.arithmetic import compute_arithmetic_digest
 from stepmark.worker.error_text import describe_error, is_usage_exit
+from stepmark.worker.program import Program
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import Session
-from stepmark.worker.user_code import describe_environment, load_function
-from stepmark.worker.worker import Worker, run_function
+from stepmark.worker.worker import run_function
 
 PRELOADED_MODULES = {"numpy": "numpy.random", "torch": "torch._dynamo"}
 """What each library would otherwise import during a recovery, such as with its first optimizer."""
@@ -52,23 +50,19 @@ def main() -> None:
     assert job.target
     try:
         with _freeze_loaded_objects():
-            function, entry_file = load_function(job.target, job.args)
-            environment = describe_environment(job.target, job.args, entry_file)
+            program = Program(job.target, job.args, job.allowed_changes)
             for library in PRELOADED_MODULES.keys() & sys.modules.keys():
                 importlib.import_module(PRELOADED_MODULES[library])
     except (Exception, SystemExit) as error:
         link.send(WorkerLoaded({}, describe_error(error)))
         link.wait_until(lambda _: False)
         return
-    # With --allow-change, this setting may differ between the ranks too.
-    if ARITHMETIC_SETTING not in job.allowed_changes:
-        environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
     # CPU time, because the first start competes with every other node of the machine.
-    link.send(WorkerLoaded(environment, load_seconds=time.process_time()))
+    link.send(WorkerLoaded(program.environment, load_seconds=time.process_time()))
     directive = link.wait_until(lambda directive: directive.assignment)
     if directive.assignment is None:
         os._exit(0)  # The job's exit handlers would see the initial state.
-    _run_generation(function, Session(setup, link, buffers, directive))
+    _run_generation(Session(setup, link, buffers, directive, program))
 
 
 @contextmanager
@@ -83,12 +77,12 @@ def _freeze_loaded_objects() -> Iterator[None]:
         gc.set_threshold(*thresholds)
 
 
-def _run_generation(function: Callable[[Worker], object], session: Session) -> None:
+def _run_generation(session: Session) -> None:
     """Return when the job ends. If another generation starts instead, the process is killed."""
     with session.cleanup:
         session.set_activity("starting")
         try:
-            run_function(function, session)
+            run_function(session.program.function, session)
         except BaseException as error:
             if not session.is_fenced():
                 session.link.send(_create_failure(session, error))

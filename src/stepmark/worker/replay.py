@@ -78,7 +78,7 @@ class ReplayCheck:
         step, state_digests = machine.step, {}
         actual = StepDigests(step, self._batch_digest, *session.hashers.compute_digests())
         expected, stored = self._log.steps.get(step), self.reference_steps.get(step)
-        if stored and not self._is_program_changed:
+        if stored and not (self._is_program_changed or session.program.has_changed):
             expected = stored
         elif stored and stored.batch != actual.batch:
             expected = msgspec.structs.replace(actual, batch=stored.batch)

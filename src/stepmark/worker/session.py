@@ -18,6 +18,7 @@ from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.cost import CostEstimator
 from stepmark.worker.hashers import StepHashers
 from stepmark.worker.machine import WorkerMachine
+from stepmark.worker.program import Program
 
 ResultT = TypeVar("ResultT")
 
@@ -29,10 +30,12 @@ class Session:
         link: AgentLink,
         buffers: list[SharedBuffer],
         directive: WorkerDirective,
+        program: Program,
     ) -> None:
         assert directive.assignment
         self.config = config = setup.config
         self.link = link
+        self.program = program
         self.buffers = buffers
         self.generation = directive.generation
         self.assignment = assignment = directive.assignment

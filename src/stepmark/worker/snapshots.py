@@ -16,6 +16,9 @@ from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.output import OutputBuffer
 from stepmark.worker.session import Session
 
+IMPORTS_KEY = "<imports>"
+"""A snapshot's cursor field is {IMPORTS_KEY: record, "cursor": cursor}, or only the cursor."""
+
 
 class Snapshots:
     def __init__(
@@ -42,6 +45,9 @@ class Snapshots:
         if (footer.rank, footer.step) != (session.assignment.rank, session.step):
             raise CorruptionError(f"expected the part of step {session.step}, found {footer}")
         cursor = self._state.restore(state, session.config.copy_threads)
+        if isinstance(cursor, dict) and IMPORTS_KEY in cursor:
+            session.program.restore(cursor[IMPORTS_KEY])
+            cursor = cursor["cursor"]
         machine.output = OutputBuffer(bytes(tail), footer.output_size)
         is_continued = session.config.job.continue_after == session.step
         machine.finish_called = bool(footer.finish_called) and not is_continued
@@ -54,6 +60,7 @@ class Snapshots:
         session, machine = self._session, self._session.machine
         shared_buffer = session.buffers[session.link.directive.free_buffer_index]
         session.check_fence()  # The index must be of this generation.
+        cursor = {IMPORTS_KEY: session.program.capture(), "cursor": cursor}
         capture, output = self._state.capture(cursor), machine.output
         state_size = capture.size_bytes
         tail_size = 0 if output.is_full_segment() else len(output.data)

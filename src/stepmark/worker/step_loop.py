@@ -173,6 +173,7 @@ class StepLoop(Generic[BatchT]):
         session = self._session
         session.check_fence()
         self._snapshots.end_step()  # The agent must hear of a snapshot before its digests.
+        session.program.check_imports()  # Its error is more specific than the replay check's.
         self._replay.end_step()
         if session.config.job.trace_state:
             self._trace_state()

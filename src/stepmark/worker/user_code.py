@@ -1,17 +1,19 @@
-"""Imports the user's function, and fingerprints what its results depend on."""
+"""Imports the user's function, tells its code from installed code, and logs what it imports."""
 
 import functools
 import importlib
-import importlib.util
+import importlib.metadata
 import inspect
 import json
 import os
-import platform
 import sys
 import sysconfig
 from collections.abc import Callable
+from contextlib import suppress
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from typing import Any
+from types import CodeType
+from typing import Any, NamedTuple
 
 import xxhash
 
@@ -19,25 +21,41 @@ from stepmark.errors import UsageError
 from stepmark.protocol.config import split_target
 
 SCRIPT_MODULE_NAME = "stepmark_job"
-_LIBRARIES = ("numpy", "scipy", "torch", "jax")
+"""The module name of a target file. Snapshots store it in the names of the job's classes."""
+JOB_FILE_VARIABLE = "STEPMARK_JOB_FILE"
+IMPORT_LOG_VARIABLE = "STEPMARK_IMPORT_LOG"
+"""Names the file to which a worker and its child processes append their imports."""
+LIBRARIES = ("numpy", "scipy", "torch", "jax")
 _LIBRARY_DIRECTORIES = (
     *(Path(sysconfig.get_path(name)).resolve() for name in ("stdlib", "purelib", "platlib")),
     Path(__file__).resolve().parents[1],
 )
-_THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
+_INITIAL_DIRECTORY = Path.cwd()
+_target_packages: list[str] = []
+
+
+class Import(NamedTuple):
+    fingerprint: str | None
+    """A library's version, or a file's digest."""
+    relative_path: str
+
+    def get_path(self) -> Path:
+        return Path(os.path.normpath(_get_job_directory() / self.relative_path))
 
 
 def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], object], Path]:
     """Return the function that target names, and the file of its module."""
     location, name = split_target(target)
     sys.argv = [location, *args]
+    install_import_hook()
     if location.endswith(".py"):
+        os.environ[JOB_FILE_VARIABLE] = str(Path(location).absolute())
         sys.path.insert(0, str(Path(location).resolve().parent))
-        specification = importlib.util.spec_from_file_location(SCRIPT_MODULE_NAME, location)
-        assert specification and specification.loader
-        sys.modules[SCRIPT_MODULE_NAME] = module = importlib.util.module_from_spec(specification)
-        specification.loader.exec_module(module)
+        sys.path.append(str(Path(__file__).with_name("import_path")))
+        module = importlib.import_module(SCRIPT_MODULE_NAME)
     else:
+        depth = 2 if location.startswith("stepmark.") else 1
+        _target_packages.append(".".join(location.split(".")[:depth]))
         sys.path.insert(0, os.getcwd())
         module = importlib.import_module(location)
     function = getattr(module, name, None)
@@ -52,51 +70,100 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
     return function, Path(module.__file__ or location).resolve()
 
 
-def describe_environment(target: str, args: tuple[str, ...], entry_file: Path) -> dict[str, str]:
-    """Return the named settings that must be equal on all ranks and on resume."""
-    arguments = json.dumps(args)
-    if len(arguments) > 200:
-        arguments = f"{arguments[:160]}... ({xxhash.xxh3_64_hexdigest(arguments.encode())})"
-    return {
-        "args": arguments,
-        "code": f"{split_target(target)[1]}@{_compute_code_digest(entry_file)}",
-        "python": ".".join(platform.python_version_tuple()[:2]),
-        **{name: str(sys.modules[name].__version__) for name in _LIBRARIES if name in sys.modules},
-        **{name: os.environ[name] for name in _THREAD_VARIABLES if name in os.environ},
-    }
+def is_job_module(module_name: str) -> bool:
+    """Whether an imported module is in the package that the target names, or is not installed."""
+    return _is_job_code(module_name, get_module_file(sys.modules.get(module_name)))
 
 
-def is_job_module(target: str, module_name: str) -> bool:
-    """Whether an imported module is in the package that target names, or is not installed."""
-    location = split_target(target)[0]
-    if not location.endswith(".py"):
-        package = location.split(".")[: 2 if location.startswith("stepmark.") else 1]
-        if module_name.split(".")[: len(package)] == package:
-            return True
-    module = sys.modules.get(module_name)
-    return module_name == SCRIPT_MODULE_NAME or _find_uninstalled_source(module) is not None
+def _is_job_code(module_name: str, file: str) -> bool:
+    packages = (SCRIPT_MODULE_NAME, *_target_packages)
+    is_in_target = any(f"{module_name}.".startswith(f"{package}.") for package in packages)
+    return is_in_target or resolve_uninstalled_source(file) is not None
 
 
-def _find_uninstalled_source(module: object) -> Path | None:
-    name = getattr(module, "__dict__", {}).get("__file__")
-    if not isinstance(name, str) or not name.endswith(".py") or "-packages/" in name:
-        return None
-    return _resolve_uninstalled_file(name)
+def get_module_file(module: object) -> str:
+    """Unlike getattr, this does not make a lazy module import anything."""
+    return str(getattr(module, "__dict__", {}).get("__file__") or "")
 
 
 @functools.cache
-def _resolve_uninstalled_file(name: str) -> Path | None:
-    path = Path(name).resolve()
+def resolve_uninstalled_source(file: str) -> Path | None:
+    if not file.endswith(".py") or "-packages/" in file:
+        return None
+    path = Path(file).resolve()
     return None if any(map(path.is_relative_to, _LIBRARY_DIRECTORIES)) else path
 
 
-def _compute_code_digest(entry_file: Path) -> str:
-    """Digest the entry file and every imported source file that is not an installed library."""
-    roots = (entry_file.parent, Path.cwd())
-    files = {entry_file}
-    for module in list(sys.modules.values()):
-        path = _find_uninstalled_source(module)
-        if path and any(map(path.is_relative_to, roots)) and path.is_file():
-            files.add(path)
-    digests = sorted(xxhash.xxh3_64_digest(path.read_bytes()) for path in files)
-    return xxhash.xxh3_64_hexdigest(b"".join(digests))
+@functools.cache
+def install_import_hook() -> None:
+    """Log each of LIBRARIES and each file of the job when it is imported, by whichever finder."""
+    get_code = SourceFileLoader.get_code
+
+    def log_and_get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
+        if self.name in LIBRARIES:
+            _log_import(self.name, _read_version(self.name), "")
+        elif _is_job_code(self.name, os.fspath(self.path)):
+            path = Path(self.path).absolute()
+            relative_path = os.path.relpath(path, _get_job_directory())
+            key = _create_module_key(self.name, path) or f"./{relative_path}"
+            _log_import(key, _compute_file_digest(path), relative_path)
+        return get_code(self, fullname)
+
+    SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]
+
+
+def _get_job_directory() -> Path:
+    """Return the directory of a target file, or the initial working directory."""
+    file = os.environ.get(JOB_FILE_VARIABLE)
+    return Path(file).parent if file else _INITIAL_DIRECTORY
+
+
+def _log_import(key: str, fingerprint: str | None, relative_path: str) -> None:
+    # A child process may outlive the worker and its log.
+    with suppress(KeyError, FileNotFoundError), open(os.environ[IMPORT_LOG_VARIABLE], "a") as log:
+        log.write(json.dumps([key, fingerprint, relative_path]) + "\n")
+
+
+def predict_import(key: str, saved: Import) -> Import:
+    """Return what importing key would log now, without importing it.
+
+    The job may still extend sys.path, so this is `saved` unless every file that is found differs.
+    """
+    if key in LIBRARIES:
+        return Import(_read_version(key) or saved.fingerprint, "")
+    found = [
+        Import(digest, os.path.relpath(path, _get_job_directory()))
+        for path in (saved.get_path(), _find_file(key))
+        if path and (digest := _compute_file_digest(path))
+    ]
+    is_changed = found and all(other.fingerprint != saved.fingerprint for other in found)
+    return found[0] if is_changed else saved
+
+
+def _read_version(library: str) -> str | None:
+    return next((found.version for found in importlib.metadata.distributions(name=library)), None)
+
+
+def _compute_file_digest(path: Path) -> str | None:
+    return xxhash.xxh3_64_hexdigest(path.read_bytes()) if os.path.isfile(path) else None
+
+
+def _create_module_key(module_name: str, path: Path) -> str | None:
+    """Return "module" or "package/sub/module.py", or None for a file that was loaded by path."""
+    package, *names = module_name.split(".")
+    depth = len(names) + (path.name == "__init__.py")
+    key = "/".join([package, *path.parts[len(path.parts) - depth :]])
+    return key if package == SCRIPT_MODULE_NAME or _find_file(key) == path else None
+
+
+def _find_file(key: str) -> Path | None:
+    package, _, relative_path = key.partition("/")
+    candidates = [_get_job_directory() / relative_path]
+    if package != ".":
+        finders = (finder for finder in sys.meta_path if hasattr(finder, "find_spec"))
+        specifications = (finder.find_spec(package, None) for finder in finders)
+        if not (specification := next(filter(None, specifications), None)):
+            return None
+        locations = specification.submodule_search_locations or [specification.origin or ""]
+        candidates = [Path(location, relative_path).absolute() for location in locations]
+    return next(filter(os.path.isfile, candidates), None)

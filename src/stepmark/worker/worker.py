@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
-from functools import partial
 from typing import Any, TypeVar, overload
 
 from stepmark.data.source import BatchSource
@@ -79,8 +78,7 @@ class Worker:
         if session.assignment.start_step is not None:
             prefault_state(state)  # Before the wait for the other ranks.
         program = "{args} {code}".format_map(session.assignment.environment)
-        target = session.config.job.target or ""
-        loop_state = LoopState(state, program, partial(is_job_module, target))
+        loop_state = LoopState(state, program, is_job_module)
         self._loop = StepLoop(session, loop_state, source, unverified_keys)
         return loop_state.wrap_batches(self._loop.iterate())
 

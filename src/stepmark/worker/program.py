@@ -1,0 +1,112 @@
+"""Fingerprints what a job's results depend on, and compares that with a checkpoint's."""
+
+import json
+import os
+import platform
+import sys
+from collections.abc import Collection
+from pathlib import Path
+
+import xxhash
+
+from stepmark.errors import MismatchError
+from stepmark.protocol.config import split_target
+from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
+from stepmark.protocol.system_calls import create_memory_file
+from stepmark.worker import user_code
+from stepmark.worker.arithmetic import compute_arithmetic_digest
+from stepmark.worker.user_code import LIBRARIES, Import, predict_import
+
+_THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
+
+
+class Program:
+    """Imports the job. A process has one.
+
+    The coordinator compares `environment`, which is known once the job is loaded. Later imports
+    differ between ranks, so each rank stores them in its snapshots and compares them itself.
+    """
+
+    def __init__(self, target: str, args: tuple[str, ...], allowed_changes: Collection[str]):
+        self._log = os.fdopen(create_memory_file("stepmark-imports"), "rb")
+        os.environ[user_code.IMPORT_LOG_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._log.fileno()}"
+        self.function, entry_file = user_code.load_function(target, args)
+        self.environment = _describe_environment(target, args, entry_file)
+        # With --allow-change, this setting may differ between the ranks too.
+        if ARITHMETIC_SETTING not in allowed_changes:
+            self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
+        self.has_changed = False
+        """Whether an import differs from the checkpoint's, and --allow-change accepted that."""
+        self._allowed_changes = allowed_changes
+        self._imports: dict[str, Import] = {}
+        """Of this process and its children."""
+        self._saved_imports: dict[str, Import] = {}
+        """Of the rank's earlier processes."""
+
+    def capture(self) -> bytes:
+        """Return the record for a snapshot."""
+        self.check_imports()
+        return json.dumps(self._saved_imports | self._imports, sort_keys=True).encode()
+
+    def restore(self, record: bytes) -> None:
+        """Raise MismatchError if something that an earlier process imported has changed since."""
+        self.check_imports()
+        saved = {key: Import(*fields) for key, fields in json.loads(record).items()}
+        self._saved_imports = saved
+        self._compare(
+            {key: self._imports.get(key) or predict_import(key, saved[key]) for key in saved}
+        )
+
+    def check_imports(self) -> None:
+        """Raise MismatchError if an import since the last call differs from the checkpoint's."""
+        if not (data := self._log.read()):
+            return
+        *lines, unfinished_line = data.split(b"\n")
+        self._log.seek(-len(unfinished_line), os.SEEK_CUR)
+        for key, *fields in map(json.loads, lines):
+            self._imports.setdefault(key, Import(*fields))
+        self._compare(self._imports)
+
+    def _compare(self, imports: dict[str, Import]) -> None:
+        differences = []
+        for key, actual in imports.items():
+            expected = self._saved_imports.get(key, actual)
+            if actual.fingerprint == expected.fingerprint:
+                continue
+            name, text = "code", f"{actual.get_path()} has changed"
+            if key in LIBRARIES:
+                name, text = key, f"{key} is {actual.fingerprint}, expected {expected.fingerprint}"
+            if name in self._allowed_changes:
+                self.has_changed = True
+                self._saved_imports[key] = actual
+            else:
+                differences.append(f"{text} (--allow-change {name} accepts this)")
+        if differences:
+            raise MismatchError(
+                f"the program differs from the checkpoint's: {'; '.join(differences)}"
+            )
+
+
+def _describe_environment(target: str, args: tuple[str, ...], entry_file: Path) -> dict[str, str]:
+    arguments = json.dumps(args)
+    if len(arguments) > 200:
+        arguments = f"{arguments[:160]}... ({xxhash.xxh3_64_hexdigest(arguments.encode())})"
+    return {
+        "args": arguments,
+        "code": f"{split_target(target)[1]}@{_compute_code_digest(entry_file)}",
+        "python": ".".join(platform.python_version_tuple()[:2]),
+        **{name: str(sys.modules[name].__version__) for name in LIBRARIES if name in sys.modules},
+        **{name: os.environ[name] for name in _THREAD_VARIABLES if name in os.environ},
+    }
+
+
+def _compute_code_digest(entry_file: Path) -> str:
+    """Digest entry_file, and the job's files below its directory or the working directory."""
+    roots = (entry_file.parent, Path.cwd())
+    files = {entry_file}
+    for module in list(sys.modules.values()):
+        path = user_code.resolve_uninstalled_source(user_code.get_module_file(module))
+        if path and any(map(path.is_relative_to, roots)) and path.is_file():
+            files.add(path)
+    digests = sorted(xxhash.xxh3_64_digest(path.read_bytes()) for path in files)
+    return xxhash.xxh3_64_hexdigest(b"".join(digests))

@@ -1,0 +1,149 @@
+"""A resume compares every file of the job and every numerical library that a rank has imported."""
+
+import os
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+RANK_SOURCE = """
+import sys
+from pathlib import Path
+from stepmark.errors import StepmarkError
+from stepmark.worker.program import Program
+
+record = Path(sys.argv[1])
+try:
+    program = Program("job/job.py:train", (), sys.argv[2:])
+    program.function(lambda: record.exists() and program.restore(record.read_bytes()))
+    record.write_bytes(program.capture())
+    print("accepted" if program.has_changed else "unchanged")
+except StepmarkError as error:
+    print(error)
+"""
+JOB_HEADER = """
+import importlib.util, multiprocessing, os, sys
+from pathlib import Path
+
+IS_FIRST_RUN = not Path("record").exists()
+
+class EditableFinder:
+    def find_spec(name, path, target=None):
+        if name == "mapped":
+            return importlib.util.spec_from_file_location(name, "other/source/__init__.py")
+
+sys.meta_path.append(EditableFinder)
+
+def load_path(path):
+    specification = importlib.util.spec_from_file_location("settings", path)
+    specification.loader.exec_module(importlib.util.module_from_spec(specification))
+
+def import_helper():
+    import helper
+
+def import_in_child(method):
+    with multiprocessing.get_context(method).Pool(1) as pool:
+        pool.apply(import_helper)
+
+"""
+UNCHANGED = "unchanged"
+
+
+class Project:
+    def __init__(self, directory, body, parameters="restore"):
+        self.directory = directory / "project"
+        function = f"def train({parameters}):\n{textwrap.indent(body, '    ')}"
+        self.write("job/job.py", JOB_HEADER + function)
+
+    def write(self, name, text):
+        path = self.directory / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+
+    def run(self, *allowed_changes):
+        return subprocess.check_output(
+            [sys.executable, "-P", "-c", RANK_SOURCE, "record", *allowed_changes],
+            cwd=self.directory,
+            env=os.environ | {"PYTHONPATH": str(self.directory / "path")},
+            text=True,
+        ).strip()
+
+    def describe_refusal(self, name):
+        return (
+            f"the program differs from the checkpoint's: {self.directory / name} has changed "
+            "(--allow-change code accepts this)"
+        )
+
+
+@pytest.mark.parametrize(
+    ("file", "statement"),
+    [
+        ("job/helper.py", "import helper"),
+        ("path/helper.py", "import helper"),
+        ("path/package/__init__.py", "import package"),
+        ("path/namespace/inner/module.py", "import namespace.inner.module"),
+        ("other/source/__init__.py", "import mapped"),
+        ("other/settings.py", "load_path('other/settings.py')"),
+        ("job/helper.py", "import_in_child('fork')"),
+        ("job/helper.py", "import_in_child('forkserver')"),
+    ],
+)
+def test_file_that_only_an_earlier_process_imported_is_compared(tmp_path, file, statement):
+    project = Project(tmp_path, f"restore()\nif IS_FIRST_RUN: {statement}")
+    project.write(file, "VALUE = 1")
+    project.run()
+    project.directory = project.directory.rename(tmp_path / "moved")
+    assert project.run() == UNCHANGED
+    project.write(file, "VALUE = 22")
+    assert project.run() == project.describe_refusal(file)
+
+
+def test_accepted_change_is_reported_once(tmp_path):
+    project = Project(tmp_path, "restore()\nif IS_FIRST_RUN: import helper")
+    project.write("job/helper.py", "VALUE = 1")
+    project.run()
+    assert project.run("code", "args", "arithmetic") == UNCHANGED
+    project.write("job/helper.py", "VALUE = 22")
+    assert project.run("code", "args") == "accepted"
+    assert project.run() == UNCHANGED
+
+
+def test_file_is_hashed_as_it_was_imported(tmp_path):
+    body = "import helper\nPath(helper.__file__).write_text('VALUE = 22')\nrestore()"
+    project = Project(tmp_path, body)
+    project.write("job/helper.py", "VALUE = 1")
+    assert project.run() == UNCHANGED
+    assert project.run() == project.describe_refusal("job/helper.py")
+
+
+def test_file_on_a_later_search_path_is_compared_when_it_is_imported(tmp_path):
+    project = Project(tmp_path, "restore()\nsys.path.insert(0, 'other')\nimport helper")
+    project.write("job/helper.py", "UNUSED = 1")
+    project.write("other/helper.py", "VALUE = 1")
+    project.run()
+    assert project.run() == UNCHANGED
+    project.write("other/helper.py", "VALUE = 22")
+    assert project.run() == project.describe_refusal("other/helper.py")
+
+
+def test_temporary_modules_are_no_change(tmp_path):
+    body = "restore()\npath = Path(f'{os.getpid()}.py')\npath.write_text(path.stem)\n"
+    project = Project(tmp_path, body + "load_path(path)\npath.unlink()")
+    project.run()
+    assert project.run() == UNCHANGED
+
+
+def test_version_of_a_library_that_a_step_imported_is_compared(tmp_path):
+    body = "sys.path.insert(0, 'site-packages')\nrestore()\nif IS_FIRST_RUN: import jax"
+    project = Project(tmp_path, body)
+    project.write("site-packages/jax/__init__.py", "")
+    project.write("site-packages/jax.dist-info/METADATA", "Name: jax\nVersion: 1.0\n")
+    project.run()
+    project.write("site-packages/jax.dist-info/METADATA", "Name: jax\nVersion: 1.1\n")
+    assert project.run().endswith(": jax is 1.1, expected 1.0 (--allow-change jax accepts this)")
+    assert project.run("jax") == "accepted"
+
+
+def test_function_without_a_worker_parameter_is_refused(tmp_path):
+    assert "def train(worker)" in Project(tmp_path, "pass", parameters="").run()
