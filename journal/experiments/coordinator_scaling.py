@@ -32,7 +32,7 @@ from stepmark.protocol.worker import GenerationEntered, WorkerDirective, WorkerL
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject
-from stepmark.storage.machine import PersistState, Relay, StorageMachine
+from stepmark.storage.machine import PersistState, Relay, StorageMachine, VerifyFragments
 from stepmark.transport.framing import HEADER, decode_body, decode_header, encode_frame
 
 STEP_SECONDS = 2.0
@@ -179,6 +179,8 @@ class Storage:
                 experiment.send_to_coordinator(action.message)
             elif isinstance(action, PersistState):
                 experiment.schedule(0.02 * experiment.rng.random(), self._finish_sync, action.state)
+            elif isinstance(action, VerifyFragments):
+                self._execute(self.machine.handle_verified(experiment.now, action.request))
             elif isinstance(action, Relay):
                 experiment.schedule(0.02, experiment.nodes[action.address].receive, action.message)
 
@@ -203,7 +205,7 @@ class Agent:
         self._call(self._machine.tick, progress)
         if directive.permit and step % CHECKPOINT_STEPS == 0 and step > self._snapshot_step:
             self._snapshot_step, attempt = step, directive.permit.attempt
-            sizes = (PART_BYTES, 0, 0, step, True, False, False)
+            sizes = (PART_BYTES, 0, 0, step, False, False)
             snapshot = Snapshot(directive.generation, attempt, step, *sizes, FINGERPRINT)
             self._call(self._machine.handle_worker_message, snapshot)
         experiment.schedule(experiment.config.heartbeat_seconds, self.tick)

@@ -259,7 +259,7 @@ class Checker:
     def _check_bounds(self, record: Record, size: int) -> None:
         self.max_record_bytes = max(self.max_record_bytes, size)
         segment_count = max(map(len, record.outputs.values()), default=0)
-        node_ids = {*record.voters, *record.next_voters}
+        node_ids = {*record.voters, *record.next_voters, *record.witnesses, *record.next_witnesses}
         node_ids.update(node for stored in record.iterate_objects() for node in stored.holders)
         require(
             len(record.checkpoints) <= self._keep_count

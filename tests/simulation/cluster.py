@@ -4,6 +4,7 @@ import itertools
 import random
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -20,7 +21,12 @@ from tests.simulation.network import PORTS, Network, Node
 from tests.simulation.storage_node import StorageNode
 
 FAILURE_TIMEOUT = 1.2
-NODE_TYPES = {"storage": StorageNode, "coordinator": CoordinatorNode, "agent": AgentNode}
+NODE_TYPES = {
+    "storage": StorageNode,
+    "coordinator": CoordinatorNode,
+    "agent": AgentNode,
+    "witness": partial(StorageNode, role="witness"),
+}
 
 
 @dataclass(frozen=True)
@@ -30,6 +36,8 @@ class Settings:
     storage_nodes: int = 3
     coordinators: int = 2
     colocated: bool = False
+    has_witnesses: bool = True
+    """False gives the quorums of a cluster in which every host has a storage node."""
     step_count: int = 30
     step_seconds: float = 0.3
     upload_seconds: float = 0.02
@@ -43,6 +51,10 @@ class Event(NamedTuple):
     source: str
     name: str
     fields: dict[str, object]
+
+
+def _has_disk(roles: tuple[str, ...]) -> bool:
+    return "storage" in roles or "witness" in roles
 
 
 class Cluster:
@@ -81,6 +93,8 @@ class Cluster:
 
     def add_hosts(self, layout: Iterable[tuple[str, ...]]) -> list[Host]:
         """Start a host for each tuple of roles. It joins through the current coordinators."""
+        if self.settings.has_witnesses:
+            layout = [roles if _has_disk(roles) else (*roles, "witness") for roles in layout]
         added = [
             Host(
                 f"host{next(self._host_numbers)}",
@@ -88,7 +102,7 @@ class Cluster:
                 seed_addresses=(),
                 clock_offset=self.rng.uniform(1, 1e6),
                 clock_rate=self.rng.uniform(0.95, 1.05),
-                disk=self.create_disk() if "storage" in roles else None,
+                disk=self.create_disk() if _has_disk(roles) else None,
             )
             for roles in layout
         ]
@@ -141,6 +155,13 @@ class Cluster:
             for node in list(host.processes.values()):
                 node.kill()
 
+    def shut_down(self) -> None:
+        """End every process as a launcher does once the job has ended."""
+        for node in self.list_nodes("storage"):
+            if node.is_running:
+                node.shut_down()
+        self.cut_power(*self.hosts)
+
     def relaunch(self, **options: object) -> None:
         """End every process and run the command again, with changed fields of JobConfig."""
         self.cut_power(*self.hosts)
@@ -162,8 +183,8 @@ class Cluster:
             disk.corrupt.add(fragment)
 
     def replace_disk(self, host: Host, image: Disk | None = None) -> None:
-        """Kill the storage node, and give it an empty disk or an old image."""
-        if node := host.processes.get("storage"):
+        """Kill the storage node or witness, and give it an empty disk or an old image."""
+        if node := host.find_acceptor():
             node.kill()
         disk = image or self.create_disk(host.disk)
         self.delete_fragments(

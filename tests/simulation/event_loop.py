@@ -39,6 +39,10 @@ class Host:
     disk: Disk | None = None
     processes: dict[str, Any] = field(default_factory=dict)
 
+    def find_acceptor(self) -> Any:
+        """Return the live process that uses the disk, if there is one."""
+        return self.processes.get("storage") or self.processes.get("witness")
+
 
 class EventLoop:
     def __init__(self) -> None:

@@ -12,7 +12,7 @@ from tests.simulation.event_loop import EventLoop, Host, Process
 if TYPE_CHECKING:
     from tests.simulation.cluster import Cluster
 
-PORTS = {"storage": 1, "coordinator": 2, "agent": 3}
+PORTS = {"storage": 1, "coordinator": 2, "agent": 3, "witness": 4}
 MessageFilter = Callable[["Node", "Node", object], object]
 """Called with the source, the target and the message. A true result drops the message."""
 

@@ -10,6 +10,7 @@ from stepmark.coordinator.attempt import CheckpointAttempt
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
+from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import Phase, Proposer
 from stepmark.quorum.record import NO_VERSION, Record
 from stepmark.storage.machine import StorageMachine
@@ -131,6 +132,35 @@ def plant_unchecked_output() -> AbstractContextManager:
     return patch.object(HolderConfirmation, "find_output_problem", lambda *_: None)
 
 
+def plant_unsynced_witness() -> AbstractContextManager:
+    def has_quorum(original, electorate, votes) -> bool:
+        return original(electorate, votes) or original(Electorate(electorate.voters), votes)
+
+    return _wrap_method(Electorate, "has_quorum", has_quorum)
+
+
+def plant_any_witness() -> AbstractContextManager:
+    def has_quorum(original, electorate, votes) -> bool:
+        present = tuple(witness for witness in electorate.witnesses if witness in votes)
+        return original(Electorate(electorate.voters, present or electorate.witnesses), votes)
+
+    return _wrap_method(Electorate, "has_quorum", has_quorum)
+
+
+def plant_unconfirmed_shutdown() -> AbstractContextManager:
+    def get_final_state(acceptor) -> AcceptorState:
+        return replace(acceptor.state, shutdown_version=acceptor.state.accepted)
+
+    return patch.object(Acceptor, "get_final_state", get_final_state)
+
+
+def plant_absent_as_wiped() -> AbstractContextManager:
+    return patch(
+        "stepmark.quorum.shutdown.find_wiped_members",
+        lambda record, nodes: record.get_members() - nodes.keys(),
+    )
+
+
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
     def initialize(original, acceptor, state, process_id) -> None:
         original(acceptor, state, process_id)
@@ -153,4 +183,8 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "unread_fragments": plant_unread_fragments,
     "shared_base": plant_shared_base,
     "unchecked_output": plant_unchecked_output,
+    "unsynced_witness": plant_unsynced_witness,
+    "any_witness": plant_any_witness,
+    "unconfirmed_shutdown": plant_unconfirmed_shutdown,
+    "absent_as_wiped": plant_absent_as_wiped,
 }

@@ -12,6 +12,7 @@ from tests.simulation.event_loop import Disk, Host
 from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
 
 FAULT_SECONDS = 10.0
+OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
 
@@ -54,6 +55,7 @@ class RandomFaults:
         self._images: dict[int, Disk] = {}
         self._rolled_back: Host | None = None
         self._command: Command | None = None
+        self._progress_time = 0.0
         self._may_hang = cluster.settings.workers > 1
         kinds = [getattr(self, name) for name in FAULT_KINDS]
         kinds = rng.sample(kinds, rng.randint(2, len(kinds)))
@@ -152,10 +154,18 @@ class RandomFaults:
             self._rolled_back = host
             self._undo_later(cluster.start, host)
 
+    def damage_witness(self) -> None:
+        if hosts := self._cluster.list_hosts("witness"):
+            self._rng.choice((self.wipe_disk, self.roll_back_disk))(self._rng.choice(hosts))
+
     def hide_commit(self) -> None:
-        """A bare majority commits. Then one of its disks is lost, and the others return late."""
+        """A bare majority commits. Then one of its disks is lost, and the others return late.
+
+        They may return empty, so that only witnesses know of the commit.
+        """
         cluster, hosts = self._cluster, self._cluster.list_hosts("storage")
         victim, *behind = self._rng.sample(hosts, (len(hosts) + 1) // 2)
+        behind += (host for host in cluster.list_hosts("witness") if self._rng.random() < 0.7)
         image = victim.disk.create_image()
 
         def drop_write(_source, target, message) -> bool:
@@ -167,11 +177,14 @@ class RandomFaults:
                 for role, node in list(host.processes.items()):
                     if role != "storage" or host not in behind:
                         node.kill()
-                is_late = host in hosts and host is not victim and host not in behind
+                is_late = host.disk is not None and host is not victim and host not in behind
                 self._call_later(2 * FAILURE_TIMEOUT * is_late, cluster.start, host)
             if victim in cluster.hosts:
                 self._images[image.state.node_id] = image
                 self._rng.choice((self.wipe_disk, self.roll_back_disk))(victim)
+            for host in hosts if victim is self._rolled_back and self._rng.random() < 0.5 else ():
+                if host in cluster.hosts and host not in behind:
+                    self.wipe_disk(host)
 
         cluster.network.filters.append(drop_write)
         self._undo_later(lose_disk)
@@ -229,7 +242,7 @@ class RandomFaults:
             inject()
 
     def _observe_confirmation(self) -> None:
-        node = self._rolled_back and self._rolled_back.processes.get("storage")
+        node = self._rolled_back and self._rolled_back.find_acceptor()
         if node and node.machine.acceptor.confirmed:
             self._rolled_back = None
 
@@ -257,16 +270,23 @@ class RandomFaults:
         """Take disk images, repeat the current command, and react to the job's final states."""
         cluster = self._cluster
         self._call_later(0.5, self._operate)
-        disk = self._draw_storage_host().disk
+        disk = self._rng.choice([host.disk for host in cluster.hosts if host.disk])
         self._images[disk.state.node_id] = disk.create_image()
         self._observe_confirmation()
         if self._command:
             cluster.send_command(self._command)
-        for status in cluster.list_statuses():
+        statuses = cluster.list_statuses()
+        if not any("--accept-bare-majority" in status.message for status in statuses):
+            self._progress_time = cluster.loop.now
+        for status in statuses:
             if status.state == "stopped":
                 self._relaunch()
             elif "--accept-bare-majority" in status.message and self._needs_bare_majority():
-                cluster.log_event("operator", "bare_majority")
+                if cluster.loop.now < self._progress_time + OPERATOR_DELAY_SECONDS:
+                    continue
+                cluster.log_event(
+                    "operator", "bare_majority", cause=self._describe_missing_evidence()
+                )
                 self._relaunch(accept_bare_majority=True)
             elif status.state == "failed":
                 require(False, "liveness", f"the job failed: {status.message}")
@@ -284,9 +304,19 @@ class RandomFaults:
             and not keeps_quorum(cluster, None, True)
         )
 
+    def _describe_missing_evidence(self) -> str:
+        cluster = self._cluster
+        record = cluster.checker.synced[max(cluster.checker.synced)]
+        named = {*record.witnesses, *record.next_witnesses}
+        existing = {host.disk.state.node_id for host in cluster.list_hosts("witness")}
+        if not existing:
+            return "every host has a storage node"
+        return "a witness was lost too" if named - existing else "no witness was named"
+
     def _relaunch(self, **options: object) -> None:
         self._command = None
         self._cluster.log_event("operator", "relaunch", **options)
+        self._cluster.shut_down()
         self._cluster.relaunch(**options)
 
     def _replace_drained_host(self, name: str) -> None:
@@ -313,6 +343,7 @@ FAULT_KINDS = (
     "corrupt_fragment",
     "wipe_disk",
     "roll_back_disk",
+    "damage_witness",
     "hide_commit",
     "replace_host",
     "stop_job",

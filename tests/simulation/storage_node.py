@@ -15,11 +15,13 @@ from tests.simulation.network import Node
 
 
 class StorageNode(Node):
-    def __init__(self, cluster, host) -> None:
-        super().__init__(cluster, host, "storage")
+    def __init__(self, cluster, host, role: str = "storage") -> None:
+        super().__init__(cluster, host, role)
         self.disk = disk = host.disk
         config = cluster.config
-        self.machine = StorageMachine(self.info, disk.state, disk.fragments, config.failure_timeout)
+        self.machine = StorageMachine(
+            self.info, disk.state, disk.fragments, config.failure_timeout, role == "witness"
+        )
         self._leader: Node | None = None
         self._unsynced: AcceptorState | None = None
         self.call_periodically(
@@ -44,6 +46,11 @@ class StorageNode(Node):
         super().kill()
         if self._unsynced and self.cluster.rng.random() < 0.3:
             self._write_state(self._unsynced)
+
+    def shut_down(self) -> None:
+        self.kill()
+        if not self.disk.is_failing:
+            self._write_state(self.machine.acceptor.get_final_state())
 
     def discard_if_damaged(self, fragments, check_data: bool = True) -> None:
         for fragment in fragments:

@@ -55,17 +55,20 @@ def replay_seed(seed: int, planted_bug: str | None) -> int:
 
 
 def run_sweep(seeds: range, process_count: int, planted_bug: str | None) -> int:
-    event_counts, failure_count = Counter(), 0
+    event_counts, operator_counts, failure_count = Counter(), Counter(), 0
     cpu_seconds = simulated_seconds = 0.0
     with ProcessPoolExecutor(process_count) as executor:
         for result in executor.map(partial(run_seed, planted_bug=planted_bug), seeds, chunksize=10):
             event_counts.update(event.name for event in result.events)
+            causes = [e.fields["cause"] for e in result.events if e.name == "bare_majority"]
+            operator_counts.update(causes[:1])
             cpu_seconds += result.cpu_seconds
             simulated_seconds += result.events[-1].time
             if result.error:
                 failure_count += 1
                 print(f"seed {result.seed}: {result.error}", flush=True)
     print("events:", ", ".join(f"{name} {n}" for name, n in sorted(event_counts.items())))
+    print(f"{operator_counts.total()} seeds needed an operator: {dict(operator_counts)}")
     print(
         f"{failure_count} of {len(seeds)} seeds failed; a seed took {cpu_seconds / len(seeds):.3f}"
         f" s of CPU time for {simulated_seconds / len(seeds):.1f} simulated seconds"

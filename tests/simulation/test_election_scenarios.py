@@ -30,7 +30,7 @@ def commit_on_a_and_b_then_roll_back_b(cluster):
 
 
 def test_old_disk_image_cannot_hide_a_commit_from_an_election():
-    cluster = start_cluster(options={"data_fragments": 1})
+    cluster = start_cluster(has_witnesses=False, options={"data_fragments": 1})
     a = commit_on_a_and_b_then_roll_back_b(cluster)
     cluster.cut_power(*cluster.hosts)
     cluster.start(*(host for host in cluster.hosts if host is not a))
@@ -42,7 +42,7 @@ def test_old_disk_image_cannot_hide_a_commit_from_an_election():
 
 
 def test_election_below_a_commit_that_agents_saw_is_refused():
-    cluster = start_cluster(options={"accept_bare_majority": True})
+    cluster = start_cluster(has_witnesses=False, options={"accept_bare_majority": True})
     a = commit_on_a_and_b_then_roll_back_b(cluster)
     cluster.start(*(host for host in cluster.hosts if host is not a))
     assert_no_commit(cluster)
@@ -52,7 +52,7 @@ def test_election_below_a_commit_that_agents_saw_is_refused():
 
 
 def test_promise_that_an_old_disk_image_forgot_is_not_counted():
-    cluster = start_cluster(step_count=60, options={"data_fragments": 1})
+    cluster = start_cluster(step_count=60, has_witnesses=False, options={"data_fragments": 1})
     a, b, c = cluster.list_hosts("storage")
     leader, candidate = cluster.list_nodes("coordinator")
     old_b, node_c, delayed = b.processes["storage"], c.processes["storage"], []
@@ -95,7 +95,7 @@ def test_promise_that_an_old_disk_image_forgot_is_not_counted():
 
 
 def test_empty_disks_do_not_vote():
-    cluster = start_cluster(storage_nodes=5)
+    cluster = start_cluster(storage_nodes=5, has_witnesses=False)
     a, b, c, d, e = cluster.list_hosts("storage")
     drop_writes_to(cluster, [d, e])
     cluster.run_until_step(8)

@@ -11,6 +11,7 @@ import pytest
 from tests.simulation import test_checkpoint_scenarios as checkpoints
 from tests.simulation import test_damage_scenarios as damage
 from tests.simulation import test_election_scenarios as elections
+from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation.checker import Violation
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.random_faults import FAULT_KINDS
@@ -56,6 +57,21 @@ CATCHING_SCENARIOS = {
     "unread_fragments": (damage.test_disk_that_corrupts_every_write_is_avoided, "durable"),
     "shared_base": (damage.test_checkpoints_alternate_between_two_bases, "independent"),
     "unchecked_output": (damage.test_lost_output_stops_the_job_until_it_is_accepted, "durable"),
+    "unsynced_witness": (
+        restarts.test_bare_majority_reports_no_commit_that_every_witness_lacks,
+        "newest",
+    ),
+    "any_witness": (
+        lambda: restarts.test_commit_that_only_one_witness_holds_is_waited_for(3),
+        "newest",
+    ),
+    "unconfirmed_shutdown": (
+        lambda: restarts.test_crash_without_a_witness_needs_an_operator_also_after_a_later_shutdown(
+            3
+        ),
+        "newest",
+    ),
+    "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "fencing"),
 }
 
 

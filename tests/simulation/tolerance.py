@@ -2,8 +2,8 @@
 
 - Every uploaded object that no commit has retired keeps data_count fragments.
 - Each voter set that is in force, or is being prepared, keeps a majority of its disks.
-- At most one disk is an old image that no leader has confirmed yet, and meanwhile the voter sets
-  keep the larger quorum of unconfirmed nodes.
+- At most one disk is an old image that no leader has confirmed yet, and meanwhile each voter set
+  keeps the larger quorum of unconfirmed nodes, or has witnesses and keeps all of them.
 """
 
 from collections.abc import Collection
@@ -14,7 +14,7 @@ from tests.simulation.event_loop import Disk
 
 
 def _index_disks(cluster: Cluster) -> dict[int, Disk]:
-    return {host.disk.state.node_id: host.disk for host in cluster.list_hosts("storage")}
+    return {host.disk.state.node_id: host.disk for host in cluster.hosts if host.disk}
 
 
 def can_lose_fragments(cluster: Cluster, disk: Disk, fragments: Collection[FragmentId]) -> bool:
@@ -44,11 +44,12 @@ def keeps_quorum(cluster: Cluster, lost: Disk | None, has_old_image: bool) -> bo
     records = [r for version, r in checker.synced.items() if version >= checker.newest.version]
     machines = [node.machine for node in cluster.list_nodes("coordinator")]
     records += filter(None, (machine.proposer.pending for machine in machines))
-    voter_sets = [voters for record in records for voters in record.get_voter_sets()]
-    voter_sets += filter(None, (m.membership.candidates for m in machines if m.leader))
-    for voters in voter_sets:
+    electorates = [electorate for record in records for electorate in record.list_electorates()]
+    electorates += filter(None, (m.membership.candidates for m in machines if m.leader))
+    for voters, witnesses in electorates:
         majority = len(voters) // 2 + 1
-        required = len(voters) - majority + 2 if has_old_image else majority
+        is_witnessed = witnesses and remaining.issuperset(witnesses)
+        required = len(voters) - majority + 2 if has_old_image and not is_witnessed else majority
         if len(remaining.intersection(voters)) < required:
             return False
     return True

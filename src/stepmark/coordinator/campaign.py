@@ -9,7 +9,8 @@ from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import join_names
 from stepmark.quorum.proposer import LiveNodes, Phase, Proposer
-from stepmark.quorum.record import NO_VERSION, Record, has_quorum
+from stepmark.quorum.record import NO_VERSION, Record, has_majority, has_quorum
+from stepmark.quorum.shutdown import find_wiped_members
 
 BARE_MAJORITY_ADVICE = (
     "if no disk was restored from an older copy, rerun with --accept-bare-majority"
@@ -52,11 +53,13 @@ class Campaign:
             (r.record_sequence for r in registry.agents.values() if r.job_id == registry.job_id),
             default=0,
         )
+        nodes = registry.get_acceptors()
         if proposer.phase is not Phase.STANDBY:
-            self._check_competitors(now, registry.storage)
+            self._check_competitors(now, nodes)
+        proposer.observe_shutdown(nodes)
         problem = None
         if proposer.phase is Phase.STANDBY and may_stand:
-            problem = self._stand_if_needed(now, registry.storage)
+            problem = self._stand_if_needed(now, nodes)
         elif proposer.phase is Phase.STANDBY:
             self.message = "standing by"
         elif proposer.phase is Phase.LEADING:
@@ -70,18 +73,17 @@ class Campaign:
         self.message = problem or self.message
 
     def describe_missing_quorum(self) -> str:
-        record, nodes = self._proposer.known, self._registry.storage
+        record, nodes = self._proposer.known, self._registry.get_acceptors()
         if record is None:
             return ""
         is_behind = record.version.sequence < self._proposer.minimum_sequence
         if self._proposer.has_quorum(record, nodes) and not is_behind:
             return ""
-        voters = {voter for voters in record.get_voter_sets() for voter in voters}
-        names = join_names(record.node_names[voter] for voter in voters - nodes.keys())
+        names = join_names(record.node_names[node] for node in record.get_members() - nodes.keys())
         if is_behind:
             return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"
         message = f"waiting for a quorum of storage nodes; missing: {names}"
-        if has_quorum(record, dict.fromkeys(nodes, True)) and record.version != NO_VERSION:
+        if has_majority(record, nodes) and record.version != NO_VERSION:
             return f"{message}; if they are gone for good, and {BARE_MAJORITY_ADVICE}"
         return message
 
@@ -96,9 +98,10 @@ class Campaign:
         if not supporters:
             self.message = "standing by" if nodes else "waiting for storage nodes"
             return None
-        if any(report.accepted != NO_VERSION for report in nodes.values()):
+        storage = self._registry.storage
+        if any(report.accepted != NO_VERSION for report in storage.values()):
             self._may_create = False
-        elif (problem := self._prepare_creation(nodes)) or not self._proposer.known:
+        elif (problem := self._prepare_creation(storage)) or not self._proposer.known:
             return problem
         record = self._proposer.fetch_highest_record(now, nodes)
         if record is None:
@@ -167,24 +170,19 @@ class Campaign:
         )
 
     def _find_lost_quorum(self, record: Record, nodes: LiveNodes) -> str | None:
-        live_names = {report.info.name for report in nodes.values()}
-        lost = {
-            node: name
-            for node, name in record.node_names.items()
-            if node not in nodes and name in live_names
-        }
-        voters = {*record.voters, *record.next_voters}
-        if voters - lost.keys() - nodes.keys():
+        lost = find_wiped_members(record, nodes)
+        if {*record.voters, *record.next_voters} - lost - nodes.keys():
             return None  # An unreachable voter may hold a newer record, with other voters.
-        vote = self._config.accept_bare_majority
-        if has_quorum(record, {node: vote for node in record.node_names if node not in lost}):
+        remaining = record.get_members() - lost
+        names = join_names(record.node_names[node] for node in lost)
+        if not has_majority(record, remaining):
+            return f"a majority of storage nodes lost their data: {names}"
+        if self._config.accept_bare_majority or has_quorum(record, dict.fromkeys(remaining, False)):
             return None
-        if not has_quorum(record, {node: True for node in record.node_names if node not in lost}):
-            return f"a majority of storage nodes lost their data: {join_names(lost.values())}"
         if any(report.confirmed for report in nodes.values()) and self._proposer.committed:
             return None
         return (
-            f"storage nodes {join_names(lost.values())} lost their data, and too few remain to "
+            f"storage nodes {names} lost their data, and too few remain to "
             f"rule out an old disk image; {BARE_MAJORITY_ADVICE}"
         )
 

@@ -123,7 +123,7 @@ class Leader:
                 slow_machines,
                 registry.unreliable_nodes,
             )
-        self._membership.observe(now, record, registry.storage)
+        self._membership.observe(now, record, registry.get_acceptors())
         self.rewrites.plan(record, self.storage, self._membership.recently_absent)
 
     def _advance_job(self, now: float) -> Decision:
@@ -212,7 +212,7 @@ class Leader:
 
     def _write_record(self, now: float) -> None:
         """Propose everything that is ready, in one write."""
-        proposer, nodes, group = self._proposer, self._context.registry.storage, self.group
+        proposer, nodes, group = self._proposer, self._context.registry.get_acceptors(), self.group
         if proposer.pending:
             return
         record = self._membership.update_record(self.record, nodes, self.draining)

@@ -97,13 +97,13 @@ class CoordinatorMachine:
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
         may_stand = not self._is_leaving() and not self._is_outnumbered(now)
         self._campaign.advance(now, may_stand)
-        proposer.advance(now, registry.storage)
+        proposer.advance(now, registry.get_acceptors())
         if proposer.phase is Phase.LEADING:
             self._lead(now)
         if proposer.phase is not Phase.LEADING:
             self.leader = None
             self._announce_coordinators(now)
-        proposer.send_messages(now, registry.storage)
+        proposer.send_messages(now, registry.get_acceptors())
         actions, context.actions = context.actions, []
         return actions
 
@@ -163,7 +163,7 @@ class CoordinatorMachine:
         max_silence_seconds = context.config.failure_timeout / 2
         followers = {
             node: report
-            for node, report in registry.storage.items()
+            for node, report in registry.get_acceptors().items()
             if report.promised_to == context.info.process_id
             and registry.get_silence_seconds(now, report.info.process_id) < max_silence_seconds
         }
@@ -220,4 +220,4 @@ class CoordinatorMachine:
         if decision is Decision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)
         elif decision is Decision.HAND_OVER or self._is_outnumbered(now):
-            proposer.hand_over(self.registry.storage)
+            proposer.hand_over(self.registry.get_acceptors())

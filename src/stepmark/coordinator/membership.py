@@ -1,23 +1,27 @@
-"""Admits live storage nodes as voters and removes dead ones, through a joint membership."""
+"""Admits live nodes as voters or witnesses and removes dead ones, through a joint membership."""
 
 from collections.abc import Collection
 
 from msgspec.structs import replace
 
 from stepmark.coordinator.placement import choose_parity_count
+from stepmark.coordinator.registry import MAX_WITNESSES
 from stepmark.protocol.config import MINIMUM_VOTERS
+from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import LiveNodes
-from stepmark.quorum.record import NO_VERSION, Record, has_quorum
+from stepmark.quorum.record import NO_VERSION, Record
 
 ABSENCE_TIMEOUTS = 3
 """A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
+MAX_VOTERS_WITH_WITNESSES = 5
+"""More voters restart without two of their disks anyway, and the code tolerates no more."""
 
 
 class Membership:
     def __init__(self, failure_timeout: float) -> None:
         self.recently_absent: frozenset[int] = frozenset()
-        self.candidates: tuple[int, ...] = ()
-        """The voters of the change that is being prepared."""
+        self.candidates: Electorate | None = None
+        """The members of the change that is being prepared."""
         self._candidate_version = NO_VERSION
         self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
         self._absence_times: dict[int, float] = {}
@@ -40,52 +44,68 @@ class Membership:
         is written first, and only the nodes that acknowledge it count towards that quorum.
         """
         if record.next_voters:
-            return replace(record, voters=record.next_voters, next_voters=())
-        previous, self.candidates = self.candidates, self._choose_voters(record, nodes, draining)
-        if not self.candidates:
+            return replace(
+                record,
+                voters=record.next_voters,
+                witnesses=record.next_witnesses,
+                next_voters=(),
+                next_witnesses=(),
+            )
+        previous, self.candidates = self.candidates, self._choose_members(record, nodes, draining)
+        if self.candidates is None:
             return record
         is_stale = self._candidate_version.generation != record.version.generation
         if self.candidates != previous or is_stale:
             self._candidate_version = record.version
             return replace(record)
+        storage = (report for report in nodes.values() if not report.is_witness)
         joint = replace(
             record,
-            next_voters=self.candidates,
-            parity_count=max(record.parity_count, choose_parity_count(nodes.values())),
+            next_voters=self.candidates.voters,
+            next_witnesses=self.candidates.witnesses,
+            parity_count=max(record.parity_count, choose_parity_count(storage)),
         )
         votes = {
             node: report.confirmed
             for node, report in nodes.items()
             if report.disk_is_healthy and report.accepted > self._candidate_version
         }
-        return joint if has_quorum(joint, votes) else record
+        return joint if self.candidates.has_quorum(votes) else record
 
-    def _choose_voters(
+    def _choose_members(
         self, record: Record, nodes: LiveNodes, draining: Collection[int]
-    ) -> tuple[int, ...]:
-        """Return the voters to change to, or none if record's may stay."""
-        voters = set(record.voters)
-        target = {
+    ) -> Electorate | None:
+        """Return the members to change to, or None if record's may stay."""
+        members = record.get_members()
+        fit = {
             node
             for node, report in nodes.items()
             if report.disk_is_healthy
             and report.info.process_id not in draining
-            and (report.confirmed or node in voters)
+            and (report.confirmed or node in members)
         }
+        fit_witnesses = {node for node in fit if nodes[node].is_witness}
+        voters = self._choose_voters(set(record.voters), fit - fit_witnesses, nodes)
+        witnesses = [node for node in record.witnesses if node in fit | self.recently_absent]
+        witnesses += sorted(fit_witnesses - members)
+        witness_count = MAX_WITNESSES if len(voters) <= MAX_VOTERS_WITH_WITNESSES else 0
+        chosen = Electorate(tuple(sorted(voters)), tuple(witnesses[:witness_count]))
+        return None if [chosen] == record.list_electorates() else chosen
+
+    def _choose_voters(self, voters: set[int], target: set[int], nodes: LiveNodes) -> set[int]:
         # An absent node starts no change, but is left out of one: it would enlarge the quorum.
         if target | (voters & self.recently_absent) == voters:
-            return ()
+            return voters
         leaving = sorted(
             voters - target,
             key=lambda node: (node not in nodes, node not in self.recently_absent, node),
         )
-        target.update(leaving[: max(0, MINIMUM_VOTERS - len(target))])
-        return () if target == voters else tuple(sorted(target))
+        return target.union(leaving[: max(0, MINIMUM_VOTERS - len(target))])
 
 
 def update_node_names(record: Record, nodes: LiveNodes) -> Record:
-    """Keep the name of every voter and holder, and no other."""
-    node_ids = {*record.voters, *record.next_voters}
+    """Keep the name of every member and holder, and no other."""
+    node_ids = record.get_members()
     for stored in record.iterate_objects():
         node_ids.update(stored.holders)
     names = {

@@ -9,12 +9,14 @@ from stepmark.quorum.messages import NodeInfo, StorageReport
 Report = StorageReport | AgentReport | CoordinatorReport
 VERIFICATION_FAILURE_LIMIT = 2
 AVOID_SECONDS = 600.0
+MAX_WITNESSES = 3
 
 
 class Registry:
     def __init__(self, failure_timeout: float) -> None:
         self.storage: dict[int, StorageReport] = {}
         """By node identity. Nodes that hold another job are left out."""
+        self.witnesses: dict[int, StorageReport] = {}
         self.agents: dict[int, AgentReport] = {}
         self.coordinators: dict[int, CoordinatorReport] = {}
         self.storage_revision = 0
@@ -56,6 +58,16 @@ class Registry:
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
             del self.storage[report.node_id]
             self.storage_revision += 1
+        if isinstance(report, StorageReport) and self.witnesses.get(report.node_id) is report:
+            del self.witnesses[report.node_id]
+
+    def get_acceptors(self) -> dict[int, StorageReport]:
+        """Return the nodes that get the record. Of many new witnesses, only a few are needed."""
+        reports = self.witnesses.values() if self.job_id else ()
+        used = [report for report in reports if report.job_id == self.job_id]
+        unused = [report for report in reports if not report.job_id and report.disk_is_healthy]
+        missing_count = MAX_WITNESSES - sum(report.disk_is_healthy for report in used)
+        return self.storage | {r.node_id: r for r in used + unused[: max(0, missing_count)]}
 
     def remove_silent_processes(self, now: float) -> None:
         deadline = now - self._failure_timeout
@@ -88,7 +100,9 @@ class Registry:
 
     def select_most_common_job(self) -> None:
         """Before this coordinator has led, follow the job that most storage nodes hold."""
-        reports = [r for r in self._reports.values() if isinstance(r, StorageReport)]
+        reports = [
+            r for r in self._reports.values() if isinstance(r, StorageReport) and not r.is_witness
+        ]
         counts = Counter(report.job_id for report in reports if report.job_id)
         if counts and counts[self.job_id] < max(counts.values()):
             self.job_id = counts.most_common(1)[0][0]
@@ -96,6 +110,9 @@ class Registry:
             self.storage_revision += 1
 
     def _add_storage_report(self, report: StorageReport) -> bool:
+        if report.is_witness:
+            known, self.witnesses[report.node_id] = self.witnesses.get(report.node_id), report
+            return known is None or _get_vote(known) != _get_vote(report)
         if report.job_id not in (0, self.job_id) and self.job_id:
             self.storage.pop(report.node_id, None)
             return False

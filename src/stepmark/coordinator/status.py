@@ -89,9 +89,11 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
 
 def _list_busy_processes(context: Context, leader: Leader) -> set[int]:
     """Return the processes that the job still depends on."""
-    record, nodes = leader.record, context.registry.storage
+    record, nodes = leader.record, context.registry.get_acceptors()
     needed = {node for stored in record.iterate_objects() for node in stored.holders}
-    remaining = [r for r in nodes.values() if r.info.process_id not in leader.draining]
+    needed.update(record.witnesses, record.next_witnesses)
+    storage = context.registry.storage.values()
+    remaining = [r for r in storage if r.info.process_id not in leader.draining]
     if len(remaining) > 2:  # Otherwise the node keeps its vote, as a voter that is down.
         needed.update(record.voters, record.next_voters)
     return {

@@ -17,6 +17,7 @@ from contextlib import suppress
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.config import NodeConfig, Role
@@ -52,9 +53,24 @@ def _import_node_class(role: Role) -> Callable[[NodeConfig, NodeInfo, asyncio.Ta
     return AgentNode
 
 
+async def _run_witness(config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
+    from stepmark.storage.node import StorageNode
+
+    try:
+        witness = StorageNode(config, info, tasks, is_witness=True)
+    except OSError as error:
+        logging.warning("running without %s: %s", info.name, error)
+    else:
+        await witness.send_heartbeats()
+
+
+def _create_process_id() -> int:
+    return 1 + secrets.randbits(62)
+
+
 async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
     info = NodeInfo(
-        1 + secrets.randbits(62),
+        _create_process_id(),
         config.launch_id,
         config.name,
         config.machine,
@@ -68,6 +84,11 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
         async with asyncio.TaskGroup() as tasks:
             node = _import_node_class(config.role)(config, info, tasks)
             tasks.create_task(node.run(socket.socket(fileno=config.listener_descriptor)))
+            for name, directory in config.witnesses:
+                witness = replace(
+                    info, process_id=_create_process_id(), name=name, data_dir=directory
+                )
+                tasks.create_task(_run_witness(config, witness, tasks))
             launcher.setblocking(False)
             with suppress(ConnectionResetError):  # The launcher left a SIGTERM report unread.
                 await asyncio.get_running_loop().sock_recv(launcher, 1)

@@ -19,6 +19,7 @@ from stepmark.reader.run_directory import (
     CREATED_NAME,
     TOKEN_NAME,
     list_storage_directories,
+    list_witness_directories,
     read_token,
     write_launch_info,
 )
@@ -67,6 +68,10 @@ class LaunchPlan:
         )
         self.nodes.append(config)
         return config.address
+
+    def add_witness(self, node_index: int, name: str, directory: str) -> None:
+        node, witness = self.nodes[node_index], (name, str(self.run_dir / directory))
+        self.nodes[node_index] = replace(node, witnesses=(*node.witnesses, witness))
 
     def complete(self, coordinators: tuple[Address, ...], token_file: Path) -> None:
         agent_count = min(self.job.workers, sum(node.role == "agent" for node in self.nodes))
@@ -119,6 +124,9 @@ def plan_local_cluster(
         return plan.add_node(role, name, name, (LOOPBACK, 0), LOOPBACK, None)
 
     coordinators = [add_node("coordinator", f"coordinator-{i}") for i in range(coordinator_count)]
+    # Every stored witness must run too, also in a launch with fewer coordinators.
+    for index in range(max(coordinator_count, len(list_witness_directories(run_dir)))):
+        plan.add_witness(index % coordinator_count, f"witness-{index}", f"witness-{index}")
     for name in sorted(storage_names):
         add_node("storage", name)
     for index in range(job.workers + spare_count if job.target else 0):
@@ -152,6 +160,8 @@ def plan_machine(
         add_node("storage", "storage", 1)
     for index in range(options.agent_count if job.target else 0):
         add_node("agent", f"agent-{index}", 2 + index)
+    if plan.nodes and not options.has_storage:  # On a storage node's disk it would prove nothing.
+        plan.add_witness(0, f"{plan.machine}/witness", "witness")
     plan.complete(options.join, options.token_file)
     return plan
 

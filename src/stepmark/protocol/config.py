@@ -87,6 +87,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     credentials: Credentials
     job: JobConfig
     copy_threads: int = 1
+    witnesses: tuple[tuple[str, str], ...] = ()
+    """The name and the data directory of each witness that this process also runs."""
 
 
 def split_target(target: str) -> tuple[str, str]:

@@ -18,6 +18,8 @@ class AcceptorState(Struct, frozen=True):
     promised_to: int = 0
     accepted: Version = NO_VERSION
     encoded_record: bytes = b""
+    shutdown_version: Version = NO_VERSION
+    """What a confirmed process had accepted when it ended. It acknowledged nothing later."""
 
 
 class Acceptor:
@@ -57,6 +59,12 @@ class Acceptor:
             accepted=write.version,
             encoded_record=write.encoded_record,
         )
+
+    def get_final_state(self) -> AcceptorState:
+        """Return what to persist once this process has sent its last message."""
+        if not self.confirmed:
+            return self.state
+        return replace(self.state, shutdown_version=self.state.accepted)
 
     def _promise(self, generation: int, coordinator_id: int) -> None:
         if coordinator_id != self.state.promised_to:

@@ -34,6 +34,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     leader_is_silent: bool
     disk_is_healthy: bool = True
     missing_keys: tuple[ObjectKey, ...] = ()
+    is_witness: bool = False
+    shutdown_version: Version = NO_VERSION
 
 
 class StorageDirective(Struct, frozen=True, tag=True):

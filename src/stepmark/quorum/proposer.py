@@ -21,7 +21,8 @@ from stepmark.quorum.messages import (
     WriteRecord,
     split_relay_targets,
 )
-from stepmark.quorum.record import NO_VERSION, Record, Version, has_quorum
+from stepmark.quorum.record import NO_VERSION, Record, Version, has_majority, has_quorum
+from stepmark.quorum.shutdown import find_shutdown_quorum
 from stepmark.transport.sockets import Address
 
 LiveNodes = Mapping[int, StorageReport]
@@ -66,6 +67,7 @@ class Proposer:
         self._encoded_record = b""
         self._confirming: set[int] = set()
         self._confirmable: set[int] = set()
+        self._shutdown_quorum: set[int] = set()
         self._writes_sent: dict[int, float] = {}
         self._directives_sent: dict[int, tuple[float, StorageDirective]] = {}
 
@@ -86,11 +88,22 @@ class Proposer:
             self._send(holders[self._probe % len(holders)].info.process_id, ReadRecord())
         return None
 
+    def observe_shutdown(self, nodes: LiveNodes) -> None:
+        """nodes are all live nodes. The write-back overwrites the evidence that it relies on."""
+        if self.known is None or self.phase is Phase.LEADING:
+            self._shutdown_quorum = set()
+        elif self.phase is not Phase.WRITING_BACK:
+            self._shutdown_quorum = find_shutdown_quorum(self.known, nodes)
+
     def has_quorum(self, record: Record, nodes: LiveNodes) -> bool:
-        votes = {node: r.confirmed or self.accept_bare_majority for node, r in nodes.items()}
         if record.version == NO_VERSION:  # Creation needs every founding node.
-            return votes.keys() >= set(record.voters)
-        return has_quorum(record, votes)
+            return nodes.keys() >= set(record.voters)
+        if self.accept_bare_majority:
+            return has_majority(record, nodes)
+        is_current = bool(self._shutdown_quorum) and self._shutdown_quorum.issubset(
+            report.info.process_id for report in nodes.values()
+        )
+        return has_quorum(record, {node: r.confirmed or is_current for node, r in nodes.items()})
 
     def start_generation(self, generation: int) -> None:
         """Abandon the current generation. The election resolves any write that is pending."""
@@ -250,16 +263,16 @@ class Proposer:
         write = WriteRecord(
             record.job_id, self._id, record.version, committed, self._encoded_record
         )
-        behind = [report.info for report in nodes.values() if report.accepted < record.version]
+        behind = [report for report in nodes.values() if report.accepted < record.version]
         if self._relay and not self._writes_sent:
             # Sending n parts to n nodes is quadratic, so the first transmission uses a tree.
-            behind.sort(key=lambda info: info.name)
-            addresses = tuple(info.address for info in behind)
+            targets = sorted((r.info for r in behind if not r.is_witness), key=lambda i: i.name)
+            addresses = tuple(info.address for info in targets)
             for group in split_relay_targets(addresses):
                 relayed = replace(write, relay_targets=addresses[group][1:])
-                self._send(behind[group][0].process_id, relayed)
-            self._writes_sent = {info.process_id: now for info in behind}
-        for info in behind:
+                self._send(targets[group][0].process_id, relayed)
+            self._writes_sent = {info.process_id: now for info in targets}
+        for info in (report.info for report in behind):
             if now - self._writes_sent.get(info.process_id, float("-inf")) >= self._retry_seconds:
                 self._writes_sent[info.process_id] = now
                 self._send(info.process_id, write)

@@ -7,11 +7,13 @@ Invariants:
   named again, so it may be deleted at any later time.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 from msgspec.structs import replace
+
+from stepmark.quorum.electorate import Electorate
 
 
 class Version(NamedTuple):
@@ -129,9 +131,17 @@ class Record(Struct, frozen=True):
     outcome: Outcome | None = None
     trial_step: int | None = None
     """The step from which the trial restore resumed, once there has been one."""
+    witnesses: tuple[int, ...] = ()
+    next_witnesses: tuple[int, ...] = ()
 
-    def get_voter_sets(self) -> list[tuple[int, ...]]:
-        return [self.voters, self.next_voters] if self.next_voters else [self.voters]
+    def list_electorates(self) -> list[Electorate]:
+        current = Electorate(self.voters, self.witnesses)
+        if not self.next_voters:
+            return [current]
+        return [current, Electorate(self.next_voters, self.next_witnesses)]
+
+    def get_members(self) -> set[int]:
+        return {*self.voters, *self.next_voters, *self.witnesses, *self.next_witnesses}
 
     def get_newest_checkpoint(self) -> Checkpoint | None:
         return self.checkpoints[-1] if self.checkpoints else None
@@ -189,14 +199,8 @@ def truncate_output(segments: tuple[OutputSegment, ...], size: int) -> tuple[Out
 
 
 def has_quorum(record: Record, confirmed_by_node: Mapping[int, bool]) -> bool:
-    """Whether the nodes in confirmed_by_node are a quorum of each voter set of record.
+    return all(electorate.has_quorum(confirmed_by_node) for electorate in record.list_electorates())
 
-    An unconfirmed node may run on an old disk image. A quorum that counts one is large enough
-    to share two nodes with every majority, so one old disk cannot hide a commit or a promise.
-    """
-    for voters in record.get_voter_sets():
-        votes = [confirmed_by_node[voter] for voter in voters if voter in confirmed_by_node]
-        majority = len(voters) // 2 + 1
-        if sum(votes) < majority and len(votes) < len(voters) - majority + 2:
-            return False
-    return True
+
+def has_majority(record: Record, nodes: Collection[int]) -> bool:
+    return all(electorate.has_majority(nodes) for electorate in record.list_electorates())

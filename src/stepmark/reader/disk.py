@@ -10,14 +10,14 @@ from stepmark.parts.fragment_source import OpenFragment
 from stepmark.parts.messages import Refusal, RefusedError
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import FragmentId, Record, has_quorum
-from stepmark.reader.run_directory import list_storage_directories
+from stepmark.reader.run_directory import list_storage_directories, list_witness_directories
 from stepmark.storage.control_files import read_committed_record, read_state
 from stepmark.storage.fragment_store import open_fragment
 
 
 def find_committed_record(run_dir: Path) -> Record | None:
     """Return the newest record that the files prove to be committed."""
-    directories = list_storage_directories(run_dir)
+    directories = _list_acceptor_directories(run_dir)
     states = [state for path in directories if (state := read_state(path)) and state.job_id]
     encoded = {state.accepted: state.encoded_record for state in states}
     proven = []
@@ -41,7 +41,7 @@ def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> Record |
     """During a write-back the nodes are split between two versions, and neither is proven."""
     deadline = time.monotonic() + timeout_seconds
     while (record := find_committed_record(run_dir)) and time.monotonic() < deadline:
-        states = filter(None, map(read_state, list_storage_directories(run_dir)))
+        states = filter(None, map(read_state, _list_acceptor_directories(run_dir)))
         if all(state.accepted.generation <= record.version.generation for state in states):
             break
         time.sleep(0.02)
@@ -50,12 +50,16 @@ def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> Record |
 
 def find_accepted_step(run_dir: Path) -> int:
     """Return the newest checkpoint's step in the highest record, committed or not."""
-    states = filter(None, map(read_state, list_storage_directories(run_dir)))
+    states = filter(None, map(read_state, _list_acceptor_directories(run_dir)))
     highest = max(states, key=lambda state: state.accepted, default=None)
     if highest is None or not highest.encoded_record:
         return 0
     checkpoint = decode_envelope(highest.encoded_record, Record).get_newest_checkpoint()
     return checkpoint.step if checkpoint else 0
+
+
+def _list_acceptor_directories(run_dir: Path) -> list[Path]:
+    return list_storage_directories(run_dir) + list_witness_directories(run_dir)
 
 
 class DiskFragmentSource:

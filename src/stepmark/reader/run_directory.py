@@ -102,6 +102,14 @@ def count_nodes_per_disk(run_dir: Path) -> int | None:
 
 
 def list_storage_directories(run_dir: Path) -> list[Path]:
+    return _list_node_directories(run_dir, "storage-")
+
+
+def list_witness_directories(run_dir: Path) -> list[Path]:
+    return _list_node_directories(run_dir, "witness-")
+
+
+def _list_node_directories(run_dir: Path, prefix: str) -> list[Path]:
     """A user's copy, such as storage-0.backup, is not a node."""
-    paths = (p for p in run_dir.glob("storage-*/") if p.name.removeprefix("storage-").isdecimal())
+    paths = (p for p in run_dir.glob(f"{prefix}*/") if p.name.removeprefix(prefix).isdecimal())
     return sorted(paths, key=lambda path: get_natural_order(path.name))

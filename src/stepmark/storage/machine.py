@@ -64,11 +64,13 @@ class StorageMachine:
         state: AcceptorState,
         fragments: Iterable[FragmentId],
         failure_timeout: float,
+        is_witness: bool = False,
     ) -> None:
         self.acceptor = Acceptor(state, info.process_id)
         self.inventory = set(fragments)
         self.read_count = 0
         self._info = info
+        self._is_witness = is_witness
         self._failure_timeout = failure_timeout
         self._is_verified: dict[ConfirmFragments, bool] = {}
         """Whether the check has ended, for each request whose attempt is unresolved."""
@@ -225,5 +227,7 @@ class StorageMachine:
                 leader_is_silent=now - self._leader_time > self._failure_timeout,
                 disk_is_healthy=self._disk_is_healthy,
                 missing_keys=tuple(sorted(f.key for f in self._expected - self.inventory)),
+                is_witness=self._is_witness,
+                shutdown_version=durable.shutdown_version,
             )
         )

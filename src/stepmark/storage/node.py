@@ -1,4 +1,4 @@
-"""The I/O layer of a storage node."""
+"""The I/O layer of a storage node, and of a witness, which gets no fragments."""
 
 import asyncio
 import logging
@@ -48,18 +48,22 @@ logger = logging.getLogger(__name__)
 
 
 class StorageNode:
-    def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup, is_witness: bool = False
+    ) -> None:
         self._config = config
         self._tasks = tasks
         self._warnings = WarningLog(logger)
-        self._data_dir = Path(config.data_dir)
+        self._data_dir = Path(info.data_dir)
         create_directory(self._data_dir)
         lock_directory(self._data_dir, wait=True)
         self._staging_dir = control_files.fence_earlier_writers(self._data_dir)
         self._store = FragmentStore(self._data_dir)
         state = control_files.load_or_create_state(self._data_dir)
         timeout = config.job.failure_timeout
-        self._machine = StorageMachine(info, state, self._store.list_fragments(), timeout)
+        self._machine = StorageMachine(
+            info, state, self._store.list_fragments(), timeout, is_witness
+        )
         self._lock = threading.Lock()
         self._leader_channel: Channel | None = None
         self._state_writer = ThreadPoolExecutor(1)
@@ -86,12 +90,19 @@ class StorageNode:
 
     async def run(self, listener: socket.socket) -> None:
         self._server.start(listener)
+        await self.send_heartbeats()
+
+    async def send_heartbeats(self) -> None:
         while True:
             self._exit_if_wiped()
             self._dispatch(self._machine.tick)
             await asyncio.sleep(self._config.job.retry_seconds)
 
     def close(self) -> None:
+        """Call it after the node's tasks have ended."""
+        self._state_writer.shutdown()
+        if (state := self._machine.acceptor.get_final_state()) != self._machine.acceptor.durable:
+            self._write_state(state)
         self._collector.shutdown()
 
     def _exit_if_wiped(self) -> None:

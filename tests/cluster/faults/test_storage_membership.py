@@ -121,10 +121,10 @@ def test_old_disk_image_catches_up(scenario, tmp_path):
     scenario.stop_and_check(redundancy=1)
 
 
-def test_two_of_five_disks_lost_between_runs_need_accept_bare_majority(scenario):
+def test_two_of_five_disks_and_the_witness_lost_need_accept_bare_majority(scenario):
     scenario.launch_and_commit(failure_timeout=SHORT_TIMEOUT_SECONDS)
     step = scenario.stop_and_check()
-    for name in NAMES[:2]:
+    for name in (*NAMES[:2], "witness-0"):
         scenario.wipe_storage(name)
     assert "--accept-bare-majority" in scenario.launch().wait(1).read_log()
     scenario.launch_and_commit(accept_bare_majority=True)

@@ -1,11 +1,12 @@
 """The intersection properties that elections and commits rely on."""
 
-from itertools import combinations
+from itertools import combinations, product
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.record import Record, Version, has_quorum
 
 NODE_IDS = st.integers(1, 9)
@@ -56,3 +57,20 @@ def test_quorum_size_after_a_restart_of_every_node(voter_count, required_count):
     record = create_record(tuple(range(voter_count)))
     assert has_quorum(record, dict.fromkeys(range(required_count), False))
     assert not has_quorum(record, dict.fromkeys(range(required_count - 1), False))
+
+
+@pytest.mark.parametrize("voter_count", [3, 4, 5])
+@pytest.mark.parametrize("witness_count", [1, 2, 3])
+def test_quorums_with_witnesses_share_a_current_disk(voter_count, witness_count):
+    nodes = tuple(range(voter_count + witness_count))
+    electorate = Electorate(nodes[:voter_count], nodes[voter_count:])
+    all_votes = (
+        {node: vote for node, vote in enumerate(votes) if vote is not None}
+        for votes in product([None, False, True], repeat=len(nodes))
+    )
+    quorums = list(filter(electorate.has_quorum, all_votes))
+    for earlier in set(map(frozenset, quorums)):
+        assert 2 * len(earlier.intersection(electorate.voters)) > voter_count
+        for later in quorums:
+            shared = earlier.intersection(later)
+            assert len(shared) >= 2 or any(later[node] for node in shared)

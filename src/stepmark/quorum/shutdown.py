@@ -1,0 +1,29 @@
+"""Evidence from an orderly shutdown that no commit has followed it."""
+
+from collections.abc import Mapping
+
+from stepmark.quorum.messages import StorageReport
+from stepmark.quorum.record import Record
+
+
+def find_wiped_members(record: Record, nodes: Mapping[int, StorageReport]) -> set[int]:
+    """Return the members whose name belongs to a node with a new identity."""
+    names = record.node_names
+    # A known identity under another name is a disk that has moved to that machine.
+    taken = {r.info.name for node, r in nodes.items() if names.get(node) in (None, r.info.name)}
+    return {node for node in record.get_members() - nodes.keys() if names[node] in taken}
+
+
+def find_shutdown_quorum(record: Record, nodes: Mapping[int, StorageReport]) -> set[int]:
+    """Return the processes that count as confirmed if all of them take part, or none.
+
+    A restarted node is confirmed only by a commit. So if a majority shut down with record, the next
+    commit reached two of their disks, and one old image cannot hide it. No voter may be left out,
+    unless it was wiped: it could later be part of another such majority.
+    """
+    voters = {*record.voters, *record.next_voters} - find_wiped_members(record, nodes)
+    reports = [nodes[voter] for voter in voters if voter in nodes]
+    is_unanimous = len(reports) == len(voters) and all(
+        report.shutdown_version == report.accepted == record.version for report in reports
+    )
+    return {report.info.process_id for report in reports} if is_unanimous else set()

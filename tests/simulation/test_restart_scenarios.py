@@ -1,0 +1,136 @@
+"""Restarts of every node with a minority of the disks lost. The cluster checks every promise."""
+
+import pytest
+
+from stepmark.protocol.control import Command
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    assert_no_commit,
+    drop_writes_to,
+    heal_network,
+    start_cluster,
+)
+
+each_size = pytest.mark.parametrize("node_count", [3, 5])
+
+
+def stop_job(cluster):
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.shut_down()
+
+
+def wipe_minority(cluster):
+    hosts = cluster.list_hosts("storage")
+    cluster.cut_power(*cluster.hosts)
+    for host in hosts[: len(hosts) // 2]:
+        cluster.replace_disk(host)
+
+
+def erase_commits_from_every_voter(cluster, lagging_witnesses=()):
+    """Let only a bare majority accept records. Then wipe all of it but one old image."""
+    hosts = cluster.list_hosts("storage")
+    victim, *lagging = hosts[len(hosts) // 2 :]
+    image = victim.disk.create_image()
+    drop_writes_to(cluster, [*lagging, *lagging_witnesses])
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    wipe_minority(cluster)
+    image.fragments |= victim.disk.fragments  # Only the record is to be lost.
+    cluster.replace_disk(victim, image)
+    heal_network(cluster)
+
+
+def assert_operator_is_needed(cluster):
+    assert_no_commit(cluster)
+    assert all("--accept-bare-majority" in status.message for status in cluster.list_statuses())
+
+
+@each_size
+def test_witnesses_allow_a_restart_without_a_minority(node_count):
+    cluster = start_cluster(storage_nodes=node_count)
+    wipe_minority(cluster)
+    cluster.relaunch()
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == 4
+
+
+@each_size
+def test_orderly_shutdown_allows_a_restart_without_a_minority(node_count):
+    cluster = start_cluster(storage_nodes=node_count, colocated=True)
+    stop_job(cluster)
+    step = cluster.get_committed_step()
+    wipe_minority(cluster)
+    cluster.relaunch()
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == step
+
+
+@each_size
+def test_commit_that_only_one_witness_holds_is_waited_for(node_count):
+    cluster = start_cluster(storage_nodes=node_count)
+    named = cluster.checker.newest.witnesses
+    late = next(h for h in cluster.list_hosts("agent") if h.disk.state.node_id in named)
+    erase_commits_from_every_voter(cluster, set(cluster.list_hosts("witness")) - {late})
+    assert (step := cluster.get_committed_step()) > 4
+    cluster.start(*(host for host in cluster.hosts if host is not late))
+    assert_no_commit(cluster)
+    assert all(f"{late.name}-witness" in status.message for status in cluster.list_statuses())
+    cluster.start(late)
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == step
+
+
+def test_bare_majority_reports_no_commit_that_every_witness_lacks():
+    cluster = start_cluster()
+    erase_commits_from_every_voter(cluster, cluster.list_hosts("witness"))
+    cluster.relaunch()
+    cluster.run_to_end()
+    assert cluster.list_events("running")[-1]["step"] == 4
+
+
+def test_wiped_witness_is_no_evidence():
+    cluster = start_cluster()
+    erase_commits_from_every_voter(cluster)
+    for host in cluster.list_hosts("witness"):
+        cluster.replace_disk(host)
+    cluster.relaunch()
+    assert_operator_is_needed(cluster)
+
+
+@each_size
+def test_crash_without_a_witness_needs_an_operator_also_after_a_later_shutdown(node_count):
+    cluster = start_cluster(storage_nodes=node_count, colocated=True)
+    cluster.run_for(0.1)  # Every voter holds the same record, as after a plain crash.
+    erase_commits_from_every_voter(cluster)
+    for _ in range(2):
+        cluster.relaunch()
+        assert_operator_is_needed(cluster)
+        cluster.shut_down()
+
+
+def test_image_of_a_shutdown_cannot_hide_a_later_run():
+    cluster = start_cluster(has_witnesses=False, options={"data_fragments": 1}, step_count=90)
+    a, b, c = cluster.list_hosts("storage")
+    stop_job(cluster)
+    image = b.disk.create_image()
+    cluster.launch_id += 1
+    cluster.start(*(host for host in cluster.hosts if host is not c))
+    cluster.run_for(LONG_WAIT_SECONDS)  # C is not known to be wiped, so A and B must wait.
+    cluster.cut_power(*cluster.hosts)
+    cluster.replace_disk(a)
+    cluster.replace_disk(b, image)
+    cluster.relaunch()
+    cluster.run_to_end()
+
+
+def test_job_replaces_witnesses_that_are_all_lost():
+    cluster = start_cluster()
+    lost = set(cluster.checker.newest.witnesses)
+    for host in cluster.list_hosts("witness"):
+        cluster.replace_disk(host)
+        cluster.start(host)
+    cluster.run_to_end()
+    assert len(set(cluster.checker.newest.witnesses) - lost) == len(lost) == 3
+    assert cluster.checker.start_steps == {1: 0}
