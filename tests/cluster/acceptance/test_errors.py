@@ -126,7 +126,7 @@ def test_misuse_stops_the_job_with_nothing_committed(job, function, workers, exp
     assert expected in status.message.rpartition("Error: ")[2]
 
 
-def test_replay_check_in_process_blocks_until_overridden(job):
+def test_replay_check_blocks_until_overridden(job):
     options = {"target": "jobs.py:forget_state", "workers": 2, "checkpoint_steps": 4}
     job.run_until("step-6", 4, **options)
     job.cluster.kill_node(rank=0)
@@ -143,4 +143,4 @@ def test_replay_check_after_a_cold_restart(job):
     job.run_until("step-6", 4, upload_mb_per_second=1, **options)
     job.kill_all()
     log = job.run(exit_code=1, **options)
-    assert "step 4 ran again, and on rank 1 its input to a collective differs" in log
+    assert "step 4 ran again, and on rank 1 there is a difference in its input to a coll" in log
