@@ -101,11 +101,11 @@ def test_shard_changed_during_the_run_stops_the_job(cluster, tmp_path):
     path.write_bytes(content)
     run = GatedRun(cluster, f"{JOBS}:read_jsonl_in_order", path, gates={3: 1}, workers=2).start()
     run.wait_for_gate(3)
-    offset = content.index(b"9999")  # Rank 0's last record. Rank 0 keeps its process.
+    offset = content.index(b"9999")  # Rank 0's last record.
     with path.open("r+b") as shard:
         shard.seek(offset)
         shard.write(b"1234")
-    cluster.kill_node(rank=1)
+    (run.directory / "open").touch()
     log = cluster.wait(exit_code=1).read_log()
     match = re.search(rf"DataError: .*{path}.*bytes (\d+)\D+(\d+)", log)
     assert match, log

@@ -198,7 +198,7 @@ def test_broken_link_between_two_workers_is_avoided():
     assert [event["cause"] for event in cluster.list_events("failure")] == ["link"]
 
 
-def test_worker_that_does_not_unwind_is_killed():
+def test_hung_worker_is_killed_when_its_generation_ends():
     cluster = start_cluster()
     worker = find_agent(cluster, 0).worker
     worker.hangs_in_next_step = True

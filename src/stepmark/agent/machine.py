@@ -29,6 +29,8 @@ from stepmark.quorum.messages import NodeInfo
 
 EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 """Another process sends these, so they say nothing about the job's code."""
+KILLED_IMPORT_LIMIT = 5
+"""This many kills in a row have a cause in the job, such as the memory that its import needs."""
 
 
 class AgentMachine:
@@ -47,7 +49,7 @@ class AgentMachine:
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
         self._reference = b""
-        self._first_generation = 0
+        self._first_generation = self._killed_import_count = 0
         self._cost_seconds = 0.0
         self._failure: Failure | None = None
         self._notice = ""
@@ -107,10 +109,12 @@ class AgentMachine:
         """successor is what the next process has sent already, as a standby."""
         worker, generation = self._worker, self.directive.generation
         message = f"worker process {describe_exit(exit_code)}"
+        self._killed_import_count = 0 if worker.ready else self._killed_import_count + 1
+        is_external = -exit_code in EXTERNAL_SIGNALS
         if worker.assigned_generation == generation > 0 and not worker.killed:
             failure = Failure(generation, "exit", step, message)
             self._failure = self._failure or failure
-        elif not worker.ready and -exit_code not in EXTERNAL_SIGNALS:
+        elif self._killed_import_count >= (KILLED_IMPORT_LIMIT if is_external else 1):
             self._load_error = self._load_error or f"{message} while importing the job"
         self._worker = WorkerState(start_generation=self.directive.read_generation)
         self._progress, self.standby_is_ready = Progress(), False

@@ -52,7 +52,7 @@ class WorkerSupervisor:
             self._page.set_activity(0, "idle")
             await self._kill_orphans()
             is_crash_loop = time.monotonic() - start_time < 1.0 and exit_code != -signal.SIGKILL
-            delay = min(2 * delay + 0.02, 2.0) if is_crash_loop else 0.0
+            delay = min(2 * delay + 0.02, 0.5) if is_crash_loop else 0.0
             self.worker = self._promote_standby() or self._start_process(delay)
             handle_exit(exit_code, progress)
 

@@ -17,6 +17,7 @@ from stepmark.quorum.record import Record
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
 LARGE_JOB_RANKS = 64
+RESTART_FACTOR = 8
 
 
 class _Candidates(NamedTuple):
@@ -175,7 +176,8 @@ class Group:
             self._observe_progress(now)
         if self._is_ending():
             return None
-        return self.detector.check(now, self.reports, now - self.checkpoints.boundary_time)
+        verdict = self.detector.check(now, self.reports, now - self.checkpoints.boundary_time)
+        return verdict and self._limit_restarts(verdict)
 
     def advance_checkpoints(
         self, now: float, record: Record, can_store: bool, due: bool, hold: bool
@@ -211,6 +213,16 @@ class Group:
             hold=hold or is_trial,
             may_commit=not is_trial,
         )
+
+    def _limit_restarts(self, verdict: Verdict) -> Verdict:
+        """A crash that depends on the clock strikes at another step each time."""
+        committed, counts = self.checkpoints.committed, self._history.counts
+        key = ("restart", committed.step if committed else self._start_step)
+        counts[key] += verdict.cause in ("exit", "exception")
+        if verdict.stops_job or counts[key] < RESTART_FACTOR * self._context.config.restart_limit:
+            return verdict
+        message = f"{counts[key]} failures without a new checkpoint; the last on {verdict.message}"
+        return Verdict(verdict.cause, verdict.ranks, message, stops_job=True)
 
     def _is_ending(self) -> bool:
         """Whether only a step that is discarded runs. If it fails, the manifest is unverified."""

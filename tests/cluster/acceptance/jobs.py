@@ -8,7 +8,6 @@ import json
 import os
 import random
 import time
-import weakref
 from pathlib import Path
 
 import numpy as np
@@ -20,8 +19,6 @@ from stepmark.worker.worker import get_session
 CONTROL = Path(os.environ["CONTROL_DIRECTORY"])
 SETTINGS = json.loads((CONTROL / "settings.json").read_text())
 MODEL = {"weights": np.zeros(64, np.float32)}
-unregistered_count = 0
-earlier_tables = []
 
 
 def append_line(name, *fields):
@@ -124,21 +121,19 @@ def create_counting_loader(worker, step_count):
 
 
 def forget_state(worker):
-    """The output depends on a variable that is not in `state`."""
-    global unregistered_count
+    """A collective's input depends on a library's object, which no snapshot holds."""
+    hasher = xxhash.xxh3_64()
     state = {"large": np.random.default_rng(0).integers(0, 256, 1 << 20, np.uint8)}
     for batch in worker.steps(state, create_counting_loader(worker, 8)):
         pass_gate(worker, f"step-{batch.step}")
-        unregistered_count += worker.rank
-        worker.all_reduce(unregistered_count)
+        hasher.update(bytes(worker.rank))
+        worker.all_gather(hasher.hexdigest())
         worker.emit(b"%d\n" % batch.step)
 
 
 def update_sparsely(worker):
     """Each step changes one byte of 8 MB, and emits 300 kB on rank 0 and nothing on rank 1."""
-    append_line("earlier-tables", [table() is None for table in earlier_tables])
     state = {"table": np.random.default_rng(worker.rank).integers(0, 256, 8 << 20, np.uint8)}
-    earlier_tables.append(weakref.ref(state["table"]))
     for batch in worker.steps(state, create_counting_loader(worker, 12)):
         if worker.rank == 0:  # Rank 1 waits in the exchange.
             pass_gate(worker, f"step-{batch.step}")

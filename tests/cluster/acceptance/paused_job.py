@@ -3,7 +3,6 @@
 import msgspec
 from jobs import CONTROL, append_line, create_counting_loader, pass_gate
 
-import stepmark
 from stepmark.parts.messages import (
     Accepted,
     FragmentHeader,
@@ -11,10 +10,12 @@ from stepmark.parts.messages import (
     Refusal,
     WriteFragment,
 )
+from stepmark.protocol.agent import Failure
 from stepmark.quorum.record import FragmentId, ObjectKey
 from stepmark.reader.job import Job
 from stepmark.reader.run_directory import read_launch_info
 from stepmark.transport.sockets import connect, receive_message, send_message
+from stepmark.worker.worker import get_session
 
 RUN_DIRECTORY = CONTROL.with_suffix("")
 
@@ -25,12 +26,12 @@ def train(worker):
     for batch in batches:
         pass_gate(worker, f"step-{batch.step}")
         if (CONTROL / f"stale-{worker.rank}-{worker.generation}").exists():
-            attempt_stale_operations(worker, batches)
+            attempt_stale_operations(worker)
         state["total"] += worker.all_reduce(batch.step)
         worker.emit(b"%d\n" % state["total"])
 
 
-def attempt_stale_operations(worker, batches):
+def attempt_stale_operations(worker):
     job = Job.open_directory(RUN_DIRECTORY)
     record = job.get_view().record
     credentials = read_launch_info(RUN_DIRECTORY).load_credentials()
@@ -49,14 +50,14 @@ def attempt_stale_operations(worker, batches):
             append_line("attempts", worker.rank, name, reason)
     worker.emit(b"stale\n")  # The agent is still paused, so only the commit can reject this.
     append_line("attempts", worker.rank, "early emit", "buffered")
-    for name, call in (
-        ("exchange", lambda: worker.all_reduce(1000)),
-        ("emit", lambda: worker.emit(b"stale\n")),
-        ("next batch", lambda: next(batches)),
-    ):
-        try:
-            call()
-            append_line("attempts", worker.rank, name, "accepted")
-        except stepmark.Rollback:
-            append_line("attempts", worker.rank, name, "rollback")
-    raise stepmark.Rollback
+    link = get_session(worker).link
+    send = link.send
+
+    def record_failure(message):
+        if isinstance(message, Failure):
+            append_line("attempts", worker.rank, message.cause, "failed")
+        send(message)
+
+    link.send = record_failure
+    worker.all_reduce(1000)  # It blocks until the agent wakes and kills the process.
+    append_line("attempts", worker.rank, "exchange", "accepted")

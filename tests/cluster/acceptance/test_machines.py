@@ -76,7 +76,7 @@ def test_empty_storage_needs_create(machines):
     assert machines.read_logs().count("needs --create") >= 3
 
 
-def test_drain_preemption_and_resume_on_fewer_machines_repeat_no_step(machines):
+def test_drain_preemption_and_resume_on_fewer_machines_repeat_one_step_each(machines):
     def wait_for_step():
         count = len(machines.list_executed_steps())
         wait_until(lambda: len(machines.list_executed_steps()) > count, machines.read_logs)
@@ -102,6 +102,8 @@ def test_drain_preemption_and_resume_on_fewer_machines_repeat_no_step(machines):
     machines.wait_for_status(lambda status: status["state"] == "finished")
     check_exactly_once(machines.call("output").stdout, epochs=epochs)
     for rank in range(3):
-        assert machines.list_executed_steps(rank) == list(range(10 * epochs))
+        steps = machines.list_executed_steps(rank)
+        assert steps == sorted(steps) and set(steps) == set(range(10 * epochs))
+        assert len(steps) == 10 * epochs + 2  # The reference steps of the drain and of the stop.
     machines.terminate()
     machines.wait(0)

@@ -4,8 +4,10 @@ import itertools
 import os
 import signal
 
+import psutil
+
 from stepmark.storage.control_files import read_state
-from tests.cluster.acceptance.support import STEP_COUNT, check_exactly_once
+from tests.cluster.acceptance.support import STEP_COUNT, check_exactly_once, wait_for_exits
 from tests.cluster.harness import wait_until
 
 
@@ -37,13 +39,13 @@ def test_checkpoint_with_one_part_missing_is_not_committed(job, expected_output)
 
 def test_prefetched_batches_are_not_skipped(job, expected_output):
     job.configure(wait_for_prefetch_at=5)
-    job.run_until("step-6", 6, checkpoint_steps=6)
+    job.run_until("step-7", 6, checkpoint_steps=6)
     assert sorted(job.read_lines("prefetched")) == [[0, 8], [1, 8], [2, 8]]
     job.cluster.kill_node(rank=1)
     job.wait_at_gate(6, generation=2)
     job.hold_at(None)
     output = job.cluster.wait().read_output()
-    assert job.list_executed_steps(1) == [*range(7), *range(6, STEP_COUNT)]
+    assert job.list_executed_steps(1) == [*range(8), *range(6, STEP_COUNT)]
     check_exactly_once(output)
     assert output == expected_output
 
@@ -67,7 +69,7 @@ def test_paused_worker_is_rejected_everywhere(job):
     def wake_worker(rank, worker_pid):
         wait_until(lambda: all(s.promised_generation >= generation for s in read_votes(job)))
         os.kill(worker_pid, signal.SIGCONT)
-        wait_until(lambda: ("early emit", "buffered") in list_attempts(rank), job.cluster.read_log)
+        wait_until(lambda: ("exchange", "failed") in list_attempts(rank), job.cluster.read_log)
 
     options = {"target": "paused_job.py:train", "checkpoint_steps": 4, "failure_timeout": 2}
     pids = job.run_until("step-5", 4, spares=1, **options)
@@ -78,25 +80,23 @@ def test_paused_worker_is_rejected_everywhere(job):
     new_pids = job.wait_at_gate(8)
     wake_worker(1, pids[1])
 
-    # With the spare used up, the job keeps this rank's worker, which so sees each rejection.
+    # With the spare used up, the job waits for this rank's agent.
     waiting_agent, generation = pause_rank(2, new_pids[2])
     status = job.cluster.wait_for_status(lambda status: status.state == "waiting")
     assert "no spare" in status.message
     job.hold_at("step-11")
     wake_worker(2, new_pids[2])
+    stale_workers = [psutil.Process(pid) for pid in (pids[1], new_pids[2])]
     os.kill(waiting_agent, signal.SIGCONT)
-    wait_until(lambda: len(list_attempts(2)) == 10, job.cluster.read_log)
     os.kill(replaced_agent, signal.SIGCONT)
     job.cluster.wait_for_status(lambda s: any(n.pid == replaced_agent for n in s.nodes))
+    wait_for_exits(stale_workers)
     job.hold_at(None)
 
     expected = b"".join(b"%d\n" % total for total in itertools.accumulate(range(0, 36, 3)))
     assert job.cluster.wait().read_output() == 3 * expected
     rejected = [*3 * [("write", "fenced"), ("read", "fenced")], ("early emit", "buffered")]
-    unwound = [("exchange", "rollback"), ("emit", "rollback"), ("next batch", "rollback")]
-    assert list_attempts(2) == rejected + unwound
-    attempts = list_attempts(1)  # Its agent kills it on learning of the replacement.
-    assert attempts == (rejected + unwound)[: max(len(attempts), len(rejected))]
+    assert list_attempts(1) == list_attempts(2) == [*rejected, ("exchange", "failed")]
 
 
 def read_votes(job):

@@ -19,18 +19,20 @@ def start_slow_job(job, **options):
     return cluster
 
 
-def finish_with_no_repeated_step(job):
+def finish_with_one_repeated_step_per_stop(job):
     """Resume with just enough epochs, which are not part of the fingerprint."""
     epochs = len(job.list_executed_steps()) // 10 + 2
     job.configure(epochs=epochs)
     job.clear_flag("slow")
     job.run()
+    held_steps = [event["step"] for event in job.cluster.read_events("commit") if event["held"]]
+    assert len(held_steps) == 4  # Three stops or moves, and the job's end.
     for rank in range(3):
-        assert job.list_executed_steps(rank) == list(range(10 * epochs))
+        assert job.list_executed_steps(rank) == sorted([*range(10 * epochs), *held_steps[:3]])
     check_exactly_once(job.cluster.read_output(), epochs=epochs)
 
 
-def test_stop_and_sigterm_repeat_no_step(job):
+def test_stop_and_sigterm_repeat_only_the_reference_step(job):
     def stop_by_command():
         assert job.call("stop").stdout.startswith(b"stopped: ")
 
@@ -43,12 +45,13 @@ def test_stop_and_sigterm_repeat_no_step(job):
         stop()
         status = cluster.wait(75).get_status()
         assert "Traceback" not in cluster.read_log()
-        assert (status.state, status.committed_step) == ("stopped", len(job.list_executed_steps()))
+        assert (status.state, status.committed_step) == ("stopped", job.list_executed_steps()[-1])
+        assert cluster.read_output(0).count(b"\n") == status.committed_step
     assert b"not running" in job.call("checkpoint", check=False).stderr
-    finish_with_no_repeated_step(job)
+    finish_with_one_repeated_step_per_stop(job)
 
 
-def test_checkpoint_and_drain_repeat_no_step(job):
+def test_checkpoint_and_drain_repeat_only_the_reference_step(job):
     cluster = start_slow_job(job, spares=1, coordinators=2, storage_nodes=4)
     executed_count = len(job.list_executed_steps())
     step = int(job.call("checkpoint").stdout.split()[-1])
@@ -68,7 +71,7 @@ def test_checkpoint_and_drain_repeat_no_step(job):
     assert b"must name one live machine" in job.call("drain", "absent", check=False).stderr
     job.call("stop")
     cluster.wait(75)
-    finish_with_no_repeated_step(job)
+    finish_with_one_repeated_step_per_stop(job)
 
 
 def test_retention_pin_and_rollback(job, expected_output):

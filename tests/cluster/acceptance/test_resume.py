@@ -37,7 +37,6 @@ def test_kills_before_the_first_commit_in_a_restore_and_after_the_last_step(job,
     pids = job.run_until("step-4", checkpoint_steps=20, failure_timeout=2)
     generation = job.cluster.get_status().generation
     os.kill(pids[0], signal.SIGKILL)
-    # The module-level model of the survivors is already trained, so their processes restart.
     assert set(job.wait_at_gate(generation=generation + 1).values()).isdisjoint(pids.values())
 
     job.hold_at("step-21")
@@ -46,9 +45,9 @@ def test_kills_before_the_first_commit_in_a_restore_and_after_the_last_step(job,
     (job.directory / "arrivals").unlink()
     job.cluster.kill_node(rank=1)
     restoring_pids = job.wait_at_gate(20)
-    assert [restoring_pids[rank] == pids[rank] for rank in range(3)] == [True, False, True]
+    assert set(restoring_pids.values()).isdisjoint(pids.values())
     generation = job.cluster.get_status().generation
-    job.cluster.kill_node(rank=2)  # The others cannot unwind there, so their agents replace them.
+    job.cluster.kill_node(rank=2)
     job.wait_at_gate(20, generation=generation + 1)
     assert {gate for gate, *_ in job.read_lines("arrivals")} == {"restore"}
     job.kill_all()
@@ -129,8 +128,6 @@ def test_deltas_and_large_output_survive_a_restore(job):
     job.wait_at_gate(6, count=1, generation=2)
     job.hold_at(None)
     job.cluster.wait()
-    # The survivor has freed its unwound state before it allocates the new one.
-    assert [freed for (freed,) in job.read_lines("earlier-tables") if freed] == [[True]]
     for rank in range(2):
         expected = np.random.default_rng(rank).integers(0, 256, 8 << 20, np.uint8)
         expected[np.arange(12) * 100_000] = np.arange(12)

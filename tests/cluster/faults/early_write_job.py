@@ -39,23 +39,24 @@ def train(worker):
     directory, state = Path(worker.args[0]), {"weights": create_weights()}
     dataset = stepmark.GeneratedDataset(lambda ids: ids, shard_sizes=[STEP_COUNT])
     batches = worker.steps(state, stepmark.Loader(dataset, 1, seed=0))
-    snapshots = worker._loop.snapshots
+    copier = worker._loop._snapshots._copier
     # Only a copy into mapped pages is deferred, and the worker maps them in a background thread.
-    buffers = worker._session.resources.buffers
+    buffers = worker._session.buffers
     while any(buffer.prefaulted_size <= state["weights"].nbytes for buffer in buffers):
         time.sleep(0.01)
     for batch in batches:
-        is_early = batch.step >= EARLY_WRITE_STEP and snapshots.copier._copy_task
+        is_early = batch.step >= EARLY_WRITE_STEP and copier._copy_task
         if is_early and not (directory / "written").exists():
             (directory / "written").touch()
             worker.emit(apply_step(state["weights"], batch.step))
             may_read.set()
             continue
         may_read.set()
-        snapshots.copier._executor.submit(int).result()
+        copier._executor.submit(int).result()
         may_read.clear()
         session = worker._session
-        session.wait_until(lambda d, schedule=session.schedule: schedule.is_unused(d.permit))
+        if batch.step % 2:  # The last checkpoint commits only after its reference step.
+            session.wait_until(session.machine.has_unused_permit)
         if batch.step == CRASH_STEP and not (directory / "crashed").exists():
             (directory / "crashed").touch()
             os.kill(os.getpid(), signal.SIGKILL)

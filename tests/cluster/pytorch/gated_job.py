@@ -41,8 +41,8 @@ def iterate_with_gates(worker, batches):
         marker = DIRECTORY / f"gate-{batch.step - GATE_DELAY}"
         if GATES.get(batch.step - GATE_DELAY) == worker.rank and not marker.exists():
             marker.touch()
-            while True:
-                time.sleep(1)
+            while not (DIRECTORY / "open").exists():
+                time.sleep(0.1)
         yield batch
 
 

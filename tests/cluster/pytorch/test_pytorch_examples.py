@@ -36,11 +36,9 @@ def run_with_faults(cluster, job):
     assert list_listening_hosts(run.read_pids(0)[-1]) == ["127.0.0.1"]
     cluster.kill_node(rank=0)
     run.wait_for_gate(25)
-    pids_before_stop = [run.read_pids(rank)[-1] for rank in (0, 1)]
-    assert len(set(run.read_pids(2))) == 1
     signal_node(cluster.find_node(rank=2), signal.SIGSTOP)
     run.wait_for_gate(33)
-    assert [run.read_pids(rank)[-1] for rank in (0, 1)] == pids_before_stop
+    assert [len(set(run.read_pids(rank))) for rank in range(3)] == [4, 4, 4]
     assert [ranks for _, ranks in run.read_failures()] == [[1], [0], [2]]
     # The nodes die one by one, so a running coordinator could log that as one more failure.
     signal_node(cluster.find_node(leader=True), signal.SIGSTOP)

@@ -1,4 +1,4 @@
-"""A job whose first rollback leaves a module-level lock held on rank 0."""
+"""A job whose first generation leaves a module-level lock held on rank 0."""
 
 import threading
 import time

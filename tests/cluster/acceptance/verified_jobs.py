@@ -1,0 +1,63 @@
+"""Jobs that a resume must verify. The first argument selects what depends on the process."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import numpy as np
+from jobs import CONTROL, append_line, pass_gate
+
+import stepmark
+
+
+def depend_on_process(worker):
+    [defect] = worker.args
+    state = {"model": {"weights": np.zeros(4), "bias": 0}, "count": 0}
+    offset = os.getpid() * (defect == "batch")
+    dataset = stepmark.GeneratedDataset(lambda ids: ids + offset, record_count=24)
+    keys = ["model/bias"] if defect == "excluded" else []
+    for batch in worker.steps(state, stepmark.Loader(dataset, 1), unverified_keys=keys):
+        pass_gate(worker, f"step-{batch.step}")
+        state["count"] += 1
+        if defect in ("state", "excluded") and worker.rank == 1:
+            state["model"]["bias"] = os.getpid()
+        if defect == "late" and batch.step == 6:
+            worker.all_reduce(os.getpid() * worker.rank)
+        with worker.unverified():
+            worker.all_reduce(time.time())
+        worker.emit(b"%d\n" % (os.getpid() if defect == "output" else batch.step))
+
+
+def count_steps(worker):
+    """With "process", the state depends on the process in the steps that the test names."""
+    state = {"total": 0}
+    try:
+        for step in worker.steps(state, range(int(os.environ.get("STEP_COUNT", 10**6)))):
+            append_line("executed", worker.generation, worker.rank, step)
+            is_defect = "process" in worker.args and (CONTROL / f"defect-{step}").exists()
+            state["total"] += os.getpid() if is_defect else step
+            worker.emit(b"%d\n" % step)
+            if "finish" in worker.args and step in (4, 7):
+                worker.finish()
+            time.sleep(0.05 * (CONTROL / "slow").exists())
+    except stepmark.Rollback:
+        append_line("rollbacks", worker.rank)
+        raise
+
+
+def leave_descendants(worker):
+    command = [sys.executable, "-c", "import os, time; os.fork(); time.sleep(600)"]
+    append_line("children", subprocess.Popen(command).pid)
+    for step in worker.steps({}, range(8)):
+        pass_gate(worker, f"step-{step}")
+
+
+def crash_at_once(worker):
+    if worker.args == ["timer"]:
+        threading.Timer(0.05, os._exit, [3]).start()
+        for _ in worker.steps({}, range(10**9)):
+            pass
+    os.kill(os.getpid(), signal.SIGSEGV)
