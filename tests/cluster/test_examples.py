@@ -97,7 +97,7 @@ def test_malformed_record_stops_the_job(cluster, tmp_path):
 
 def test_shard_changed_during_the_run_stops_the_job(cluster, tmp_path):
     path = tmp_path / "shard.jsonl"
-    content = encode_jsonl(range(20_000), padding=1000)
+    content = encode_jsonl(range(20_000), padding=4000)  # Exceeds what a rank reads at once.
     path.write_bytes(content)
     run = GatedRun(cluster, f"{JOBS}:read_jsonl_in_order", path, gates={3: 1}, workers=2).start()
     run.wait_for_gate(3)

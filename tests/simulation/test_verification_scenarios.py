@@ -76,7 +76,7 @@ def run_until_trial_phase(cluster, phase):
 @pytest.mark.parametrize("checkpoint_steps", [None, 1, 1000])
 def test_long_job_repeats_about_thirty_steps_once_and_counts_no_failure(checkpoint_steps):
     cluster = start_long_job(300, checkpoint_steps=checkpoint_steps)
-    cluster.run_to_end()
+    cluster.run_to_end(timeout=300.0)
     [trial] = cluster.list_events("trial")
     assert abs(trial["step"] - trial["restored_step"] - TRIAL_STEPS) <= 3
     assert cluster.checker.start_steps == {1: 0, 2: cluster.checker.newest.trial_step}

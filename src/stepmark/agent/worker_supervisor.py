@@ -31,6 +31,7 @@ class WorkerSupervisor:
         self._tasks = tasks
         self._handle_message = handle_message
         self._page = ProgressPage(create_memory_file("stepmark-progress"))
+        self._page.set_activity(0, "idle")
         self._setup = WorkerSetup(
             config,
             buffer_descriptors,

@@ -32,7 +32,7 @@ class TrialRestore:
         self, seconds: float, seconds_left: float, step: int, committed_step: int, is_allowed: bool
     ) -> None:
         """seconds is how long the generation has been stepping. Without is_allowed, start over."""
-        if self._delay_seconds is None or self.phase is TrialPhase.COMPLETE:
+        if self._delay_seconds is None:
             return
         match self.phase:
             case _ if not is_allowed:

@@ -20,7 +20,8 @@ def train(worker):
                 time.sleep(0.01)
             if worker.rank == 0:
                 LOCK.acquire()
-            worker.all_reduce(0)
+            with worker.unverified():
+                worker.all_reduce(0)
             if worker.rank == 1:
                 fault_path.touch()
                 raise RuntimeError("injected error")

@@ -34,10 +34,12 @@ def run_step(*ranks):
     exchange_control(0)
     streams = [itertools.chain(m.end_step(), m.decide_checkpoint()) for m in machines]
     for first, *others in zip(*streams, strict=True):
-        assert all(other == first or type(other) is type(first) is Wait for other in others)
+        assert all(
+            other == first or type(other) is type(first) is not TakeSnapshot for other in others
+        )
         performed.append(first)
         if isinstance(first, RunBarrier):
-            exchange_control(first.control)
+            exchange_control(max(action.control for action in (first, *others)))
         if machines[0].phase is Phase.STOPPED:
             break
     return performed
