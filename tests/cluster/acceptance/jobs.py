@@ -87,6 +87,9 @@ def train(worker):
         append_line("executed", worker.generation, worker.rank, batch.step)
         values = [r["value"] for r in batch.records] if "pattern" in SETTINGS else batch.records
         assert list(values) == list(3 * batch.ids)
+        # A global draw during a read ends the prefetch until that batch's step.
+        while batch.step <= SETTINGS.get("wait_for_prefetch_at", -1) and loader.prefetched_count < 8:
+            time.sleep(0.01)
         noise = state["rng"].random() + random.random() + np.random.random()
         MODEL["weights"] *= np.float32(0.5 + noise / 8)
         pass_gate(worker, f"step-{batch.step}")
@@ -97,8 +100,6 @@ def train(worker):
         if [worker.rank, batch.step] == SETTINGS.get("grow_at"):
             state["large"] = np.random.default_rng(0).bytes(16 << 20)
         if batch.step == SETTINGS.get("wait_for_prefetch_at"):
-            while loader.prefetched_count < 8:
-                time.sleep(0.01)
             append_line("prefetched", worker.rank, loader.prefetched_count)
         if (CONTROL / f"raise-{worker.rank}-{batch.step}").exists():
             raise ValueError("injected error")
