@@ -22,11 +22,11 @@ class CorruptionError(StepmarkError):
 
 
 class ReplayError(StepmarkError):
-    """A repeated step did not reproduce its earlier exchange or output."""
+    """A repeated step did not reproduce its first execution."""
 
 
 class Rollback(BaseException):
-    """Unwinds the user's function when its generation has ended.
+    """Unwinds the user's function when the job has stopped or failed.
 
     It derives from BaseException so that `except Exception` does not catch it.
     """

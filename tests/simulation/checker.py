@@ -108,6 +108,8 @@ class Checker:
 
     def observe_worker_directive(self, before: WorkerDirective, after: WorkerDirective) -> None:
         require(after.generation >= before.generation, "fencing", "a worker's generation fell")
+        is_reused = before.assignment and after.generation != before.generation
+        require(not is_reused, "fencing", "a worker process outlived its generation")
 
     def observe_fragment(self, disk: Disk, fragment: FragmentId, content: bytes) -> None:
         self.write_times[disk.state.node_id, fragment] = self._loop.now

@@ -45,6 +45,7 @@ def run_benchmark(
         steps = interval_steps = settings.steps or DEFAULT_BARE_LOOP_STEPS
     if not job.checkpoint_seconds and not settings.automatic_interval:
         job = replace(job, checkpoint_steps=interval_steps)
+    job = replace(job, trial_restore_seconds=None)  # It happens once, however long a job runs.
     spec = replace(_set_work(spec, settings), steps=steps)
 
     bare_steps = run_bare_loop(spec, cores)[WARM_UP_STEPS - 1 :] if settings.bare_loop else []

@@ -61,7 +61,7 @@ def drain_machine(
     machine: Annotated[str, Argument(help="HOST or HOST:PORT; in a local run, a node's name.")],
     timeout: Timeout = 600.0,
 ) -> None:
-    """Move a machine's ranks and data elsewhere without repeating a step."""
+    """Move a machine's ranks and data elsewhere at a checkpoint."""
     status = job.get_leader_status()
     machines = {node.machine for node in status.nodes}
     matches = [name for name in machines if machine in (name, name.partition(":")[0])]

@@ -1,4 +1,4 @@
-"""Accepts peer connections for every generation of one worker process.
+"""Accepts peer connections for the groups of one worker process.
 
 After authentication the client sends a PeerHello. The server answers with one byte, once its own
 group of that generation has connected or once it knows that it never will.

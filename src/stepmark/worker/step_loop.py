@@ -51,7 +51,7 @@ class StepLoop(Generic[BatchT]):
             session.run_all_gather,
             self._report_progress,
             tuple(entry.batch for entry in replay.reference_steps.values()),
-            replay.is_input_changed,
+            replay.is_input_changed or not session.config.job.replay_check,
             assignment.input_fingerprint.get("dataset", ""),
             session.generation > session.link.directive.first_generation,
         )

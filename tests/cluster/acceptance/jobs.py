@@ -88,7 +88,9 @@ def train(worker):
         values = [r["value"] for r in batch.records] if "pattern" in SETTINGS else batch.records
         assert list(values) == list(3 * batch.ids)
         # A global draw during a read ends the prefetch until that batch's step.
-        while batch.step <= SETTINGS.get("wait_for_prefetch_at", -1) and loader.prefetched_count < 8:
+        while (
+            batch.step <= SETTINGS.get("wait_for_prefetch_at", -1) and loader.prefetched_count < 8
+        ):
             time.sleep(0.01)
         noise = state["rng"].random() + random.random() + np.random.random()
         MODEL["weights"] *= np.float32(0.5 + noise / 8)
