@@ -34,11 +34,11 @@ def train(worker: Worker) -> None:
         state["chain"] = workload.create_chain(rank)
         arrays.fill_arrays()
 
-    end_time = None
+    end_time, started_generation = 0.0, None  # A restore brings back both.
     for batch in batches:
         begin_time, begin_cpu_seconds = time.time(), time.thread_time()
-        if end_time is None:
-            end_time = begin_time
+        if started_generation != generation:
+            end_time, started_generation = begin_time, generation
             host, cores = socket.gethostname(), sorted(os.sched_getaffinity(0))
             fields = (begin_time, call_time, worker.world_size, host, cores, spec)
             timing.append_entry(directory, timing.Start(rank, generation, batch.step, *fields))

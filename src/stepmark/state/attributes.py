@@ -9,22 +9,16 @@ from typing import Any
 import torch
 
 from stepmark.state.ddp import prepare_wrapper, replay_usage
-from stepmark.state.foreign import UnsavedValue, get_package
+from stepmark.state.instances import UnsavedValue, get_package
 
 _MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
-_HOOK_FIELDS = ("_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks")
-# The first pass of a `transformers` model with output_hidden_states installs these hooks and sets
-# this flag. Neither is saved, so a resumed job installs them again.
-_ON_DEMAND_HOOK_NAME, _ON_DEMAND_HOOK_FLAG = (
-    "output_capturing_hook",
-    "_output_capturing_hooks_installed",
-)
+# The first pass of a `transformers` model with output_hidden_states installs hooks and sets this
+# flag. Neither is saved, so a resumed job installs them again.
+_ON_DEMAND_HOOK_FLAG = "_output_capturing_hooks_installed"
 _OPTIMIZER_FIELDS = frozenset({"state", "param_groups", "defaults"})
 _wrappers: weakref.WeakKeyDictionary[Any, weakref.ref[Any]] = weakref.WeakKeyDictionary()
-# The attribute names and hook counts of each module or optimizer when it was first seen.
-_initial_layouts: weakref.WeakKeyDictionary[Any, tuple[frozenset[str], dict[str, int]]] = (
-    weakref.WeakKeyDictionary()
-)
+# The attribute names of each module or optimizer when it was first seen.
+_initial_names: weakref.WeakKeyDictionary[Any, frozenset[str]] = weakref.WeakKeyDictionary()
 
 
 def register_wrapper(parent: torch.nn.Module, _name: str, child: torch.nn.Module | None) -> None:
@@ -57,27 +51,22 @@ def list_owners(root: Any) -> dict[str, Any]:
 
 
 def split_attributes(root: Any, owners: dict[str, Any]) -> list[Any]:
-    """Return the values by qualified name, the deleted names, and any changed hook counts."""
-    values, hook_counts = _read_attributes(owners), _count_hooks(owners)
-    if root not in _initial_layouts:
-        _initial_layouts[root] = frozenset(values), hook_counts
-    initial_names, initial_hook_counts = _initial_layouts[root]
-    deleted_names = tuple(sorted(initial_names.difference(values)))
-    return [values, deleted_names, None if hook_counts == initial_hook_counts else hook_counts]
+    """Return the values by qualified name, and the deleted names."""
+    values = _read_attributes(owners)
+    initial_names = _initial_names.setdefault(root, frozenset(values))
+    return [values, tuple(sorted(initial_names.difference(values)))]
 
 
-def load_attributes(
-    root: Any, values: dict[str, Any], deleted_names: tuple[str, ...], hook_counts: Any
-) -> None:
+def select_module_fields(module: Any) -> dict[str, Any]:
+    """Return the fields of one module, without those that describe this process."""
+    names = ("training", "_parameters", "_buffers", "_modules")
+    return {name: vars(module).get(name) for name in names} | _read_attributes({"": module})
+
+
+def load_attributes(root: Any, values: dict[str, Any], deleted_names: tuple[str, ...]) -> None:
     owners = list_owners(root)
-    if hook_counts is not None and (changes := hook_counts.items() ^ _count_hooks(owners).items()):
-        names = sorted({prefix.removesuffix(".") for prefix, _ in changes})
-        raise ValueError(
-            f"hooks of submodules {names} were added or removed after the first step, which a "
-            "checkpoint cannot save; register them before the loop"
-        )
     # An initial attribute that the snapshot never had comes from changed code, and stays.
-    added_names = _read_attributes(owners).keys() - values.keys() - _initial_layouts[root][0]
+    added_names = _read_attributes(owners).keys() - values.keys() - _initial_names.get(root, set())
     for name in (*added_names, *deleted_names):
         owner, key = _find_owner(owners, name)
         vars(owner).pop(key, None)
@@ -112,17 +101,6 @@ def _read_attributes(owners: dict[str, Any]) -> dict[str, Any]:
                     values[prefix + key] = value
     # A TorchScript module caches each method at its first call.
     return {name: value for name, value in values.items() if type(value) is not torch.ScriptMethod}
-
-
-def _count_hooks(owners: dict[str, Any]) -> dict[str, int]:
-    counts: dict[str, int] = {}
-    for prefix, owner in owners.items():
-        if "_forward_hooks" in (fields := owner.__dict__):
-            for name in _HOOK_FIELDS:
-                for hook in fields[name].values():
-                    if getattr(hook, "__name__", None) != _ON_DEMAND_HOOK_NAME:
-                        counts[prefix] = counts.get(prefix, 0) + 1
-    return counts
 
 
 @functools.lru_cache(maxsize=1024)
@@ -169,8 +147,3 @@ def detach_activation(value: Any) -> torch.Tensor | None:
         return None
     base = value._base
     return None if base is not None and base.is_leaf and base.requires_grad else value.detach()
-
-
-def is_input_source(value: Any) -> bool:
-    """Whether `value` is a dataset or loader, which may be large and belongs to the cursor."""
-    return issubclass(type(value), torch.utils.data.Dataset | torch.utils.data.DataLoader)

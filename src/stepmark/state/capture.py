@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state.collector import suspend_garbage_collection
 from stepmark.state.format import HEADER, Array, Structure, encode_header
+from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.generators import get_global_states
 from stepmark.state.graph import Graph
 from stepmark.state.memory import (
@@ -22,7 +22,6 @@ from stepmark.state.memory import (
     run_copies,
 )
 from stepmark.state.origins import Origins
-from stepmark.state.settings import find_changed_fields
 
 _PAGE_BYTES = 4096
 
@@ -154,19 +153,22 @@ def group_regions(graph: Graph) -> list[Region]:
     return regions + overlapping
 
 
-@suspend_garbage_collection()
-def capture_state(state: object, cursor: object = None, origins: Origins | None = None) -> Capture:
-    """Validate and lay out `state`, `cursor` and the global generators. Copies no array data."""
+def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Graph, Structure]:
+    """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
     graph = Graph()
     root = graph.add_root("state", state)
     saved_cursor = graph.add_root("cursor", cursor)
-    global_generators = graph.add_root("global generators", get_global_states())
-    structure = Structure(graph.nodes, [], root, saved_cursor, global_generators, {})
-    if origins is not None:
-        structure.origins = origins.find_paths(graph, root)
-        structure.constant_paths = origins.find_constant_paths(graph, root)
-        structure.program = origins.program
-        structure.changed_fields = find_changed_fields(
-            graph.nodes, structure.origins, origins.scalars
-        )
+    generators = graph.add_root("global generators", get_global_states())
+    origins.match_replacements(graph, root)
+    return graph, Structure(
+        graph.nodes, [], root, saved_cursor, generators, {}, origins.program, origins.settings
+    )
+
+
+@suspend_garbage_collection()
+def capture_state(state: object, cursor: object = None, origins: Origins | None = None) -> Capture:
+    """Lay out a state that no loop runs on, so without variables. Copies no array data."""
+    origins = origins or Origins(state)
+    graph, structure = describe_state(state, cursor, origins)
+    structure.origins = origins.label_nodes(graph)
     return Capture(graph, structure)

@@ -1,6 +1,11 @@
 """Digests of a live state by key path, for comparing two runs."""
 
+import ctypes
+import functools
 import math
+import sys
+from collections.abc import Collection
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -8,71 +13,120 @@ import xxhash
 
 from stepmark.state.containers import MAPPINGS, SET_KINDS
 from stepmark.state.format import Array, Composite, Value
+from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
-from stepmark.state.memory import copy_elements, get_address, get_layout, view_memory
+from stepmark.state.memory import (
+    LARGE_COPY_BYTES,
+    copy_elements,
+    describe_array,
+    get_address,
+    get_executor,
+    get_layout,
+)
 from stepmark.state.paths import list_children
 
 _BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque"}
+_BLOCK_BYTES = 4 << 20
+_MEMORY = memoryview((ctypes.c_char * sys.maxsize).from_address(0))
 
 
-def compute_state_digests(state: object) -> dict[str, int]:
+@suspend_garbage_collection()
+def compute_state_digests(
+    state: object, thread_count: int = 1, excluded_paths: Collection[str] = ()
+) -> dict[str, int]:
     """Return a 64-bit digest of the type, shape and contents of each leaf of `state`.
 
-    Addresses and memory order do not affect a digest. The global generators are left out, because
-    they differ between two runs of a job that never uses them. So are the plain attributes of
-    modules and optimizers, which may hold caches and times.
+    Addresses, memory order and `thread_count` do not affect a digest. The global generators are
+    left out, because they differ between two runs of a job that never uses them. So are the plain
+    attributes of modules and optimizers, which may hold caches and times, and all that is at or
+    below one of `excluded_paths`.
     """
     graph = Graph(include_attributes=False)
-    digests: dict[str, int] = {}
-    node_digests: dict[int, int] = {}
-
-    def compute_digest(value: Value) -> int:
-        if not isinstance(value, tuple):
-            return _hash_fields(value)
-        if value[0] not in node_digests:
-            node = graph.nodes[value[0]]
-            if isinstance(node, Array):
-                digest = _hash_array(node, graph.addresses[value[0]])
-            elif isinstance(node, Composite):
-                # The layout of a set may depend on addresses.
-                children = [
-                    *node.keys,
-                    *node.items,
-                    None if node.kind in SET_KINDS else node.detail,
-                ]
-                digest = _hash_fields(node.kind, list(map(compute_digest, children)))
-            else:
-                digest = _hash_fields(node)
-            node_digests[value[0]] = digest
-        return node_digests[value[0]]
-
-    def visit_value(path: str, value: Value) -> None:
-        node = graph.nodes[value[0]] if isinstance(value, tuple) else None
-        is_branch = isinstance(node, Composite) and node.kind in _BRANCH_KINDS and node.items
+    prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
+    leaves, pending = {}, [("", graph.add_root("state", state))]
+    while pending:
+        path, value = pending.pop()
+        if path in excluded_paths or path.startswith(prefixes):
+            continue
+        node = graph.nodes[value[0]] if type(value) is tuple else None
+        is_branch = type(node) is Composite and node.kind in _BRANCH_KINDS and node.items
         if not is_branch:
-            digests[path] = compute_digest(value)
-        if node is not None and (is_branch or isinstance(node, Array)):
-            for child_path, child in list_children(graph.nodes, node, path):
-                visit_value(child_path, child)
+            leaves[path] = value
+        if node is not None and (is_branch or (type(node) is Array and node.grad)):
+            pending += reversed(list(list_children(graph.nodes, node, path)))
+    digests = _hash_large_arrays(graph, set(leaves.values()), thread_count)
+    return {path: _compute_digest(graph, value, digests) for path, value in leaves.items()}
 
-    visit_value("", graph.add_root("state", state))
-    graph.objects.clear()  # The closures form a cycle, which would keep referring to the arrays.
-    return digests
+
+def hash_live_array(value: Any) -> object:
+    """Cover the memory of an array, or of a tensor and its gradient. None for any other value."""
+    if type(value) is np.ndarray and value.dtype.kind in "OT":
+        return xxhash.xxh3_64_intdigest(value.tobytes())
+    if (found := describe_array(value)) is None:
+        return None
+    node, address = found
+    low, high, dense = get_layout(node)
+    data = _hash_block((address + low, high - low)) if dense else _hash_array(node, address)
+    return _hash_fields(node, data, hash_live_array(getattr(value, "grad", None)))
+
+
+def _hash_large_arrays(graph: Graph, values: set[Value], thread_count: int) -> dict[int, int]:
+    """Return digests by node index. The threads share the blocks of all arrays."""
+    run_tasks: Any = get_executor(thread_count).map if thread_count > 1 else map
+    started = []
+    for index, address in graph.addresses.items():
+        node: Any = graph.nodes[index]
+        size, strides = _compute_c_layout(node.shape, node.itemsize)
+        is_large = size >= 16 * LARGE_COPY_BYTES and (index,) in values
+        if is_large and node.strides == strides and get_layout(node).dense:
+            started.append((index, node, run_tasks(_hash_block, _split_blocks(address, size))))
+    return {i: _hash_fields(node.dtype, node.shape, *blocks) for i, node, blocks in started}
+
+
+def _compute_digest(graph: Graph, value: Value, digests: dict[int, int]) -> int:
+    if type(value) is not tuple:
+        return _hash_fields(value)
+    if (index := value[0]) not in digests:
+        node = graph.nodes[index]
+        if type(node) is Array:
+            digests[index] = _hash_array(node, graph.addresses[index])
+        elif type(node) is Composite:
+            # The layout of a set may depend on addresses.
+            children = [*node.keys, *node.items, None if node.kind in SET_KINDS else node.detail]
+            child_digests = [_compute_digest(graph, child, digests) for child in children]
+            digests[index] = _hash_fields(node.kind, child_digests)
+        else:
+            digests[index] = _hash_fields(node)
+    return digests[index]
 
 
 def _hash_fields(*fields: object) -> int:
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(fields))
 
 
+@functools.lru_cache(maxsize=4096)
+def _compute_c_layout(shape: tuple[int, ...], itemsize: int) -> tuple[int, tuple[int, ...]]:
+    size, *strides = (math.prod(shape[axis:]) * itemsize for axis in range(len(shape) + 1))
+    return size, tuple(strides)
+
+
+def _split_blocks(address: int, size: int) -> list[tuple[int, int]]:
+    offsets = range(0, size or 1, _BLOCK_BYTES)
+    return [(address + offset, min(_BLOCK_BYTES, size - offset)) for offset in offsets]
+
+
+def _hash_block(block: tuple[int, int]) -> int:
+    address, size = block
+    # Unlike the one-shot function, a hasher releases the GIL in every version of xxhash.
+    if size < LARGE_COPY_BYTES:
+        return xxhash.xxh3_64_intdigest(_MEMORY[address : address + size])
+    return xxhash.xxh3_64(_MEMORY[address : address + size]).intdigest()
+
+
 def _hash_array(node: Array, address: int) -> int:
-    size = math.prod(node.shape) * node.itemsize
-    strides = tuple(
-        math.prod(node.shape[axis + 1 :]) * node.itemsize for axis in range(len(node.shape))
-    )
-    if size and node.strides == strides and get_layout(node).dense:
-        data = view_memory(address, (size,))
-    else:
+    size, strides = _compute_c_layout(node.shape, node.itemsize)
+    if size and not (node.strides == strides and get_layout(node).dense):
         data = np.zeros(size, np.uint8)
-        if size:
-            copy_elements(node, get_address(data), strides, address, node.strides)
-    return _hash_fields(node.dtype, node.shape, xxhash.xxh3_64_intdigest(data.data))
+        copy_elements(node, get_address(data), strides, address, node.strides)
+        address = get_address(data)
+    return _hash_fields(node.dtype, node.shape, *map(_hash_block, _split_blocks(address, size)))

@@ -13,7 +13,7 @@ import xxhash
 from stepmark.errors import CorruptionError
 
 MAGIC = b"STEPMARK"
-VERSION = 1
+VERSION = 2
 # Magic, version, structure offset, structure size, checksum of the structure.
 HEADER = struct.Struct("<8sQQQQ")
 
@@ -52,33 +52,59 @@ class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
     grad: Value = None
     region: Index = 0
     offset: Index = 0
-    # Whether the array is a view of only part of its base array.
-    is_slice: bool = False
+    # Whether an initial object has left its initial memory, as after `parameter.data = tensor`.
+    has_new_memory: bool = False
 
 
 Node = Scalar | Composite | Array
 
 
-class Structure(msgspec.Struct, array_like=True):
-    """Everything in a snapshot except array data."""
+class Change(msgspec.Struct, array_like=True, gc=False):
+    """What the loop did to the frame or object at `path`, outside the state.
 
+    assign    It assigned `value` to the variable, attribute or item `key`.
+    follow    `key` still refers to `value`, which a restore may have to replace by a new object.
+    delete    It deleted the attribute `key`.
+    advance   The iterator, which `key` describes, is at position `value`.
+    refuse    It changed the object, of the type named `value`, in a way that cannot be repeated.
+    """
+
+    action: str
+    path: str
+    key: Value
+    value: Value
+
+
+class _CommonFields(msgspec.Struct, array_like=True):
     nodes: list[Node]
     # Offset in the snapshot and size of each region.
     regions: list[tuple[Index, Index]]
     state: Value
     cursor: Value
     global_generators: Value
-    # For each node whose object was in the initial state, its key path at that time.
+    # For each node whose object existed before the first step, its key path at that time.
     origins: dict[Index, str]
-    # The key paths whose initial array a restore must not overwrite.
-    constant_paths: list[str] = []
+
+
+class Structure(_CommonFields):
+    """Everything in a snapshot except array data."""
+
     # Identifies the job's arguments and code.
+    program: str
+    # Digests of the initial state's scalars.
+    settings: bytes
+    changes: list[Change] = []
+    # By key path, the classes, hooks and functions that differ from the initial ones.
+    callables: dict[str, str] = {}
+
+
+class StructureV1(_CommonFields):
+    constant_paths: list[str] = []
     program: str = ""
-    # For each node that holds settings, the keys whose scalars are not the initial ones.
     changed_fields: dict[Index, list[Value]] = {}
 
 
-_DECODER = msgspec.msgpack.Decoder(Structure)
+_STRUCTURE_TYPES: dict[int, type[Structure | StructureV1]] = {1: StructureV1, VERSION: Structure}
 
 
 def encode_header(structure_offset: int, encoded_structure: bytes) -> bytes:
@@ -86,14 +112,14 @@ def encode_header(structure_offset: int, encoded_structure: bytes) -> bytes:
     return HEADER.pack(MAGIC, VERSION, structure_offset, len(encoded_structure), checksum)
 
 
-def decode_structure(buffer: memoryview) -> Structure:
+def decode_structure(buffer: memoryview) -> Structure | StructureV1:
     """Verify the header and parse the structure. `buffer` may be longer than the snapshot."""
     if len(buffer) < HEADER.size:
         raise CorruptionError(f"snapshot of {len(buffer)} bytes is shorter than its header")
     magic, version, offset, size, checksum = HEADER.unpack_from(buffer)
     if magic != MAGIC:
         raise CorruptionError(f"snapshot starts with {magic!r}, expected {MAGIC!r}")
-    if version != VERSION:
+    if version not in _STRUCTURE_TYPES:
         raise CorruptionError(f"snapshot has format version {version}, expected {VERSION}")
     if offset + size > len(buffer):
         raise CorruptionError(f"snapshot has {len(buffer)} bytes, expected {offset + size}")
@@ -101,7 +127,7 @@ def decode_structure(buffer: memoryview) -> Structure:
     if xxhash.xxh3_64_intdigest(encoded) != checksum:
         raise CorruptionError("snapshot structure does not match its checksum")
     try:
-        structure = _DECODER.decode(encoded)
+        structure = msgspec.msgpack.decode(encoded, type=_STRUCTURE_TYPES[version])
     except (ValueError, RecursionError) as error:
         raise CorruptionError(f"snapshot structure is malformed: {error}") from None
     _check_regions(structure.regions, offset)

@@ -7,16 +7,17 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state import containers, foreign
-from stepmark.state.dtypes import UnsupportedValueError, encode_dtype
+from stepmark.state import containers, instances
+from stepmark.state.dtypes import UnsupportedValueError
 from stepmark.state.format import Array, Composite, Node, Value
 from stepmark.state.generators import GENERATORS, split_generator
-from stepmark.state.memory import LARGE_COPY_BYTES, get_address
+from stepmark.state.iterators import SEQUENCE_ITERATORS
+from stepmark.state.memory import LARGE_COPY_BYTES, describe_ndarray, get_address
 from stepmark.state.scalars import encode_scalar
 from stepmark.state.set_layout import encode_layout
 
 STATE_DICT_KINDS = ("object", "module", "optimizer")
-_KINDS: dict[type, str] = {
+KINDS: dict[type, str] = {
     cls: kind for kind, cls in (containers.MAPPINGS | containers.COLLECTIONS | GENERATORS).items()
 }
 _IMMUTABLE_KINDS = frozenset(
@@ -29,13 +30,10 @@ class Graph:
     """The nodes of one or more values, with the live object of each node.
 
     With `is_target`, the values are about to be overwritten, so unsupported ones are skipped.
-    Without `open_objects`, `state_dict` is called only on modules and optimizers. Without
-    `include_attributes`, the plain attributes of those are left out.
+    Without `include_attributes`, the plain attributes of modules and optimizers are left out.
     """
 
-    def __init__(
-        self, *, is_target: bool = False, open_objects: bool = True, include_attributes: bool = True
-    ) -> None:
+    def __init__(self, *, is_target: bool = False, include_attributes: bool = True) -> None:
         self.nodes: list[Node] = []
         # Also keeps temporary objects alive, so that their ids stay unique.
         self.objects: list[Any] = []
@@ -44,17 +42,20 @@ class Graph:
         # The reference to each mutable object, by id.
         self.references: dict[int, tuple[int]] = {}
         # The "reference" node of each object that has one, by id.
-        self.foreign_references: dict[int, tuple[int]] = {}
-        # The namedtuple and enumeration classes, by qualified name.
+        self.opaque_references: dict[int, tuple[int]] = {}
+        # The classes of namedtuples, enumerations and instances, by qualified name.
         self.classes: dict[str, type] = {}
-        # The id of the value of each attribute and buffer of a module or optimizer.
-        self.field_ids: list[int] = []
+        # The index of a "reference" or "unsaved" node, each time that a value refers to one.
+        self.opaque_indexes: list[int] = []
+        # Each state_dict object, with its submodules and parameters by the prefix of their names.
+        self.owners: list[tuple[Any, dict[str, Any]]] = []
+        # A ChangeFinder, while the job's variables are added.
+        self.variables: Any = None
         self._include_attributes = include_attributes
         # While attributes are added: the ids of their owners, and the packages of those classes.
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
         self._is_target = is_target
-        self._open_objects = open_objects
         self._skipped: list[object] = []
         self._viewed_bytearrays: set[int] = set()
         self._tensors: Any = None
@@ -77,6 +78,13 @@ class Graph:
         except RecursionError:
             raise UsageError(f"cannot save {name}: it is nested too deeply") from None
 
+    def list_saved_ids(self) -> set[int]:
+        """Return the ids of the objects that are saved completely. A state_dict may omit fields."""
+        ids = {id(owner) for _, members in self.owners for owner in members.values()}
+        roots = (id(root) for root, _ in self.owners)
+        partial = {i for i in roots if self.nodes[self.references[i][0]].kind == "object"}
+        return ids.union(self.references) - partial
+
     def _add_values(self, values: Iterable[Any], keys: Iterable[Any]) -> list[Value]:
         added: list[Value] = []
         for value, key in zip(values, keys, strict=False):
@@ -93,8 +101,8 @@ class Graph:
             try:
                 added.append(self._add_object(value))
             except UnsupportedValueError as error:
-                if self._owner_ids:
-                    added.append(self._add_foreign_value(value))
+                if self._owner_ids or self.variables:
+                    added.append(self._add_instance(value))
                     continue
                 if not self._is_target:
                     error.keys.append(key)
@@ -112,6 +120,8 @@ class Graph:
             if reference is _IN_PROGRESS:
                 raise UnsupportedValueError("the value contains itself")
             return reference
+        if self.variables and self.variables.is_kept(value):
+            return self._add_instance(value, is_kept=True)
         self.references[identity] = _IN_PROGRESS
         value_type = type(value)
         node: Node | None = None
@@ -143,54 +153,58 @@ class Graph:
         self.objects.append(value)
         return reference
 
-    def _add_foreign_value(self, value: Any) -> Value:
-        """Add an attribute value of an unsupported type, or one that closes a cycle."""
-        identity = id(value)
-        if (detached := self._attributes.detach_activation(value)) is not None:
+    def _add_instance(self, value: Any, *, is_kept: bool = False) -> Value:
+        """Add an attribute or variable of another type, or one that closes a cycle."""
+        identity, cls = id(value), type(value)
+        may_detach = self._attributes and not is_kept
+        if may_detach and (detached := self._attributes.detach_activation(value)) is not None:
             return self._add_value(detached)
-        if reference := self.foreign_references.get(identity):
+        if reference := self.opaque_references.get(identity):
+            self.opaque_indexes += reference
             return reference
-        kind, type_name = foreign.classify_value(value, self._owner_packages)
-        if identity in self.references or self._is_never_opened(value):
+        kind, type_name = instances.classify_value(value, self._owner_packages)
+        if kind != "enum" and (
+            is_kept or identity in self.references or identity in self._owner_ids
+        ):
             kind = "reference"
+        elif self.variables and cls in SEQUENCE_ITERATORS:
+            kind = "iterator"
+        elif self.variables and self.variables.has_fields(value):
+            kind = "instance"
         node = Composite(kind, [], [], self._add_value(type_name))
+        if kind in ("instance", "enum"):
+            self.classes[type_name] = cls
         if kind == "instance":
             self.references[identity] = _IN_PROGRESS
-            fields = foreign.get_fields(value)
+            fields = instances.get_fields(value)
             node.keys = self._add_values(fields, fields)
             node.items = self._add_values(fields.values(), fields)
             self.references[identity] = (len(self.nodes),)
         elif kind == "enum":
-            self.classes[type_name] = type(value)
             node.items = [self._add_value(value.name)]
-        elif kind == "reference":
-            self.foreign_references[identity] = (len(self.nodes),)
+        elif kind in ("value", "iterator"):
+            _, arguments, *index = value.__reduce__()
+            position = [sum(filter(None, index))] if kind == "iterator" else []
+            node.items = list(map(self._add_value, [*arguments, *position]))
+        else:
+            self.opaque_indexes.append(len(self.nodes))
+            if kind == "reference":
+                self.opaque_references[identity] = (len(self.nodes),)
         self.nodes.append(node)
         self.objects.append(value)
         return (len(self.nodes) - 1,)
-
-    def _is_never_opened(self, value: Any) -> bool:
-        return id(value) in self._owner_ids or self._attributes.is_input_source(value)
 
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
         if dtype.kind == "T" and dtype == np.dtypes.StringDType():
             return self._describe_parts("strings", [array.shape, array.ravel().tolist()])
-        is_slice = False
         if (base := array.base) is not None:
-            is_slice = isinstance(base, np.ndarray) and base.nbytes > array.nbytes
             while isinstance(base, np.ndarray | memoryview):
                 base = base.base if isinstance(base, np.ndarray) else base.obj
             if type(base) is bytearray:
                 self._viewed_bytearrays.add(id(base))
                 self._check_bytearray(base)
-        # NumPy's broadcast_arrays warns when its result is asked for flags.writeable.
-        writeable = bool(array.flags.num & 0x400)
-        node = Array(
-            "ndarray", encode_dtype(dtype), dtype.itemsize, array.shape, array.strides, writeable
-        )
-        node.is_slice = is_slice
-        return node
+        return describe_ndarray(array)
 
     def _check_bytearray(self, value: bytearray) -> None:
         if id(value) in self._viewed_bytearrays and id(value) in self.references:
@@ -198,13 +212,15 @@ class Graph:
 
     def _describe_object(self, value: Any) -> Node:
         value_type = type(value)
-        if kind := _KINDS.get(value_type):
+        if kind := KINDS.get(value_type):
             if kind in GENERATORS:
                 return self._describe_parts(kind, split_generator(kind, value))
             return self._describe_container(kind, value)
-        if value_type is foreign.UnsavedValue:
+        if value_type is instances.UnsavedValue:
             raise UnsupportedValueError(f"it is {value!r}")
-        if self._owner_ids and self._is_never_opened(value):
+        if id(value) in self._owner_ids or (
+            self._owner_ids and instances.is_input_source(value_type)
+        ):
             raise UnsupportedValueError("it is saved elsewhere")
         if value_type is bytearray:
             self._check_bytearray(value)
@@ -214,6 +230,8 @@ class Graph:
         if scalar := encode_scalar(value):
             return scalar
         if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
+            if self.variables:
+                raise UnsupportedValueError("it is saved by its fields")
             return self._describe_state_dict_object(value)
         if self._tensors and (parts := self._tensors.split_value(value)):
             return self._describe_parts(*parts)
@@ -254,23 +272,23 @@ class Graph:
             raise UnsupportedValueError(f"{class_name} has state_dict but no load_state_dict")
         parts: Any = self._modules.split_object(value) if self._modules else None
         if parts is None:
-            parts = "object", [value.state_dict() if self._open_objects else None]
+            parts = "object", [value.state_dict()]
         node = self._describe_parts(*parts)
         node.detail = class_name
-        if node.kind != "object" and self._include_attributes:
-            if node.kind == "module":
-                self.field_ids += map(id, parts[1][1]["buffers"].values())
+        if node.kind == "object":
+            self.owners.append((value, {"": value}))
+        elif self._include_attributes:
             node.items += self._add_attributes(value)
         return node
 
     def _add_attributes(self, root: Any) -> list[Value]:
         owners = self._attributes.list_owners(root)
         parts = self._attributes.split_attributes(root, owners)
-        self.field_ids += map(id, parts[0].values())
+        self.owners.append((root, owners))
         outer = self._owner_ids, self._owner_packages
         classes = set(map(type, owners.values()))
         self._owner_ids = outer[0].union(map(id, owners.values()))
-        self._owner_packages = outer[1].union(map(foreign.get_package, classes)) - {"torch"}
+        self._owner_packages = outer[1].union(map(instances.get_package, classes)) - {"torch"}
         if self._is_target:  # Gives each submodule a key path, in case a step refers to it.
             parts.append(
                 {key: owner for key, owner in owners.items() if hasattr(owner, "_modules")}

@@ -3,10 +3,14 @@
 from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
-from stepmark.state.capture import Capture, capture_state
+from stepmark.state.callables import check_callables, describe_callables
+from stepmark.state.capture import Capture, describe_state
+from stepmark.state.changes import ChangeFinder
 from stepmark.state.digests import compute_state_digests
-from stepmark.state.origins import Origins
-from stepmark.state.restore import restore_state
+from stepmark.state.garbage_collection import suspend_garbage_collection
+from stepmark.state.origins import Origins, Target
+from stepmark.state.restore import Restore
+from stepmark.state.variables import Variables
 
 BatchT = TypeVar("BatchT")
 
@@ -19,31 +23,65 @@ class LoopState:
         is_job_module: Whether the module of that name is the job's code, and not a library.
     """
 
+    @suspend_garbage_collection()
     def __init__(self, state: object, program: str, is_job_module: Callable[[str], bool]) -> None:
         self._state = state
         self._origins = Origins(state, program)
+        self._variables = Variables(state, self._origins, is_job_module)
+        self._restore: Restore | None = None
+        self._initial_callables: dict[str, str] | None = None
+        """None until the loop has asked for its first batch."""
 
     def restore(self, buffer: memoryview, thread_count: int) -> object:
         """Return the saved cursor. Called inside Worker.steps; buffer is invalid afterwards."""
-        return restore_state(self._state, buffer, thread_count, self._origins)
+        self._restore = Restore(self._state, buffer, thread_count, self._origins)
+        return self._restore.cursor
 
     def wrap_batches(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:
-        """Return the iterator that Worker.steps hands to the loop."""
-        return batches
+        """Return the iterator that Worker.steps hands to the loop.
 
+        It restores the variables at the request for the first batch, when all of them exist.
+        """
+        self._start_loop()
+        yield from batches
+
+    @suspend_garbage_collection()
     def capture(self, cursor: object) -> Capture:
         """Called between two steps, and once inside Worker.steps for a new job."""
-        return capture_state(self._state, cursor, self._origins)
+        graph, structure = describe_state(self._state, cursor, self._origins)
+        if (initial := self._initial_callables) is None:
+            structure.origins = self._origins.label_nodes(graph)
+            return Capture(graph, structure)
+        owners = self._origins.list_owners(graph)
+        structure.changes = ChangeFinder(self._variables, graph).find_changes(owners)
+        structure.origins = self._origins.label_nodes(graph)
+        self._origins.forget_unreachable(graph, self._variables.baselines)
+        owners |= self._variables.list_owners()
+        # A tensor whose last hook was removed has no description.
+        current = {path: "" for path in (*structure.origins.values(), *owners) if path in initial}
+        current |= describe_callables(owners)
+        structure.callables = {path: d for path, d in current.items() if d != initial.get(path)}
+        return Capture(graph, structure)
 
     def compute_digests(self, thread_count: int, excluded_paths: Collection[str]) -> dict[str, int]:
         """Return a 64-bit digest for each key path of the state, in the state's order."""
-        prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
-        return {
-            path: digest
-            for path, digest in compute_state_digests(self._state).items()
-            if path not in excluded_paths and not path.startswith(prefixes)
-        }
+        return compute_state_digests(self._state, thread_count, excluded_paths)
 
     def list_unsaved_variables(self) -> list[str]:
         """Describe what the loop may carry and no snapshot holds, as "name (type)"."""
-        return []
+        return self._variables.list_unsaved()
+
+    @suspend_garbage_collection()
+    def _start_loop(self) -> None:
+        graph, root = (target := Target(self._state)).graph, target.root
+        self._origins.match_replacements(graph, root)
+        owners = self._origins.list_owners(graph)
+        self._variables.record_baseline(graph, owners)
+        owners |= self._variables.list_owners()
+        self._initial_callables = describe_callables(owners)
+        if restore := self._restore:
+            self._variables.apply_changes(restore.build_changes())
+            if saved := restore.structure.callables:
+                check_callables(saved, describe_callables(owners))
+        self._restore = None
+        self._origins.release_objects()

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import functools
 import os
+import sys
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -13,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stepmark.errors import UsageError
-from stepmark.state.dtypes import find_data_ranges
+from stepmark.state.dtypes import UnsupportedValueError, encode_dtype, find_data_ranges
 from stepmark.state.format import Array, compute_bounds
 
 # A smaller copy takes less time than handing the GIL to another thread.
@@ -37,6 +38,28 @@ class Layout(NamedTuple):
     high: int
     # Whether the elements cover every byte from `low` to `high` exactly once, without padding.
     dense: bool
+
+
+def describe_ndarray(array: Any) -> Array:
+    # NumPy's broadcast_arrays warns when its result is asked for flags.writeable.
+    dtype, writeable = array.dtype, bool(array.flags.num & 0x400)
+    return Array(
+        "ndarray", encode_dtype(dtype), dtype.itemsize, array.shape, array.strides, writeable
+    )
+
+
+def describe_array(value: Any) -> tuple[Array, int] | None:
+    """Return the node and address of a supported array or strided tensor, and otherwise None."""
+    with contextlib.suppress(UnsupportedValueError):
+        if type(value) is np.ndarray:
+            return describe_ndarray(value), get_address(value)
+        if "torch" in sys.modules and hasattr(type(value), "data_ptr"):
+            from stepmark.state import tensors
+
+            kind = tensors.ARRAY_KINDS.get(type(value))
+            if kind and (node := tensors.describe_tensor(kind, value)):
+                return node, value.data_ptr()
+    return None
 
 
 def get_layout(node: Array) -> Layout:
@@ -149,7 +172,7 @@ def run_copies(copies: list[Copy], thread_count: int) -> None:
     futures = []
     try:
         for _ in range(min(thread_count, len(pending)) - 1):
-            futures.append(_get_executor(thread_count - 1).submit(_drain_copies, pending.pop))
+            futures.append(get_executor(thread_count - 1).submit(_drain_copies, pending.pop))
         for destination, source, size in copies:
             if size < limit:
                 _memmove_with_gil(destination, source, size)
@@ -185,8 +208,8 @@ def _drain_copies(take_copy: Callable[[], Copy]) -> None:
 
 
 @functools.cache
-def _get_executor(thread_count: int) -> ThreadPoolExecutor:
+def get_executor(thread_count: int) -> ThreadPoolExecutor:
     return ThreadPoolExecutor(thread_count, thread_name_prefix="stepmark-copy")
 
 
-os.register_at_fork(after_in_child=_get_executor.cache_clear)
+os.register_at_fork(after_in_child=get_executor.cache_clear)

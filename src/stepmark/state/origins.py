@@ -1,95 +1,159 @@
-"""Decides which existing object each saved node is restored into."""
+"""Names the objects that exist before the first step, by the key path at which each is found.
+
+A resumed job runs the same code up to there, so it finds its own object under each name.
+"""
 
 import functools
-from collections.abc import Callable
+import sys
+import weakref
+from collections.abc import Container
 from typing import Any
 
+import numpy as np
+
 from stepmark.errors import UsageError
-from stepmark.state.collector import suspend_garbage_collection
-from stepmark.state.constants import ConstantTracker, create_reference
+from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CUSTOM_FACTORY
-from stepmark.state.foreign import FOREIGN_KINDS
-from stepmark.state.format import Composite, Node, Structure, Value
+from stepmark.state.format import Array, Composite, Node, Value
+from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.graph import STATE_DICT_KINDS, Graph
-from stepmark.state.paths import get_first_paths, index_paths, list_child_prefixes
-from stepmark.state.settings import read_scalars
+from stepmark.state.memory import get_address
+from stepmark.state.paths import index_paths
+from stepmark.state.settings import encode_settings, list_settings
 
 
 class Target:
-    """The mutable objects of a live state, by key path."""
+    """The graph of a live state that a restore may write into."""
 
-    def __init__(self, state: object, *, open_objects: bool = False) -> None:
-        self.graph = Graph(is_target=True, open_objects=open_objects)
+    def __init__(self, state: object) -> None:
+        self.graph = Graph(is_target=True)
         self.root = self.graph.add_root("state", state)
-        self.open_objects = open_objects
 
-    @functools.cached_property
-    def paths(self) -> dict[str, int]:
+    def list_objects(self, *, open_objects: bool = False) -> dict[str, Any]:
+        """Return the objects whose identity matters, by key path."""
         graph = self.graph
-        paths = index_paths(graph.nodes, self.root, open_objects=self.open_objects)
         return {
-            path: index
-            for path, index in paths.items()
+            path: graph.objects[index]
+            for path, index in index_paths(
+                graph.nodes, self.root, open_objects=open_objects
+            ).items()
             if id(graph.objects[index]) in graph.references
             or graph.nodes[index].kind == "reference"
         }
 
 
 class Origins:
-    """Remembers the objects that the user's function put into `state` before the first step.
-
-    Create it before `restore_state` and pass it to every `capture_state`. If two keys share an
-    object on only one side of a restore, it tells which key the user's variables refer to. It
-    also lets `capture_state` refuse objects that a later restore could not recreate.
-    `program` identifies the job's arguments and code.
-    """
+    """Create it before any restore. `program` identifies the job's arguments and code."""
 
     @suspend_garbage_collection()
     def __init__(self, state: object, program: str = "") -> None:
-        target = Target(state)
+        self.target = Target(state)
         self.program = program
-        self.scalars = read_scalars(target.graph.nodes, get_first_paths(target.paths))
-        self._entries: dict[int, tuple[str, Callable[[], object]]] = {}
-        self._signatures: dict[str, tuple[int, object]] = {}
-        self._foreign_objects: dict[int, tuple[str, object]] = {}
-        self._constants = ConstantTracker(target.graph, target.paths)
-        for path, index in target.paths.items():
-            value, node = target.graph.objects[index], target.graph.nodes[index]
-            if node.kind == "reference":
-                self._foreign_objects.setdefault(id(value), (path, value))
-                continue
-            self._entries.setdefault(id(value), (path, create_reference(value)))
-            if requires_target(node):
-                self._signatures[path] = (index, _get_signature(target.graph.nodes, index))
+        self.settings = encode_settings(list_settings(self.target.graph.nodes, self.target.root))
+        self.classes = self.target.graph.classes
+        self.objects: dict[str, Any] = {}
+        # By id: the origin, the address of an array's data, and what keeps the id unique.
+        self._entries: dict[int, tuple[str, int | None, Any]] = {}
+        for path, value in self.target.list_objects().items():
+            self.add_object(path, value)
+        # By key path, the origin and class of each object that a restore could not create.
+        self._replaceable = {
+            path: (self._entries[id(value)][0], type(value))
+            for path, value in self.objects.items()
+            if (reference := self.target.graph.references.get(id(value)))
+            and requires_target(self.target.graph.nodes[reference[0]])
+        }
 
-    def find_paths(self, graph: Graph, root: Value) -> dict[int, str]:
-        """Return the initial key path of each node that has one. Marks new objects "unsaved"."""
+    def add_object(self, origin: str, value: Any) -> None:
+        """An ndarray is known by its id and address alone, because any reference prevents `resize`.
+
+        A later array can have both only after the initial one was freed. Nothing can then read
+        the initial one, so it is harmless that a restore reuses it.
+        """
+        self.objects[origin] = value
+        if self.find_path(value) is None:
+            address = find_address(value)
+            holder = value if address is None else type(value) is np.ndarray or weakref.ref(value)
+            self._entries[id(value)] = origin, address, holder
+
+    def release_objects(self) -> None:
+        """Call after the restore, so that the loop frees the arrays that it rebinds."""
+        self.objects, self.target = {}, Target(None)
+
+    def find_path(self, value: Any) -> str | None:
+        """Return the origin of `value`, or None if the loop has created it."""
+        if id(value) not in self._entries:
+            return None
+        path, address, holder = self._entries[id(value)]
+        if address is None:
+            return path
+        if holder is True:
+            return path if type(value) is np.ndarray and get_address(value) == address else None
+        return path if holder() is value else None
+
+    def match_replacements(self, graph: Graph, root: Value) -> None:
+        """Let a new module or state_dict object take the origin of the one that it replaced."""
+        list_paths = functools.cache(lambda: index_paths(graph.nodes, root).items())
+        required = {i: graph.objects[i] for i, n in enumerate(graph.nodes) if requires_target(n)}
+        claimed = set(map(self.find_path, required.values()))
+        for index, value in required.items():
+            if self.find_path(value) is not None:
+                continue
+            for path in (path for path, found in list_paths() if found == index):
+                origin, cls = self._replaceable.get(path, ("", None))
+                if cls is type(value) and origin not in claimed:
+                    claimed.add(origin)
+                    self._entries = {i: e for i, e in self._entries.items() if e[0] != origin}
+                    self._entries[id(value)] = origin, None, value
+                    break
+            else:
+                raise create_missing_target_error(graph.nodes, root, index)
+
+    def list_owners(self, graph: Graph) -> dict[str, Any]:
+        """Return the objects of the state that may have hooks or code, by origin."""
+        owners = {
+            f"{self.find_path(root)}/{prefix}".rstrip("./"): owner
+            for root, members in graph.owners
+            for prefix, owner in members.items()
+            if type(owner).__name__ != "Parameter" or list_hooks(owner)
+        }
+        for index in graph.addresses:
+            node, value = graph.nodes[index], graph.objects[index]
+            if type(node) is Array and node.requires_grad and list_hooks(value):
+                owners[self.find_path(value) or "a new tensor"] = value
+        return owners
+
+    def label_nodes(self, graph: Graph) -> dict[int, str]:
+        """Return the origin of each node that has one. Marks what a restore could not provide."""
         paths = {}
-        for identity, (path, get_object) in list(self._entries.items()):
-            reference = graph.references.get(identity)
-            if reference and graph.objects[reference[0]] is get_object():
-                paths[reference[0]] = path
-            else:
-                del self._entries[identity]
-        if held_nodes := self._constants.find_held_nodes(graph, root):
-            paths = {index: path for index, path in paths.items() if path not in held_nodes}
-            paths.update({index: path for path, index in held_nodes.items()})
-        for identity, (index,) in graph.foreign_references.items():
-            if identity in self._foreign_objects:
-                paths[index] = self._foreign_objects[identity][0]
-            else:
-                graph.nodes[index].kind = "unsaved"
-        required = [index for index, node in enumerate(graph.nodes) if requires_target(node)]
-        if any(index not in paths for index in required):
-            matches = _match_nodes(
-                graph.nodes, index_paths(graph.nodes, root), paths, self._signatures
-            )
-            check_required_targets(graph.nodes, root, matches)
+        for index, (node, value) in enumerate(zip(graph.nodes, graph.objects, strict=True)):
+            if id(value) in self._entries and (path := self.find_path(value)) is not None:
+                paths[index] = path
+                if type(node) is Array:
+                    node.has_new_memory = graph.addresses[index] != self._entries[id(value)][1]
+            elif node.kind == "reference" or requires_target(node):
+                node.kind = "unsaved"
         return paths
 
-    def find_constant_paths(self, graph: Graph, root: Value) -> list[str]:
-        """Call after `find_paths`, which releases the objects that have left the state."""
-        return self._constants.find_paths(graph, root)
+    def forget_unreachable(self, graph: Graph, retained_ids: Container[int]) -> None:
+        """Free the initial containers that the loop has dropped, and the arrays in them."""
+        self._entries = {
+            identity: entry
+            for identity, entry in self._entries.items()
+            if identity in graph.references
+            or identity in retained_ids
+            or callable(entry[2])
+            or identity in graph.opaque_references
+        }
+
+
+def find_address(value: Any) -> int | None:
+    """Return the address of the data of an array or a strided tensor, and None for the rest."""
+    if type(value) is np.ndarray:
+        return get_address(value)
+    torch = sys.modules.get("torch")
+    is_tensor = torch and type(value) in (torch.Tensor, torch.nn.Parameter)
+    return value.data_ptr() if torch and is_tensor and value.layout is torch.strided else None
 
 
 def requires_target(node: Node) -> bool:
@@ -100,74 +164,14 @@ def requires_target(node: Node) -> bool:
     )
 
 
-def _get_signature(nodes: list[Node], index: int) -> object:
-    node = nodes[index]
-    if type(node) is Composite and (requires_target(node) or node.kind in FOREIGN_KINDS):
-        return node.kind, nodes[node.detail[0]] if type(node.detail) is tuple else node.detail
-    return node.kind
-
-
-def match_target(structure: Structure, target: Target) -> dict[int, int]:
-    """Map saved node indexes to target node indexes, one to one."""
-    constants = _find_constants(structure, target) if structure.constant_paths else set()
-    signatures = {
-        path: (index, _get_signature(target.graph.nodes, index))
-        for path, index in target.paths.items()
-        if index not in constants
-    }
-    paths = index_paths(structure.nodes, structure.state, open_objects=target.open_objects)
-    matches = _match_nodes(structure.nodes, paths, structure.origins, signatures)
-    check_required_targets(structure.nodes, structure.state, matches)
-    return matches
-
-
-def _find_constants(structure: Structure, target: Target) -> set[int]:
-    """Return the target nodes at or below a constant path that are no longer in the state."""
-    constant_paths = set(structure.constant_paths)
-    prefixes = list_child_prefixes(constant_paths)
-    return {
-        index
-        for path, index in target.paths.items()
-        if path in constant_paths or path.startswith(prefixes)
-    } - {target.paths.get(path) for path in structure.origins.values()}
-
-
-def _match_nodes(
-    nodes: list[Node],
-    paths: dict[str, int],
-    origins: dict[int, str],
-    signatures: dict[str, tuple[int, object]],
-) -> dict[int, int]:
-    """Pair nodes with the object at the same key path. Origins break ties and follow moves."""
-    candidates = [
-        (index, signatures[path])
-        for path, index in paths.items()
-        if path in signatures and not (nodes[index].kind == "reference" and index in origins)
-    ]
-    original = {index: signatures[path] for index, path in origins.items() if path in signatures}
-    confirmed = [pair for pair in candidates if original.get(pair[0]) == pair[1]]
-    matches: dict[int, int] = {}
-    claimed: set[int] = set()
-    for index, (target_index, signature) in (*confirmed, *candidates, *original.items()):
-        available = index not in matches and target_index not in claimed
-        if available and _get_signature(nodes, index) == signature:
-            matches[index] = target_index
-            claimed.add(target_index)
-    return matches
-
-
-def check_required_targets(nodes: list[Node], root: Value, matches: dict[int, Any]) -> None:
-    for index, node in enumerate(nodes):
-        if index not in matches and isinstance(node, Composite) and requires_target(node):
-            paths = [path for path, found in index_paths(nodes, root).items() if found == index]
-            location = f"state key {paths[0]!r}" if paths else "a state_dict or the cursor"
-            description = (
-                "defaultdict with a custom default_factory"
-                if node.kind == "defaultdict"
-                else f"{node.detail} object"
-            )
-            raise UsageError(
-                f"{location} holds a {description}, but the initial state has no separate object "
-                "of that type there to restore it into; create it before the first step, or "
-                "store plain data such as its state_dict()"
-            )
+def create_missing_target_error(nodes: list[Node], root: Value, index: int) -> UsageError:
+    node: Any = nodes[index]
+    paths = [path for path, found in index_paths(nodes, root).items() if found == index]
+    location = f"state key {paths[0]!r}" if paths else "a state_dict or the cursor"
+    is_mapping = node.kind == "defaultdict"
+    name = "defaultdict with a custom default_factory" if is_mapping else f"{node.detail} object"
+    return UsageError(
+        f"{location} holds a {name}, but the initial state has no separate object of that type "
+        "there to restore it into; create it before the first step, or store plain data such as "
+        "its state_dict()"
+    )

@@ -1,7 +1,7 @@
 """Key paths such as `model/layers[0]/weight`. Distinct locations have distinct paths."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from stepmark.state.format import Array, Composite, Node, Scalar, Value
@@ -13,7 +13,7 @@ _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
 _MAX_VISITS = 16
 ATTRIBUTES = "<attributes>"
 # Only the module nodes of a restore target have this item.
-_SUBMODULES_INDEX = 5
+_SUBMODULES_INDEX = 4
 
 
 def join_path(path: str, key: object) -> str:
@@ -36,12 +36,12 @@ def list_children(
             if len(node.items) > _SUBMODULES_INDEX:
                 yield f"{path}<submodules>{ATTRIBUTES}", node.items[_SUBMODULES_INDEX]
             return
-        for position, key in enumerate(node.keys):
-            if type(key) is tuple and nodes[key[0]].kind in ("reference", "instance"):
-                yield f"{path}<key {position}>", key
         for key, item in zip(node.keys or range(len(node.items)), node.items, strict=False):
             if include_inline or type(item) is tuple:
                 yield join_path(path, _decode_key(nodes, key) if type(key) is tuple else key), item
+        for position, key in enumerate(node.keys):
+            if type(key) is tuple and nodes[key[0]].kind in ("reference", "instance"):
+                yield f"{path}<key {position}>", key
 
 
 def _decode_key(nodes: list[Node], key: Value) -> Any:
@@ -61,35 +61,31 @@ def get_first_paths(paths: dict[str, int]) -> dict[int, str]:
     return {index: path for path, index in reversed(paths.items())}
 
 
-def list_child_prefixes(paths: Iterable[str]) -> tuple[str, ...]:
-    """Return what every key path below one of `paths` starts with."""
-    return tuple(path + separator for path in paths for separator in "/[")
-
-
 def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -> dict[str, int]:
     """Map each key path at which a restore may write into an existing object to its node index.
 
-    Inside modules and optimizers only tensors and plain attributes qualify. Other state_dict
-    objects are skipped unless `open_objects` is set: load_state_dict must not receive the object's
-    own arrays and containers, which it may clear before it reads them.
+    Inside modules and optimizers only tensors and plain attributes qualify. Inside other state_dict
+    objects only such objects do, unless `open_objects` is set: load_state_dict must not receive the
+    object's own arrays and containers, which it may clear before it reads them.
     """
     paths: dict[str, int] = {}
     visit_counts = [0] * len(nodes)
 
-    def visit_node(path: str, index: int, tensors_only: bool) -> None:
+    def visit_node(path: str, index: int, kinds: tuple[str, ...] | None) -> None:
         node = nodes[index]
-        if not tensors_only or (type(node) is Array and node.kind != "ndarray"):
+        if kinds is None or node.kind in kinds:
             paths.setdefault(path, index)
         if (type(node) is Array and node.grad is None) or visit_counts[index] >= _MAX_VISITS:
             return
         visit_counts[index] += 1
-        if node.kind != "object" or open_objects:
-            tensors_only = tensors_only or node.kind in ("module", "optimizer")
-            for child_path, child in list_children(nodes, node, path, include_inline=False):
-                if type(child) is tuple:
-                    is_attributes = tensors_only and child_path.endswith(ATTRIBUTES)
-                    visit_node(child_path, child[0], tensors_only and not is_attributes)
+        if node.kind in ("module", "optimizer"):
+            kinds = ("tensor", "parameter")
+        elif node.kind == "object" and not open_objects:
+            kinds = STATE_DICT_KINDS
+        for child_path, child in list_children(nodes, node, path, include_inline=False):
+            if type(child) is tuple:
+                visit_node(child_path, child[0], None if child_path.endswith(ATTRIBUTES) else kinds)
 
     if isinstance(root, tuple):
-        visit_node("", root[0], False)
+        visit_node("", root[0], None)
     return paths

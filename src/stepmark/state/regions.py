@@ -7,10 +7,10 @@ import numpy as np
 
 from stepmark.state.dtypes import decode_dtype
 from stepmark.state.format import Array, Structure
-from stepmark.state.graph import Graph
 from stepmark.state.memory import (
     Copy,
     copy_elements,
+    describe_array,
     get_address,
     get_layout,
     reduce_strides,
@@ -36,17 +36,17 @@ class ArrayRestorer:
     """Chooses the object for each Array node. No existing array changes before `copy_data`."""
 
     def __init__(
-        self, structure: Structure, source: int, target: Graph, matches: dict[int, int]
+        self, structure: Structure, sources: dict[int, int], targets: dict[int, Any]
     ) -> None:
+        """`sources` has the address of each region to restore, `targets` each node's object."""
         self.arrays: dict[int, Any] = {}
-        self._target = target
-        self._matches = matches
+        self._targets = targets
         self._origins = structure.origins
         self._copies: list[Copy] = []
         self._strided_copies: list[tuple[Array, int, tuple[int, ...], int, tuple[int, ...]]] = []
         regions: dict[int, dict[int, Array]] = {}
         for index, node in enumerate(structure.nodes):
-            if isinstance(node, Array):
+            if isinstance(node, Array) and node.region in sources:
                 _check_dtype(node)
                 regions.setdefault(node.region, {})[index] = node
         reusable = []
@@ -65,10 +65,9 @@ class ArrayRestorer:
                 if position % 2 or bisect.bisect_left(claimed_bounds, end) > position:
                     continue
                 claimed_bounds[position:position] = start, end
-            self._reuse_region(regions.pop(region), existing, source + structure.regions[region][0])
+            self._reuse_region(regions.pop(region), existing, sources[region])
         for region, members in regions.items():
-            offset, size = structure.regions[region]
-            self._allocate_region(members, source + offset, size)
+            self._allocate_region(members, sources[region], structure.regions[region][1])
 
     def copy_data(self, thread_count: int) -> None:
         run_copies(self._copies, thread_count)
@@ -79,13 +78,11 @@ class ArrayRestorer:
         """Return the live arrays that can hold the region, or nothing if it needs new memory."""
         existing = {}
         for index, node in members.items():
-            if index in self._matches:
-                live = self._target.nodes[self._matches[index]]
-                assert isinstance(live, Array)
+            value = self._targets.get(index)
+            if value is not None and not node.has_new_memory and (found := describe_array(value)):
+                live, address = found
                 if _is_compatible(node, live, is_only_member=len(members) == 1):
-                    address = self._target.addresses[self._matches[index]]
                     low, high, dense = get_layout(live)
-                    value = self._target.objects[self._matches[index]]
                     existing[index] = _Existing(
                         value, live, address, address + low, address + high, dense
                     )
@@ -167,9 +164,6 @@ def _is_compatible(saved: Array, live: Array, *, is_only_member: bool) -> bool:
     if (saved.dtype, saved.itemsize, saved.shape) != (live.dtype, live.itemsize, live.shape):
         return False
     if saved.writeable and not live.writeable:
-        return False
-    # The entry started as a slice of other data, such as `points[:k]`, and was then rebound.
-    if live.is_slice and not saved.is_slice:
         return False
     if saved.strides == live.strides or 0 in saved.shape:
         return True

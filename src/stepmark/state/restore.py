@@ -1,93 +1,144 @@
-"""Rebuilds objects from a snapshot, in place or as plain data."""
+"""Restores a snapshot into the objects of a new process, or reads it as plain data."""
 
 import contextlib
-import functools
 import struct
 from collections.abc import Iterator
 from typing import Any
 
+import msgspec
 import numpy as np
 
-from stepmark.errors import CorruptionError, MismatchError, UsageError
-from stepmark.state import containers, foreign
+from stepmark.errors import CorruptionError, MismatchError
+from stepmark.state.builder import Builder, match_targets
 from stepmark.state.capture import group_regions
-from stepmark.state.collector import suspend_garbage_collection
 from stepmark.state.format import Array, Composite, Node, Structure, Value, decode_structure
-from stepmark.state.generators import GENERATORS, build_generator, set_global_states
-from stepmark.state.graph import STATE_DICT_KINDS
-from stepmark.state.memory import get_buffer_address
-from stepmark.state.origins import Origins, Target, match_target
-from stepmark.state.paths import get_first_paths, index_paths
-from stepmark.state.regions import ArrayRestorer
-from stepmark.state.scalars import decode_scalar
-from stepmark.state.settings import merge_settings
+from stepmark.state.garbage_collection import suspend_garbage_collection
+from stepmark.state.generators import set_global_states
+from stepmark.state.memory import get_address, get_buffer_address
+from stepmark.state.migration import migrate_structure
+from stepmark.state.origins import Origins, Target, create_missing_target_error, requires_target
+from stepmark.state.paths import index_paths
+from stepmark.state.settings import find_new_settings, list_settings
 
 
-@suspend_garbage_collection()
+class Restore:
+    """Restores `state` in place and then the global generators. `build_changes` does the rest."""
+
+    @suspend_garbage_collection()
+    def __init__(
+        self, state: object, buffer: memoryview, thread_count: int, origins: Origins
+    ) -> None:
+        self._origins = origins
+        with _report_corruption():
+            self.structure = structure = _read_structure(buffer, origins.objects)
+            self._builder = Builder(structure, origins.classes)
+            # The nodes of the variables follow those of the global generators.
+            self._node_count = _get_index(structure.global_generators) + 1
+            self._sources = _locate_regions(structure, buffer, self._node_count)
+            # Variables are restored later, when `buffer` is no longer valid.
+            self._variable_regions = {
+                region: np.frombuffer(buffer, np.uint8, size, offset).copy()
+                for region, (offset, size) in enumerate(structure.regions)
+                if region not in self._sources
+            }
+            self._restore_state(state, thread_count)
+            set_global_states(self._builder.get_object(structure.global_generators))
+            self.cursor = self._builder.get_object(structure.cursor)
+
+    def build_changes(self) -> list[tuple[str, str, Any, Any]]:
+        """Refill the variables' objects, and return the changes that remain to be applied."""
+        builder, structure = self._builder, self.structure
+        sources = {region: get_address(data) for region, data in self._variable_regions.items()}
+        targets = match_targets(structure, self._origins.objects)
+        with _report_corruption():
+            builder.build_nodes(len(structure.nodes), sources, targets, 1)
+            return [
+                (change.action, change.path, builder.get_object(change.key), value)
+                for change in structure.changes
+                for value in [builder.get_object(change.value)]
+                if change.action != "follow" or value is not targets.get(_get_index(change.value))
+            ]
+
+    def _restore_state(self, state: object, thread_count: int) -> None:
+        structure, origins, nodes = self.structure, self._origins, self.structure.nodes
+        targets = match_targets(structure, origins.objects)
+        if targets.get(root := _get_index(structure.state)) is not state:
+            kind = nodes[root].kind
+            raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {kind}")
+        if origins.program != structure.program:
+            initial = list_settings(origins.target.graph.nodes, origins.target.root)
+            self._builder.replace_settings(find_new_settings(structure, initial))
+        inner_paths = {}
+        if any(node.kind == "object" for node in nodes):
+            outside = index_paths(nodes, structure.state)
+            paths = index_paths(nodes, structure.state, open_objects=True)
+            inner_paths = {
+                index: path for path, index in paths.items() if outside.get(path) != index
+            }
+            # load_state_dict must get copies, because it may clear the object before it reads them.
+            for index in inner_paths.keys() - outside.values():
+                targets.pop(index, None)
+        for index in range(self._node_count):
+            if index not in targets and requires_target(nodes[index]):
+                raise create_missing_target_error(nodes, structure.state, index)
+        self._builder.build_nodes(self._node_count, self._sources, targets, thread_count)
+        if inner_paths:
+            self._follow_objects(Target(state), inner_paths, thread_count)
+
+    def _follow_objects(self, live: Target, inner_paths: dict[int, str], thread_count: int) -> None:
+        """`load_state_dict` decides which memory an object uses, and its aliases follow it."""
+        structure, builder = self.structure, self._builder
+        inner_structure = msgspec.structs.replace(structure, origins=inner_paths)
+        targets = match_targets(inner_structure, live.list_objects(open_objects=True))
+        regions = enumerate(group_regions(live.graph))
+        live_regions = {member: index for index, region in regions for member in region.members}
+        saved_regions = {i: n.region for i, n in enumerate(structure.nodes) if type(n) is Array}
+        if _has_object_aliases(live.graph.nodes, live.root, live_regions) or _has_object_aliases(
+            structure.nodes, structure.state, saved_regions
+        ):
+            unclaimed_ids = live.graph.references.keys() | live.graph.opaque_references.keys()
+            unclaimed_ids -= set(map(id, targets.values()))
+            outer = {i: v for i, v in enumerate(builder.objects) if id(v) in unclaimed_ids}
+            builder.restart(inner_structure)
+            builder.build_nodes(self._node_count, self._sources, outer | targets, thread_count)
+        else:
+            for index, value in targets.items():
+                builder.objects[index] = value
+
+
 def restore_state(
     state: object, buffer: memoryview, thread_count: int, origins: Origins | None = None
 ) -> object:
-    """Restore `state` in place, then the global generators, and return the saved cursor."""
-    structure = decode_structure(buffer)
-    target = Target(state)
-    with _report_corruption():
-        saved = structure.nodes[structure.state[0]] if isinstance(structure.state, tuple) else None
-        if saved is None or "" not in target.paths:
-            raise MismatchError(f"cannot restore into a state of type {type(state).__name__}")
-        if saved.kind != target.graph.nodes[target.paths[""]].kind:
-            raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {saved.kind}")
-        if origins is not None:
-            merge_settings(structure, origins.scalars, origins.program)
-        builder = _Builder(structure, target, match_target(structure, target))
-        builder.build_nodes(buffer, thread_count)
-        if any(node.kind == "object" for node in structure.nodes):
-            builder = _repair_object_aliases(state, structure, buffer, thread_count) or builder
-        set_global_states(builder.get_object(structure.global_generators))
-        return builder.get_object(structure.cursor)
+    """Restore a state that no loop runs on, so without variables, and return the saved cursor."""
+    return Restore(state, buffer, thread_count, origins or Origins(state)).cursor
 
 
 @suspend_garbage_collection()
 def read_state(buffer: memoryview) -> object:
     """Return the saved state as new objects. An object with `state_dict` appears as that dict."""
-    structure = decode_structure(buffer)
-    if not isinstance(structure.state, tuple):
-        return structure.state
-    # Later nodes belong to the cursor and the global generators, which may need torch.
-    del structure.nodes[structure.state[0] + 1 :]
     with _report_corruption():
-        builder = _Builder(structure, Target(None), {})
-        builder.build_nodes(buffer, 1)
+        structure = _read_structure(buffer, {})
+        # Later nodes belong to the cursor and the global generators, which may need torch.
+        node_count = _get_index(structure.state) + 1
+        builder = Builder(structure, {})
+        del structure.nodes[node_count:]
+        builder.build_nodes(node_count, _locate_regions(structure, buffer, node_count), {}, 1)
         return builder.get_object(structure.state)
 
 
-def _repair_object_aliases(
-    state: object, structure: Structure, buffer: memoryview, thread_count: int
-) -> "_Builder | None":
-    """Restore again if a state_dict object shares data with other keys, now or in the snapshot.
+def _read_structure(buffer: memoryview, initial_objects: dict[str, Any]) -> Structure:
+    saved = decode_structure(buffer)
+    return saved if isinstance(saved, Structure) else migrate_structure(saved, initial_objects)
 
-    `load_state_dict` decides which memory an object uses, so the other keys have to follow it.
-    """
-    target = Target(state, open_objects=True)
-    live_regions = {
-        member: region_index
-        for region_index, region in enumerate(group_regions(target.graph))
-        for member in region.members
-    }
-    saved_regions = {
-        index: node.region for index, node in enumerate(structure.nodes) if isinstance(node, Array)
-    }
-    if not (
-        _has_object_aliases(target.graph.nodes, target.root, live_regions)
-        or _has_object_aliases(structure.nodes, structure.state, saved_regions)
-    ):
-        return None
-    # The contents of the objects get the priority that initial objects have in the first pass.
-    outside = index_paths(structure.nodes, structure.state)
-    paths = index_paths(structure.nodes, structure.state, open_objects=True)
-    structure.origins = {index: path for path, index in paths.items() if path not in outside}
-    builder = _Builder(structure, target, match_target(structure, target), load_objects=False)
-    builder.build_nodes(buffer, thread_count)
-    return builder
+
+def _get_index(value: Value) -> int:
+    return value[0] if type(value) is tuple else -1
+
+
+def _locate_regions(structure: Structure, buffer: memoryview, node_count: int) -> dict[int, int]:
+    """Return the address of each region that the first `node_count` nodes use."""
+    address, nodes = get_buffer_address(buffer), structure.nodes[:node_count]
+    return {n.region: address + structure.regions[n.region][0] for n in nodes if type(n) is Array}
 
 
 def _has_object_aliases(nodes: list[Node], root: Value, regions: dict[int, int]) -> bool:
@@ -125,118 +176,3 @@ def _report_corruption() -> Iterator[None]:
         struct.error,
     ) as error:
         raise CorruptionError(f"snapshot holds an invalid value: {error!r}") from error
-
-
-class _Builder:
-    """Builds the object of each node, children first."""
-
-    def __init__(
-        self,
-        structure: Structure,
-        target: Target,
-        matches: dict[int, int],
-        *,
-        load_objects: bool = True,
-    ) -> None:
-        self._load_objects = load_objects
-        self._structure = structure
-        self._target = target.graph
-        self._matches = matches
-        self._objects: list[Any] = []
-
-    @functools.cached_property
-    def _paths(self) -> dict[int, str]:
-        """The first key path of each node."""
-        return get_first_paths(index_paths(self._structure.nodes, self._structure.state))
-
-    def get_object(self, value: Value) -> Any:
-        return self._objects[value[0]] if isinstance(value, tuple) else value
-
-    def build_nodes(self, buffer: memoryview, thread_count: int) -> None:
-        source = get_buffer_address(buffer)
-        restorer = ArrayRestorer(self._structure, source, self._target, self._matches)
-        restorer.copy_data(thread_count)
-        for index, node in enumerate(self._structure.nodes):
-            match = self._matches.get(index)
-            target = None if match is None else self._target.objects[match]
-            if isinstance(node, Array):
-                built = self._finish_array(node, restorer.arrays[index], target)
-            elif isinstance(node, Composite):
-                built = self._build_composite(index, node, target)
-            else:
-                built = decode_scalar(node)
-            self._objects.append(built)
-
-    def _finish_array(self, node: Array, array: Any, target: Any) -> Any:
-        if node.kind != "ndarray":
-            from stepmark.state import tensors
-
-            return tensors.finish_tensor(node, array, target, self.get_object(node.grad))
-        if not node.writeable:
-            array.flags.writeable = False
-        return array
-
-    def _build_composite(self, index: int, node: Composite, target: Any) -> Any:
-        kind = node.kind
-        items = list(map(self.get_object, node.items))
-        keys = list(map(self.get_object, node.keys))
-        detail = self.get_object(node.detail)
-        try:
-            if kind in containers.MAPPINGS:
-                return containers.build_mapping(kind, keys, items, detail, target)
-            if kind in containers.COLLECTIONS:
-                return containers.build_collection(kind, items, detail, target)
-        except UsageError:  # An UnsavedValue was hashed.
-            return foreign.UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
-        if kind in GENERATORS:
-            return build_generator(kind, items, target)
-        if kind in STATE_DICT_KINDS:
-            return items[0] if target is None else self._load_object(index, kind, items, target)
-        if kind == "namedtuple":
-            return containers.build_namedtuple(detail, tuple(keys), items, self._target.classes)
-        if kind in foreign.FOREIGN_KINDS:
-            if kind == "enum":
-                target = foreign.find_enum_member(detail, items[0], self._target.classes)
-            elif (
-                kind == "instance"
-                and (target := foreign.provide_instance(detail, target)) is not None
-            ):
-                foreign.set_fields(target, dict(zip(keys, items, strict=True)))
-            if target is None:
-                return foreign.UnsavedValue(self._paths.get(index, ""), detail)
-            return target
-        if kind == "bytes":
-            return b"".join(items)
-        if kind == "bytearray":
-            data = bytearray() if target is None else target
-            data[:] = memoryview(items[0])
-            return data
-        if kind == "strings":
-            strings = np.array(list(map(str, items[1])), np.dtypes.StringDType()).reshape(items[0])
-            if target is None or target.shape != strings.shape or not target.flags.writeable:
-                return strings
-            target[...] = strings
-            return target
-        if kind.startswith("torch."):
-            from stepmark.state import tensors
-
-            return tensors.build_value(kind, items, target)
-        raise ValueError(f"unknown kind {kind!r}")
-
-    def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
-        try:
-            if kind != "object":
-                from stepmark.state import attributes, modules
-
-                load = modules.load_module if kind == "module" else modules.load_optimizer
-                load(target, *items[:2])
-                if len(items) > 2:
-                    attributes.load_attributes(target, *items[2:])
-            elif self._load_objects:
-                target.load_state_dict(items[0])
-        except Exception as error:
-            path = self._paths.get(index, "")
-            raise MismatchError(
-                f"cannot load state key {path!r} into {type(target).__name__}: {error!r}"
-            ) from error
-        return target

@@ -1,66 +1,69 @@
-"""Lets changed arguments or code reach the settings that a module keeps in its attributes.
+"""Lets changed arguments or code reach the scalars of the state that no step has changed."""
 
-A restore overwrites attributes, and so also the `args` or configuration object that a model refers
-to. A scalar that no step has changed is a setting. If the job's arguments or code differ from the
-snapshot's, it keeps the value that the new ones have given it.
-"""
+import itertools
+from collections.abc import Iterable, Iterator
 
-from collections.abc import Iterator
+import msgspec
+import xxhash
 
-from stepmark.state.format import Composite, Node, Structure, Value
-from stepmark.state.paths import ATTRIBUTES
+from stepmark.errors import MismatchError
+from stepmark.state.containers import MAPPINGS
+from stepmark.state.format import Composite, Node, Scalar, Structure, Value
+from stepmark.state.graph import STATE_DICT_KINDS
+from stepmark.state.paths import ATTRIBUTES, list_children
 
-MAX_FIELD_COUNT = 1000
-"""A larger dict or object is data, such as a vocabulary."""
-Scalars = dict[Value, Value]
-
-
-def read_scalars(nodes: list[Node], paths: dict[int, str]) -> dict[str, Scalars]:
-    """Return the scalar fields of each attribute table, and of the dicts and objects in it."""
-    return {path: _get_scalars(node) for _, path, node in _list_tables(nodes, paths)}
-
-
-def find_changed_fields(
-    nodes: list[Node], origins: dict[int, str], initial: dict[str, Scalars]
-) -> dict[int, list[Value]]:
-    """Return the keys of the scalars that differ from `initial`, by the index of their node."""
-    return {
-        index: [key for key, _ in _get_scalars(node).items() - initial[path].items()]
-        for index, path, node in _list_tables(nodes, origins)
-        if path in initial
-    }
+MAX_ITEM_COUNT = 1000
+"""A larger container is data, such as a vocabulary."""
+MAX_SETTING_COUNT = 1 << 16
+_PARENT_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "instance"}
+# A key path, the scalar there, and the node and index that hold it.
+Setting = tuple[str, Value | Scalar, Composite, int]
 
 
-def merge_settings(structure: Structure, initial: dict[str, Scalars], program: str) -> None:
-    """Put the settings of a changed program into `structure`, and the result into `initial`.
-
-    A module-level model starts a later generation with values that steps have changed, so only the
-    snapshot knows which scalars are settings.
-    """
-    for index, path, node in _list_tables(structure.nodes, structure.origins):
-        if index in structure.changed_fields and path in initial:
-            saved, changed_keys = _get_scalars(node), set(structure.changed_fields[index])
-            current = initial[path] if program != structure.program else {}
-            settings = {k: current.get(k, saved[k]) for k in saved if k not in changed_keys}
-            node.items = list(map(settings.get, node.keys, node.items))
-            initial[path] = {k: v for k, v in initial[path].items() if k not in saved} | settings
-
-
-def _list_tables(nodes: list[Node], paths: dict[int, str]) -> Iterator[tuple[int, str, Composite]]:
-    for index, path in paths.items():
-        if type(node := nodes[index]) is not Composite:
+def list_settings(nodes: list[Node], root: Value) -> Iterator[Setting]:
+    pending, visited = [("", root)], set()
+    for path, value in pending:  # Breadth first, so that MAX_SETTING_COUNT drops the deepest.
+        if type(value) is not tuple or value in visited:
             continue
-        if node.kind in ("module", "optimizer") and len(node.items) > 2:
-            reference = node.items[2]
-            if type(reference) is tuple and type(table := nodes[reference[0]]) is Composite:
-                yield reference[0], path + ATTRIBUTES, table
-        elif ATTRIBUTES in path and 0 < len(node.keys) <= MAX_FIELD_COUNT:
-            yield index, path, node
+        visited.add(value)
+        node = nodes[value[0]]
+        if type(node) is not Composite or node.kind not in _PARENT_KINDS:
+            continue
+        if len(node.items) > MAX_ITEM_COUNT and not path.endswith(ATTRIBUTES):
+            continue
+        for index, (child_path, child) in enumerate(list_children(nodes, node, path)):
+            scalar = nodes[child[0]] if type(child) is tuple else child
+            if type(scalar) is Scalar or type(child) is not tuple:
+                yield child_path, scalar, node, index  # type: ignore[misc]
+            else:
+                pending.append((child_path, child))
 
 
-def _get_scalars(node: Composite) -> Scalars:
-    return {
-        key: item
-        for key, item in zip(node.keys, node.items, strict=True)
-        if type(key) is str and type(item) is not tuple
+def encode_settings(settings: Iterable[Setting]) -> bytes:
+    """Return 8 bytes of the digest of each key path, each followed by 8 of its scalar's."""
+    selected = itertools.islice(settings, MAX_SETTING_COUNT)
+    return b"".join(_hash_value(path) + _hash_value(scalar) for path, scalar, _, _ in selected)
+
+
+def find_new_settings(structure: Structure, initial: Iterable[Setting]) -> Iterator[Setting]:
+    """Yield the saved scalars whose initial value has changed, each with its new value."""
+    data = structure.settings
+    earlier = {data[i : i + 8]: data[i + 8 : i + 16] for i in range(0, len(data), 16)}
+    changed = {
+        path: scalar
+        for path, scalar, _, _ in initial
+        if earlier.get(_hash_value(path)) not in (None, _hash_value(scalar))
     }
+    for path, saved, node, index in list_settings(structure.nodes, structure.state):
+        if path in changed and saved != changed[path]:
+            if _hash_value(saved) != earlier[_hash_value(path)]:
+                raise MismatchError(
+                    f"the changed arguments or code start state key {path!r} at {changed[path]!r}, "
+                    f"but steps have changed it to {saved!r}; keep its earlier initial value, and "
+                    "assign the new one after worker.steps()"
+                )
+            yield path, changed[path], node, index
+
+
+def _hash_value(value: object) -> bytes:
+    return xxhash.xxh3_64_digest(msgspec.msgpack.encode(value))

@@ -11,7 +11,7 @@ from stepmark.state.format import Array
 _DTYPES = {str(value): value for value in vars(torch).values() if isinstance(value, torch.dtype)}
 _DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
 _QUANTIZED_PREFIX = "torch.q"
-ARRAY_KINDS = {torch.Tensor: "tensor", torch.nn.Parameter: "parameter"}
+ARRAY_KINDS: dict[Any, str] = {torch.Tensor: "tensor", torch.nn.Parameter: "parameter"}
 
 
 def describe_tensor(kind: str, tensor: torch.Tensor) -> Array | None:
@@ -31,10 +31,7 @@ def describe_tensor(kind: str, tensor: torch.Tensor) -> Array | None:
     shape = tuple(tensor.shape)
     if not tensor.data_ptr() and 0 not in shape:
         raise UnsupportedValueError(f"the tensor of shape {shape} has no storage")
-    node = Array(kind, _DTYPE_NAMES[dtype], itemsize, shape, strides, True, requires_grad)
-    if (base := tensor._base) is not None:
-        node.is_slice = base.nbytes > tensor.nbytes
-    return node
+    return Array(kind, _DTYPE_NAMES[dtype], itemsize, shape, strides, True, requires_grad)
 
 
 def split_value(value: Any) -> tuple[str, list[Any]] | None:
@@ -108,8 +105,8 @@ def create_view(node: Array, owner: Any, address: int) -> torch.Tensor:
 
 def finish_tensor(node: Array, tensor: torch.Tensor, target: Any, grad: Any) -> torch.Tensor:
     """Give restored data the identity of `target` where possible, and its autograd fields."""
-    if target is not None and target is not tensor and node.kind == "parameter":
-        # Optimizers and hooks refer to the Parameter object, so only its storage is replaced.
+    if target is not None and target is not tensor:
+        # Optimizers and hooks refer to the object, so only its storage is replaced.
         target.requires_grad = False
         target.data = tensor
         tensor = target

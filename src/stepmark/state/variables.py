@@ -1,80 +1,212 @@
-"""The variables on the call stack, and whether their current values can still be read."""
+"""Saves and restores what the job's loop has changed outside `state`.
 
-import dis
-import functools
-import inspect
-import sys
-from types import CodeType
-from typing import Any, NamedTuple
+When the loop asks for its first batch, a baseline records every object that its live variables
+reach. A snapshot then holds the differences from the baseline, as a list of changes. A resumed job
+builds the same baseline, and applies the changes to it.
+"""
 
-# The id of the frame or of the globals (0 for a closure variable), and the name.
-Variable = tuple[int, str]
-_JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
-_NO_FALL_THROUGH = ("JUMP", "RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE")
+import contextlib
+import types
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
 
+from stepmark.errors import MismatchError
+from stepmark.state import frames, iterators
+from stepmark.state.callables import list_hooks
+from stepmark.state.graph import Graph
+from stepmark.state.inspection import (
+    CONTAINERS,
+    Global,
+    Inspector,
+    Locals,
+    is_resource,
+    write_field,
+)
+from stepmark.state.instances import get_class_name, get_package, is_immutable
+from stepmark.state.origins import Origins, find_address
 
-class Binding(NamedTuple):
-    identity: int
-    cls: type
-    # For a variable that only its frame can read: the frame's code and position.
-    position: tuple[CodeType, int] | None = None
-
-
-def is_live(variable: Variable, binding: Binding) -> bool:
-    """Whether the variable may be loaded before it is next assigned."""
-    return binding.position is None or _has_path_to_load(*binding.position, variable[1])
-
-
-@functools.lru_cache(maxsize=256)
-def _has_path_to_load(code: CodeType, start_offset: int, name: str) -> bool:
-    bytecode: Any = dis.Bytecode(code)
-    instructions = {instruction.offset: instruction for instruction in bytecode}
-    next_offsets = dict(zip(instructions, list(instructions)[1:], strict=False))
-    pending, visited = [max(o for o in instructions if o <= start_offset)], set()
-    while pending:
-        if (offset := pending.pop()) in visited:
-            continue
-        visited.add(offset)
-        operation, argument = instructions[offset].opname, instructions[offset].argval
-        # From Python 3.13, one instruction may name two variables.
-        if "_FAST" in operation and name in (argument if type(argument) is tuple else [argument]):
-            if "LOAD_FAST" in operation:
-                return True
-            continue
-        pending += [e.target for e in bytecode.exception_entries if e.start <= offset < e.end]
-        if instructions[offset].opcode in _JUMP_OPCODES:
-            pending.append(argument)
-        if "_IF_" in operation or not operation.startswith(_NO_FALL_THROUGH):
-            pending.append(next_offsets[offset])
-    return False
+CHANGED = object()
+"""In a baseline, it differs from every value."""
+_BINDING_SUFFIX = "<binding>"
 
 
-def group_by_object(variables: dict[Variable, Binding]) -> dict[int, list[Variable]]:
-    groups: dict[int, list[Variable]] = {}
-    for variable, binding in variables.items():
-        groups.setdefault(binding.identity, []).append(variable)
-    return groups
+@dataclass(slots=True, eq=False)
+class Baseline:
+    path: str
+    value: Any
+    fields: dict[Any, Any]
+    links: dict[Any, Any]
+    digest: object = None
+    is_opaque: bool = False
 
 
-def read_variables() -> dict[Variable, Binding]:
-    """Return the local and global variables of the calling frames."""
-    variables = {}
-    frame = inspect.currentframe()
-    while frame := frame and frame.f_back:
-        if frame.f_globals.get("__package__") == __package__:
-            continue
-        for name, value in frame.f_globals.copy().items():
-            variables[id(frame.f_globals), name] = Binding(id(value), type(value))
-        code = frame.f_code
-        if code.co_flags & inspect.CO_OPTIMIZED:
-            local_values = frame.f_locals
-            for name, value in local_values.items():
-                is_shared = name in code.co_cellvars or name in code.co_freevars
-                position = None if is_shared else (code, frame.f_lasti)
-                binding = Binding(id(value), type(value), position)
-                variables[0 if is_shared else id(frame), name] = binding
-            # Before Python 3.13 the frame keeps this dict, which would keep the values alive. A
-            # fourth reference to it is a result of locals() that the program still uses.
-            if type(local_values) is dict and sys.getrefcount(local_values) == 3:
-                local_values.clear()
-    return variables
+class Variables:
+    """Created inside Worker.steps. Objects that exist by then get an origin before any restore."""
+
+    def __init__(
+        self, state: object, origins: Origins, is_job_module: Callable[[str], bool]
+    ) -> None:
+        self.state, self.origins = state, origins
+        self.inspector = Inspector(is_job_module)
+        self.baselines: dict[int, Baseline] = {}
+        self.by_path: dict[str, Baseline] = {}
+        self.unsaved: dict[str, str] = {}
+        """The type of each value that the last snapshot lacks, by path."""
+        self.running_packages: set[str] = set()
+        self._locals: dict[str, Locals] = {}
+        graph = origins.target.graph
+        self._walk_objects(self.list_roots(graph, origins.list_owners(graph)), "<before steps>")
+        self._early_ids = {
+            path: {name: id(value) for name, value in self.by_path[path].fields.items()}
+            for path in self._locals
+        }
+        self.baselines, self.by_path = {}, {}
+
+    def record_baseline(self, graph: Graph, owners: dict[str, Any]) -> None:
+        """Call at the request for the first batch, with the graph of the state."""
+        self._locals.clear()
+        self._walk_objects(self.list_roots(graph, owners), "<before loop>")
+        for baseline in self.baselines.values():
+            if self.is_unreadable_iterator(baseline.value):
+                baseline.digest = CHANGED
+            elif baseline.digest is None:
+                baseline.digest = self.inspector.compute_digest(baseline.value)
+        for path, scope in self._locals.items():
+            self._mark_derived_variables(scope, self._early_ids.get(path, {}))
+
+    def list_roots(self, graph: Graph, owners: dict[str, Any]) -> dict[str, Any]:
+        """Return the loops' iterators, the job's frames, and the code and objects of the state."""
+        loops: list[Any] = []
+        roots: dict[str, Any] = {}
+        for frame in frames.list_frames():
+            if self.inspector.is_job_frame(frame):
+                path = frame.f_code.co_name + "()"
+                while path in roots:
+                    path += "'"
+                if path not in self._locals:
+                    names = [n for n, v in frames.read_locals(frame).items() if v is self.state]
+                    self._locals[path] = Locals(frame, names)
+                roots[path] = self._locals[path]
+                roots[path].frame = frame
+            elif not roots or (package := frames.get_package(frame)) == "stepmark":
+                continue
+            else:
+                self.running_packages.add(package)
+            loops += frames.list_loop_iterators(frame)
+        for path, owner in owners.items():
+            roots[f"state/{path}"] = owner
+            for index, code in enumerate([type(owner), *list_hooks(owner)]):
+                roots[f"state/{path}<code {index}>"] = code
+        for (index,) in graph.opaque_references.values():
+            roots[f"state/{self.origins.find_path(graph.objects[index])}"] = graph.objects[index]
+        self.inspector.state_ids = graph.list_saved_ids()
+        return {f"<loop {index}>": iterator for index, iterator in enumerate(loops)} | roots
+
+    def list_owners(self) -> dict[str, Any]:
+        """Return the modules, optimizers and tensors outside the state, which may have hooks."""
+        return {
+            baseline.path: baseline.value
+            for identity, baseline in self.baselines.items()
+            if identity not in self.inspector.state_ids
+            if any(hasattr(type(baseline.value), name) for name in ("zero_grad", "register_hook"))
+        }
+
+    def is_unreadable_iterator(self, value: object) -> bool:
+        """Whether it may have advanced unseen. A running one passes the batches on."""
+        cls = type(value)
+        if cls is types.GeneratorType or not issubclass(cls, Iterator) or is_resource(value):
+            return False
+        is_opaque = self.inspector.read_contents(value) is None
+        return is_opaque and get_package(cls) not in self.running_packages
+
+    def apply_changes(self, changes: list[tuple[str, str, Any, Any]]) -> None:
+        """Each change has the fields of a Change, with the key and value as objects."""
+        for action, path, key, value in changes:
+            if action == "refuse":
+                raise MismatchError(_describe_refusal(path, value))
+            if action == "advance" or (baseline := self.by_path.get(path)) is None:
+                continue
+            baseline.fields[key] = CHANGED
+            if action != "delete":
+                write_field(baseline.value, key, value)
+            elif type(baseline.value) is not Global:
+                with contextlib.suppress(AttributeError):
+                    delattr(baseline.value, key)
+        zips = [entry.value for entry in self.baselines.values() if type(entry.value) is zip]
+        for _, path, description, position in (c for c in changes if c[0] == "advance"):
+            iterator = self.by_path[path].value if path in self.by_path else None
+            if iterators.describe_iterator(iterator).startswith(description):
+                iterators.write_position(iterator, position, zips)
+            else:
+                raise MismatchError(_describe_refusal(path, description.partition("[")[0]))
+
+    def list_unsaved(self) -> list[str]:
+        opaque = {
+            baseline.path: type(baseline.value).__name__
+            for baseline in self.baselines.values()
+            if baseline.is_opaque and baseline.digest is None and not is_resource(baseline.value)
+            if not issubclass(type(baseline.value), type | types.ModuleType | types.GeneratorType)
+        }
+        return [f"{path} ({name})" for path, name in (self.unsaved | opaque).items()]
+
+    def _walk_objects(self, roots: dict[str, Any], origin_prefix: str) -> None:
+        pending = list(roots.items())[::-1]
+        while pending:
+            path, value = pending.pop()
+            if type(value) is Global:
+                path = f"{value.namespace.get('__name__')}.{value.name}"
+            if type(value) in (Global, types.CellType):
+                path += _BINDING_SUFFIX
+            if id(value) not in self.baselines:
+                self.baselines[id(value)] = baseline = self._create_baseline(path, value)
+                children = [*baseline.links.items(), *baseline.fields.items()]
+                for index, (key, child) in reversed(list(enumerate(children))):
+                    if not is_immutable(child):
+                        pending.append((join_variable_path(baseline, key, index), child))
+            self.by_path[path] = self.baselines[id(value)]
+            if id(value) not in self.inspector.state_ids and type(value) not in (Locals, Global):
+                self.origins.add_object(origin_prefix + path, value)
+
+    def _create_baseline(self, path: str, value: Any) -> Baseline:
+        if id(value) in self.inspector.state_ids:
+            return Baseline(path, value, {}, {}, CHANGED)
+        if issubclass(type(value), type):
+            self.origins.classes[get_class_name(value)] = value
+        fields, links = (contents := self.inspector.read_contents(value)) or ({}, {})
+        # Only load_state_dict can keep the fields consistent with an iterator or a file.
+        is_loaded = path.startswith("state/") and hasattr(type(value), "state_dict")
+        if is_loaded and any(issubclass(type(field), Iterator) for field in fields.values()):
+            return Baseline(path, value, {}, {}, is_opaque=True)
+        return Baseline(path, value, fields, links, is_opaque=contents is None)
+
+    def _mark_derived_variables(self, scope: Locals, early_ids: dict[str, int]) -> None:
+        """After `start = state["step"]`, a resumed job would have another `start`."""
+        fields = self.baselines[id(scope)].fields
+        for name in frames.find_derived_names(scope.frame.f_code, scope.state_names) & set(fields):
+            value = fields[name]
+            if early_ids.get(name) == id(value):
+                continue
+            fields[name] = CHANGED
+            if (baseline := self.baselines.get(id(value))) is None:
+                continue
+            if type(value) in CONTAINERS or find_address(value) is not None:
+                baseline.digest = CHANGED
+            elif issubclass(type(value), Iterator) and not iterators.is_restorable(value):
+                baseline.is_opaque, baseline.digest = True, None  # The job has positioned it.
+
+
+def join_variable_path(owner: Baseline, key: object, index: int = 0) -> str:
+    """A key that has no stable text is named by its index."""
+    if type(owner.value) in (Global, types.CellType):
+        return owner.path.removesuffix(_BINDING_SUFFIX)
+    if type(key) is str and type(owner.value) not in CONTAINERS:
+        return f"{owner.path}.{key}"
+    return f"{owner.path}[{repr(key) if type(key) in (str, int) else f'<key {index}>'}]"
+
+
+def _describe_refusal(path: str, type_name: str) -> str:
+    return (
+        f"the loop had advanced or changed {path} ({type_name}), which a resume cannot repeat; "
+        "keep its position in the state, and compute each item from that"
+    )

@@ -1,13 +1,12 @@
 """NumPy dtypes, layouts and aliases."""
 
 import random
-import weakref
 
 import numpy as np
 import pytest
 
 from stepmark.errors import UsageError
-from stepmark.state import Origins, capture_state, restore_state
+from stepmark.state import capture_state, restore_state
 from tests.unit.state.helpers import check_resume, restore_copy, take_snapshot
 from tests.unit.state.test_values import History
 
@@ -207,14 +206,6 @@ def test_rebound_and_growing_arrays():
         return state, run_step
 
     check_resume(create_job)
-
-
-def test_origins_do_not_keep_a_rebound_array_alive():
-    state = {"weights": np.zeros(3)}
-    reference, origins = weakref.ref(state["weights"]), Origins(state)
-    state["weights"] = np.ones(3)
-    assert reference() is None
-    assert restore_copy(state, origins=origins)["weights"].sum() == 3
 
 
 def test_restore_does_not_overwrite_the_data_that_a_rebound_entry_was_sliced_from():

@@ -1,14 +1,15 @@
 """PyTorch objects that keep state outside their state_dict, and settings in attributes."""
 
 import argparse
+import copy
 from functools import partial
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
-from stepmark.errors import UsageError
-from stepmark.state import Origins, restore_state
-from tests.unit.state.helpers import check_resume, take_snapshot
+from stepmark.errors import MismatchError, UsageError
+from tests.unit.state.helpers import LocalWorker, check_job, check_resume, take_snapshot
 
 torch = pytest.importorskip("torch")
 register_wrapper = pytest.importorskip("stepmark.state.attributes").register_wrapper
@@ -73,7 +74,7 @@ def process_group():
     """Rank 0 of three, with collectives that leave their tensors unchanged."""
     module = pytest.importorskip("stepmark.integrations.torch.process_group")
 
-    def submit(_collective, result):
+    def submit(_collective, result, _sent):
         future = torch.futures.Future()
         future.set_result(result)
         return torch._C._distributed_c10d._create_work_from_future(future)
@@ -129,30 +130,132 @@ def test_uninitialized_lazy_module_is_refused_with_the_remedy():
         take_snapshot([nn.LazyLinear(2)])
 
 
+class Warmup:
+    """Its state_dict omits `call_count`."""
+
+    def __init__(self):
+        self.rates, self.call_count = [], 0
+
+    def state_dict(self):
+        return {"rates": self.rates}
+
+    def load_state_dict(self, saved):
+        self.rates = saved["rates"]
+
+
+@pytest.mark.parametrize("replacement_step", [None, 2])
+def test_field_that_a_state_dict_omits_is_restored(replacement_step):
+    def train(worker):
+        state = {"warmup": Warmup()}
+        rates = state["warmup"].rates
+        for step in worker.steps(state):
+            if step == replacement_step:
+                state["warmup"] = Warmup()
+            state["warmup"].call_count += 1
+            state["warmup"].rates.append(state["warmup"].call_count + len(rates))
+        return rates, state["warmup"].rates
+
+    check_job(train)
+
+
+@pytest.mark.filterwarnings("ignore:Detected call of")
+@pytest.mark.parametrize("saved_count", [0, 1, 2])
+def test_model_optimizer_and_scheduler_outside_the_state_are_restored(saved_count):
+    def train(worker):
+        model = nn.Sequential(nn.Linear(2, 2), nn.BatchNorm1d(2))
+        average, best = copy.deepcopy(model), None
+        optimizer = torch.optim.Adam(model.parameters(), 0.1)
+        scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 2)
+        for step in worker.steps([model, optimizer][:saved_count]):
+            loss = model(torch.rand(3, 2)).pow(3).sum()
+            loss.backward()
+            if step % 2:
+                optimizer.step()
+                optimizer.zero_grad()
+            scheduler.step()
+            average[0].weight.data.lerp_(model[0].weight.data, 0.5)
+            best = copy.deepcopy(model) if step == 1 else best
+        return loss.item(), [net(torch.eye(2)).tolist() for net in (model, average, best)]
+
+    check_job(train)
+
+
+@pytest.mark.filterwarnings("ignore:Detected call of")
+@pytest.mark.parametrize("change", ["same function", "scheduler", "optimizer"])
+def test_replaced_function_or_added_hook_is_refused(change):
+    def create_scheduler(optimizer, decay):
+        return torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: decay**step)
+
+    def train(worker):
+        optimizer = torch.optim.SGD([nn.Parameter(torch.ones(1))], 0.1)
+        state = {"optimizer": optimizer, "scheduler": create_scheduler(optimizer, 0.5)}
+        for step in worker.steps(state):
+            if step == 2 and change == "optimizer":
+                optimizer.register_step_post_hook(print)
+            elif step == 2:
+                decay = 0.9 if change == "scheduler" else 0.5
+                state["scheduler"] = create_scheduler(optimizer, decay)
+            state["scheduler"].step()
+        return optimizer.param_groups[0]["lr"]
+
+    if change == "same function":
+        check_job(train)
+    else:
+        with pytest.raises(MismatchError, match=f"functions of '{change}' changed"):
+            check_job(train)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_scheduler_inside_a_scheduler_continues():
+    class Wrapper(torch.optim.lr_scheduler.LRScheduler):
+        def __init__(self, optimizer):
+            self.inner = torch.optim.lr_scheduler.StepLR(optimizer, 2)
+            super().__init__(optimizer)
+
+        def step(self):
+            self.inner.step()
+
+    def train(worker):
+        optimizer = torch.optim.SGD([nn.Parameter(torch.ones(1))], 0.1)
+        scheduler = Wrapper(optimizer)
+        for _ in worker.steps([optimizer, scheduler]):
+            scheduler.step()
+        return optimizer.param_groups[0]["lr"]
+
+    check_job(train)
+
+
+def resume_with_new_rate(train, program):
+    """Run `train` with the rate 0.1, then resume it with 0.2 as `program`."""
+
+    def run_generation(worker):
+        worker.program = "first" if worker.generation == 1 else program
+        return train(worker, 0.1 if worker.generation == 1 else 0.2)
+
+    return LocalWorker(3, [1, 2]).run_job(run_generation)
+
+
 @pytest.mark.parametrize(("program", "expected_rate"), [("first", 0.1), ("second", 0.2)])
 def test_only_a_changed_program_keeps_its_new_settings(program, expected_rate):
-    def create_model(rate):
-        model = nn.Sequential(nn.Dropout(rate))
-        model.args = argparse.Namespace(rate=rate, step=0)
-        model.options, model.scale = {"rate": rate}, rate
-        return model
+    def train(worker, rate):
+        model = nn.Sequential(nn.Dropout(rate), nn.Linear(1, 1))
+        model.args, model.options = argparse.Namespace(rate=rate, step=0), {"rates": [rate]}
+        optimizer = torch.optim.Adam(model.parameters(), rate, (rate, 0.9))
+        state = {"model": model, "optimizer": optimizer, "rate": np.float64(rate)}
+        for _ in worker.steps(state):
+            model.args.step += 1
+        group = optimizer.param_groups[0]
+        rates = model.args.rate, *model.options["rates"], model[0].p, state["rate"]
+        return {*rates, group["lr"], group["betas"][0]}, model.args.step
 
-    saved, restored = create_model(0.1), create_model(0.2)
-    origins = Origins([saved], "first")
-    saved.args.step, saved.scale = 5, 0.5
-    state = [restored]
-    restore_state(state, take_snapshot([saved], origins=origins), 1, Origins(state, program))
-    assert {restored.args.rate, restored.options["rate"], restored[0].p} == {expected_rate}
-    assert (restored.args.step, restored.scale) == (5, 0.5)
+    assert resume_with_new_rate(train, program) == ({expected_rate}, 3)
 
 
-def test_attribute_of_a_reused_model_does_not_become_a_setting():
-    reused, fresh = [nn.Identity()], [nn.Identity()]
-    reused[0].is_initialized = fresh[0].is_initialized = False
-    snapshot = take_snapshot(reused, origins=Origins(reused, "first"))
-    reused[0].is_initialized = True
-    origins = Origins(reused, "first")
-    restore_state(reused, snapshot, 1, origins)
-    reused[0].is_initialized = True
-    restore_state(fresh, take_snapshot(reused, origins=origins), 1, Origins(fresh, "second"))
-    assert fresh[0].is_initialized
+def test_new_initial_value_of_a_scalar_that_steps_changed_is_refused():
+    def train(worker, rate):
+        state = {"rate": rate}
+        for _ in worker.steps(state):
+            state["rate"] /= 2
+
+    with pytest.raises(MismatchError, match=r"start state key 'rate' at 0\.2"):
+        resume_with_new_rate(train, "second")

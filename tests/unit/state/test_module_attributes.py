@@ -16,7 +16,7 @@ import pytest
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state import Origins, read_state, restore_state
-from tests.unit.state.helpers import check_resume, take_snapshot
+from tests.unit.state.helpers import LocalWorker, check_resume, take_snapshot
 
 torch = pytest.importorskip("torch")
 prune = pytest.importorskip("torch.nn.utils.prune")
@@ -31,11 +31,14 @@ def create_state():
 
 def resume_after(change_model, create_model=lambda: create_state()["model"]):
     """Return a new model that is restored from one to which change_model was applied."""
-    state, restored = {"model": create_model()}, {"model": create_model()}
-    origins = Origins(state)
-    change_model(state["model"])
-    restore_state(restored, take_snapshot(state, origins=origins), 1)
-    return restored["model"]
+
+    def train(worker):
+        state = {"model": create_model()}
+        for _ in worker.steps(state):
+            change_model(state["model"])
+        return state["model"]
+
+    return LocalWorker(1, [1]).run_job(train)
 
 
 def test_scalar_attributes_of_modules_are_restored():
@@ -192,9 +195,9 @@ def test_attributes_of_an_optimizer_are_restored():
     [
         (torch.distributions.ExpTransform, lambda value: value.inv),
         (lambda: torch.tanh, lambda value: value(torch.ones(1))),
-        (Meter, lambda value: isinstance(value, Meter)),
+        (threading.Event, lambda value: isinstance(value, threading.Event)),
         (random.SystemRandom, bool),
-        (lambda: {(Meter, 1): 2}, len),
+        (lambda: {(threading.Event, 1): 2}, len),
     ],
 )
 def test_use_of_an_unsaved_attribute_names_it(create_value, use_value):
@@ -255,9 +258,21 @@ def test_extra_state_restores_an_unsupported_attribute():
     assert (model.values, next(model.counter)) == ([0], 1)
 
 
-def test_hook_added_during_training_is_refused_by_name():
-    with pytest.raises(MismatchError, match=re.escape("hooks of submodules ['0']")):
-        resume_after(lambda model: model[0].register_forward_hook(lambda *_: None))
+def test_new_instance_in_an_attribute_is_created():
+    assert resume_after(lambda model: setattr(model, "meter", Meter(2.0))).meter == Meter(2.0)
+
+
+@pytest.mark.parametrize(
+    ("change_model", "key_path"),
+    [
+        (lambda model: model[0].register_forward_hook(lambda *_: None), "model/0"),
+        (lambda model: model[0].bias.register_hook(torch.sign), "model/0.bias"),
+        (lambda model: model.__setitem__(1, nn.AlphaDropout(0.5)), "model/1"),
+    ],
+)
+def test_changed_hook_or_class_is_refused_by_key_path(change_model, key_path):
+    with pytest.raises(MismatchError, match=f"functions of '{key_path}' changed"):
+        resume_after(change_model)
 
 
 def test_attribute_from_changed_code_survives_a_restore():

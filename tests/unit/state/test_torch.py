@@ -177,12 +177,6 @@ def test_different_architecture_is_a_mismatch():
         restore_copy(saved, target)
 
 
-def test_restore_does_not_overwrite_the_data_that_a_rebound_tensor_was_sliced_from():
-    points = torch.zeros(4)
-    assert restore_copy([torch.ones(2)], [points[:2]])[0].tolist() == [1, 1]
-    assert not points.any()
-
-
 def test_load_hook_of_a_plain_module_runs():
     loaded, target = [], torch.nn.Linear(1, 1)
     target.register_load_state_dict_post_hook(lambda module, _: loaded.append(module))

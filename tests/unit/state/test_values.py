@@ -195,7 +195,8 @@ def test_replaced_object_is_loaded_into_the_initial_one():
     origins = Origins(state)
     state["history"] = History()
     state["history"].items.append(1)
-    assert restore_copy(state, target, origins)["history"].items == [1]
+    restore_state(target, take_snapshot(state, origins=origins), 1)
+    assert target["history"].items == [1]
 
 
 def test_different_root_type_is_a_mismatch():

@@ -1,0 +1,172 @@
+"""Builds the object of each node of a snapshot: refills an initial one, or creates a new one."""
+
+import functools
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from stepmark.errors import MismatchError, UsageError
+from stepmark.state import containers, instances
+from stepmark.state.format import Array, Composite, Scalar, Structure
+from stepmark.state.generators import GENERATORS, build_generator
+from stepmark.state.graph import KINDS, STATE_DICT_KINDS
+from stepmark.state.paths import get_first_paths, index_paths
+from stepmark.state.regions import ArrayRestorer
+from stepmark.state.scalars import decode_scalar
+from stepmark.state.settings import Setting
+
+_CLASS_NAMES = {
+    "ndarray": "numpy:ndarray",
+    "strings": "numpy:ndarray",
+    "bytearray": "builtins:bytearray",
+    "tensor": "torch:Tensor",
+    "parameter": "torch.nn.parameter:Parameter",
+    "torch.Generator": "torch._C:Generator",
+}
+
+
+def match_targets(structure: Structure, initial_objects: dict[str, Any]) -> dict[int, Any]:
+    """Return the object at each node's origin. Changed code may have put another type there."""
+    targets, claimed_ids = {}, set()
+    for index, origin in structure.origins.items():
+        node: Any = structure.nodes[index]
+        if (value := initial_objects.get(origin)) is None:
+            continue
+        cls = type(value)
+        if node.kind in STATE_DICT_KINDS:
+            is_match = node.detail == cls.__qualname__
+        elif node.kind == "instance":
+            is_match = type(node.detail) is tuple or node.detail == instances.get_class_name(cls)
+        elif cls in KINDS:
+            is_match = KINDS[cls] == node.kind and cls not in (tuple, frozenset)
+        else:
+            is_match = cls is containers.find_class(_CLASS_NAMES.get(node.kind, ""))
+        if node.kind == "reference":
+            targets[index] = value
+        elif is_match and id(value) not in claimed_ids:
+            targets[index] = value
+            claimed_ids.add(id(value))
+    return targets
+
+
+class Builder:
+    """Builds children before their parents."""
+
+    def __init__(self, structure: Structure, classes: dict[str, type]) -> None:
+        self.objects: list[Any] = []
+        self._structure = structure
+        self._classes = classes
+        self._arrays: dict[int, Any] = {}
+        self._load_objects = True
+
+    def restart(self, structure: Structure) -> None:
+        """Prepare to build all nodes again, without another call of `load_state_dict`."""
+        self.objects, self._structure, self._load_objects = [], structure, False
+
+    def replace_settings(self, settings: Iterable[Setting]) -> None:
+        for _, scalar, node, index in list(settings):
+            node.items[index] = scalar  # type: ignore[assignment]
+
+    def get_object(self, value: Any) -> Any:
+        if type(value) is tuple:
+            return self.objects[value[0]]
+        return decode_scalar(value) if type(value) is Scalar else value
+
+    def build_nodes(
+        self, end_index: int, sources: dict[int, int], targets: dict[int, Any], thread_count: int
+    ) -> None:
+        """Continue up to `end_index`. `sources` has the address of each further region."""
+        restorer = ArrayRestorer(self._structure, sources, targets)
+        restorer.copy_data(thread_count)
+        self._arrays |= restorer.arrays
+        for index in range(len(self.objects), end_index):
+            node, target = self._structure.nodes[index], targets.get(index)
+            if isinstance(node, Array):
+                built = self._finish_array(node, self._arrays[index], target)
+            elif isinstance(node, Composite):
+                built = self._build_composite(index, node, target)
+            else:
+                built = decode_scalar(node)
+            self.objects.append(built)
+
+    @functools.cached_property
+    def _paths(self) -> dict[int, str]:
+        """Where each node is, for error messages."""
+        structure, paths = self._structure, {}
+        for change in structure.changes:
+            name = change.path.removesuffix("<binding>")
+            name += f".{change.key}" if name == change.path else ""
+            if type(change.value) is tuple and change.value[0] < len(structure.nodes):
+                found = index_paths(structure.nodes, change.value).values()
+                paths.update(dict.fromkeys(found, f"variable {name}"))
+        state_paths = get_first_paths(index_paths(structure.nodes, structure.state))
+        return paths | {index: f"state key {path!r}" for index, path in state_paths.items()}
+
+    def _finish_array(self, node: Array, array: Any, target: Any) -> Any:
+        if node.kind != "ndarray":
+            from stepmark.state import tensors
+
+            return tensors.finish_tensor(node, array, target, self.get_object(node.grad))
+        if not node.writeable:
+            array.flags.writeable = False
+        return array
+
+    def _build_composite(self, index: int, node: Composite, target: Any) -> Any:
+        kind = node.kind
+        items = list(map(self.get_object, node.items))
+        keys = list(map(self.get_object, node.keys))
+        detail = self.get_object(node.detail)
+        try:
+            if kind in containers.MAPPINGS:
+                return containers.build_mapping(kind, keys, items, detail, target)
+            if kind in containers.COLLECTIONS:
+                return containers.build_collection(kind, items, detail, target)
+        except UsageError:  # An UnsavedValue was hashed.
+            return instances.UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
+        if kind in GENERATORS:
+            return build_generator(kind, items, target)
+        if kind in STATE_DICT_KINDS:
+            return items[0] if target is None else self._load_object(index, kind, items, target)
+        if kind == "namedtuple":
+            return containers.build_namedtuple(detail, tuple(keys), items, self._classes)
+        if kind in instances.INSTANCE_KINDS:
+            target = instances.build_instance(kind, detail, keys, items, target, self._classes)
+            if target is None:
+                return instances.UnsavedValue(self._paths.get(index, ""), detail)
+            return target
+        if kind == "bytes":
+            return b"".join(items)
+        if kind == "bytearray":
+            data = bytearray() if target is None else target
+            data[:] = memoryview(items[0])
+            return data
+        if kind == "strings":
+            strings = np.array(list(map(str, items[1])), np.dtypes.StringDType()).reshape(items[0])
+            if target is None or target.shape != strings.shape or not target.flags.writeable:
+                return strings
+            target[...] = strings
+            return target
+        if kind.startswith("torch."):
+            from stepmark.state import tensors
+
+            return tensors.build_value(kind, items, target)
+        raise ValueError(f"unknown kind {kind!r}")
+
+    def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
+        try:
+            if kind != "object":
+                from stepmark.state import attributes, modules
+
+                load = modules.load_module if kind == "module" else modules.load_optimizer
+                load(target, *items[:2])
+                if len(items) > 2:
+                    attributes.load_attributes(target, *items[2:4])
+            elif self._load_objects:
+                target.load_state_dict(items[0])
+        except Exception as error:
+            path = self._paths.get(index, "")
+            raise MismatchError(
+                f"cannot load {path} into {type(target).__name__}: {error!r}"
+            ) from error
+        return target

@@ -1,0 +1,78 @@
+"""The classes, hooks and functions of modules, tensors, optimizers and schedulers.
+
+A snapshot cannot hold code. It describes what the loop has changed, so that a resume can check it.
+"""
+
+import functools
+import types
+from collections.abc import Iterable
+from typing import Any
+
+import xxhash
+
+from stepmark.errors import MismatchError
+from stepmark.state.instances import get_class_name
+
+_TENSOR_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
+_HOOK_NAMES = (
+    *("_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks"),
+    *("_optimizer_step_pre_hooks", "_optimizer_step_post_hooks"),
+)
+# The first pass of a `transformers` model with output_hidden_states installs this hook.
+_ON_DEMAND_HOOK_NAME = "output_capturing_hook"
+_FUNCTION_TYPES = (types.FunctionType, types.BuiltinFunctionType, functools.partial)
+
+
+def list_hooks(owner: Any) -> list[Any]:
+    if hasattr(type(owner), _TENSOR_HOOK_NAMES[1]):
+        tables = [getattr(owner, name) for name in _TENSOR_HOOK_NAMES]
+    else:
+        tables = list(map(getattr(owner, "__dict__", {}).get, _HOOK_NAMES))
+    hooks = [hook for table in tables if table for hook in table.values()]
+    return [hook for hook in hooks if getattr(hook, "__name__", None) != _ON_DEMAND_HOOK_NAME]
+
+
+def describe_callables(owners: dict[str, Any]) -> dict[str, str]:
+    """Describe the code of each object, by key path. A tensor without hooks has no entry."""
+    descriptions = {}
+    for path, owner in owners.items():
+        cls, callables = type(owner), list_hooks(owner)
+        if hasattr(cls, "state_dict"):
+            callables.insert(0, cls)
+            # The attribute table of a module or optimizer refers to its functions.
+            if not hasattr(cls, "zero_grad"):
+                for field in getattr(owner, "__dict__", {}).values():
+                    items = field[:64] if type(field) in (list, tuple) else [field]
+                    callables += [item for item in items if type(item) in _FUNCTION_TYPES]
+        if callables:
+            descriptions[path] = ", ".join(map(_describe_callable, callables))
+    return descriptions
+
+
+def check_callables(saved: dict[str, str], current: dict[str, str]) -> None:
+    for path, description in saved.items():
+        if current.get(path, "") != description:
+            raise MismatchError(
+                f"the class, hooks or functions of {path!r} changed after the first step, which a "
+                f"resume cannot repeat: the checkpoint has [{description}] and the resumed job "
+                f"[{current.get(path, '')}]. Set them up before the loop, and let a value in the "
+                "state switch between them"
+            )
+
+
+def _describe_callable(value: Any) -> str:
+    if type(value) is functools.partial:
+        arguments = _select_scalars([*value.args, *value.keywords.values()])
+        return f"{_describe_callable(value.func)}{arguments}"
+    if type(value) is not types.FunctionType:
+        return getattr(value, "__qualname__", None) or get_class_name(type(value))
+    code = value.__code__
+    cells = [getattr(cell, "cell_contents", None) for cell in value.__closure__ or ()]
+    scalars = _select_scalars(
+        [*code.co_consts, *code.co_names, *cells, *(value.__defaults__ or ())]
+    )
+    return f"{value.__name__} {xxhash.xxh32_hexdigest(code.co_code + ascii(scalars).encode())}"
+
+
+def _select_scalars(values: Iterable[Any]) -> list[Any]:
+    return [value for value in values if type(value) in (bool, int, float, str)]

@@ -1,0 +1,157 @@
+"""Compares the job's variables with their baseline, and adds what differs to a snapshot's graph."""
+
+import itertools
+from collections import deque
+from collections.abc import Iterator
+from typing import Any
+
+from stepmark.errors import UsageError
+from stepmark.state import iterators
+from stepmark.state.format import Change
+from stepmark.state.graph import Graph
+from stepmark.state.inspection import CONTAINERS, Locals, is_resource
+from stepmark.state.variables import CHANGED, Baseline, Variables, join_variable_path
+
+
+class ChangeFinder:
+    """Used for one snapshot, whose graph already holds the state."""
+
+    def __init__(self, variables: Variables, graph: Graph) -> None:
+        self.has_fields = variables.inspector.has_fields
+        self._variables, self._inspector, self._graph = variables, variables.inspector, graph
+        self._baselines = variables.baselines
+        self._changes: list[Change] = []
+        self._is_kept: dict[int, bool] = {}
+        self._pending: deque[tuple[Baseline, dict[Any, Any], dict[Any, Any]]] = deque()
+
+    def find_changes(self, owners: dict[str, Any]) -> list[Change]:
+        variables, graph = self._variables, self._graph
+        variables.unsaved = {}
+        roots = variables.list_roots(graph, owners)
+        for path, root in roots.items():
+            baseline = variables.by_path.get(path)
+            if type(root) is Locals:
+                self._baselines.setdefault(id(root), Baseline(path, root, {}, {}))
+            elif baseline and id(root) in graph.references and id(root) not in self._baselines:
+                # A restore loads this state_dict object into the one that it has replaced.
+                self._baselines.pop(id(baseline.value), None)
+                self._baselines[id(root)], baseline.value = baseline, root
+        graph.variables = self
+        for path, root in roots.items():
+            self._visit_link(path, root)
+        while self._pending:
+            self._compare_contents(*self._pending.popleft())
+        graph.variables = None
+        for identity in self._baselines.keys() - self._is_kept.keys() - graph.references.keys():
+            baseline = self._baselines.pop(identity)  # Frees an object that is out of reach.
+            baseline.value, baseline.fields, baseline.links = None, {}, {}
+        return self._changes
+
+    def is_kept(self, value: Any) -> bool:
+        """Whether a resumed job has this object already, so that its contents need no copy."""
+        identity = id(value)
+        if identity in self._inspector.state_ids:
+            return identity not in self._graph.references
+        if (baseline := self._baselines.get(identity)) is None:
+            return False
+        if identity not in self._is_kept:
+            self._is_kept[identity] = self._enqueue_if_comparable(baseline)
+            if not self._is_kept[identity]:
+                baseline.digest, baseline.fields, baseline.links = CHANGED, {}, {}
+        return self._is_kept[identity]
+
+    def _enqueue_if_comparable(self, baseline: Baseline) -> bool:
+        """Return False if assignments to its fields cannot express what happened to the object."""
+        value, digest = baseline.value, baseline.digest
+        if digest is CHANGED or (
+            digest is not None and digest != self._inspector.compute_digest(value)
+        ):
+            return False
+        contents = None if baseline.is_opaque else self._inspector.read_contents(value)
+        fields, links = contents or ({}, {})
+        if type(value) in CONTAINERS and digest is None and type(value) not in (tuple, frozenset):
+            keys = list(fields)[: len(baseline.fields) if isinstance(value, dict) else None]
+            if len(fields) != len(value) or list(map(hash, keys)) != [*map(hash, baseline.fields)]:
+                return False
+        self._pending.append((baseline, fields, links))
+        return True
+
+    def _compare_contents(
+        self, baseline: Baseline, fields: dict[Any, Any], links: dict[Any, Any]
+    ) -> None:
+        owner, first_index = baseline.value, len(self._changes)
+        unsaved_count = len(self._variables.unsaved)
+        for key, value in fields.items():
+            if baseline.fields.get(key, CHANGED) is not value:
+                self._add_assignment(baseline, key, value)
+            elif id(value) in self._baselines and not self.is_kept(value):
+                self._add_change("follow", baseline.path, key, value)
+        if type(owner) is not Locals:
+            for key in (key for key in baseline.fields if key not in fields):
+                self._add_change("delete", baseline.path, key, None)
+        if id(owner) in self._graph.references and len(self._variables.unsaved) > unsaved_count:
+            del self._changes[first_index:]  # Only load_state_dict can keep its fields consistent.
+        self._add_position(baseline.path, owner, type(owner).__name__)
+        for key, value in links.items():
+            self._visit_link(join_variable_path(baseline, key), value)
+
+    def _add_assignment(self, baseline: Baseline, key: Any, value: Any) -> None:
+        state, path = self._variables.state, join_variable_path(baseline, key)
+        initial = baseline.fields.get(key, CHANGED if type(baseline.value) is Locals else None)
+        if initial is state and _is_new_state(value, state):
+            raise UsageError(
+                f"{path} was the state and has been rebound inside the loop, so checkpoints would "
+                "hold the initial object; change it in place, as in state.update(...)"
+            )
+        unsaved = self._add_change("assign", baseline.path, key, value)
+        if unsaved:
+            self._variables.unsaved[path] = type(unsaved[0]).__name__
+        # A resumed job creates its own resources, and fills its own caches.
+        is_cache = initial is None and any(item is value or item is key for item in unsaved)
+        if is_cache or any(map(is_resource, unsaved)):
+            self._changes.pop()
+        elif key in baseline.fields and initial is not state:
+            baseline.fields[key] = CHANGED
+
+    def _visit_link(self, path: str, value: Any) -> None:
+        """A restore cannot put another object here, so it cannot install a placeholder either."""
+        if id(value) in self._baselines:
+            if not self.is_kept(value) and any(item is value for item in self._add_value(value)[1]):
+                self._add_change("refuse", path, None, type(value).__name__)
+        elif issubclass(type(value), Iterator) and type(value) is not itertools.chain:
+            # An inner loop has started again. Its first iterator takes over the position.
+            if self._variables.is_unreadable_iterator(value) or self._inspector.compute_digest(
+                value
+            ):
+                self._add_change("refuse", path, None, type(value).__name__)
+            self._add_position(path, value, iterators.describe_iterator(value))
+            for key, source in (self._inspector.read_contents(value) or ({}, {}))[1].items():
+                self._visit_link(f"{path}[{key}]", source)
+
+    def _add_position(self, path: str, value: Any, description: str) -> None:
+        if (position := iterators.read_position(value)) is not None:
+            self._add_change("advance", path, description, position)
+
+    def _add_change(self, action: str, path: str, key: Any, value: Any) -> list[Any]:
+        """Return the objects in key and value that cannot be saved."""
+        (saved_key, unsaved_keys), (saved, unsaved) = self._add_value(key), self._add_value(value)
+        self._changes.append(Change(action, path, saved_key, saved))
+        return unsaved + unsaved_keys
+
+    def _add_value(self, value: Any) -> tuple[Any, list[Any]]:
+        graph, origins = self._graph, self._variables.origins
+        graph.opaque_indexes.clear()
+        saved, unsaved = graph.add_root("a variable of the loop", value), []
+        for index in graph.opaque_indexes:
+            node, item = graph.nodes[index], graph.objects[index]
+            if origins.find_path(item) is None or self._is_kept.get(id(item)) is False:
+                node.kind = "unsaved"
+                unsaved.append(item)
+        return saved, unsaved
+
+
+def _is_new_state(value: Any, state: Any) -> bool:
+    """The name may also be reused for something else, as in `state = optimizer.state[p]`."""
+    if value is state or type(value) is not type(state):
+        return False
+    return not isinstance(state, dict) or value.keys() >= state.keys()

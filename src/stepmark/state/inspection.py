@@ -1,0 +1,210 @@
+"""Reads what an object outside the state holds, so that a later change to it can be detected."""
+
+import array
+import dis
+import enum
+import functools
+import io
+import pickle
+import sys
+import types
+from collections.abc import Callable, Collection, Container, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from stepmark.state import frames, instances, iterators
+from stepmark.state.callables import list_hooks
+from stepmark.state.containers import COLLECTIONS, MAPPINGS
+from stepmark.state.digests import hash_live_array
+from stepmark.state.generators import GENERATORS
+
+Contents = tuple[dict[Any, Any], dict[Any, Any]]
+MAX_ITEM_COUNT = 256
+"""A larger container is compared by one digest, and saved whole if that differs."""
+CONTAINERS = frozenset({*MAPPINGS.values(), *COLLECTIONS.values()})
+_RESOURCE_PACKAGES = frozenset(
+    {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
+    | {"concurrent", "multiprocessing", "subprocess"}
+)
+# The attributes through which these types refer to code and data.
+_LINK_NAMES: dict[type, tuple[str, ...]] = {
+    types.MethodType: ("__self__", "__func__"),
+    types.BuiltinMethodType: ("__self__",),
+    types.MethodWrapperType: ("__self__",),
+    functools.partial: ("func", "args", "keywords"),
+    staticmethod: ("__func__",),
+    classmethod: ("__func__",),
+    property: ("fget", "fset"),
+    np.random.Generator: ("bit_generator",),
+    np.random.RandomState: ("_bit_generator",),
+}
+
+
+@dataclass(eq=False)
+class Locals:
+    """The live local variables of a frame, and those that held the state."""
+
+    frame: types.FrameType
+    state_names: Collection[str] = ()
+
+
+@dataclass(eq=False)
+class Global:
+    namespace: dict[str, Any]
+    name: str
+
+
+def is_resource(value: object) -> bool:
+    """Whether the value belongs to this process, as a log file or a progress bar does."""
+    classes = () if type(value) is instances.UnsavedValue else type(value).__mro__
+    return not _RESOURCE_PACKAGES.isdisjoint(map(instances.get_package, classes))
+
+
+def write_field(owner: Any, key: Any, value: object) -> None:
+    if type(owner) is Locals:
+        frames.write_local(owner.frame, key, value)
+    elif type(owner) is Global:
+        owner.namespace[key] = value
+    elif type(owner) in CONTAINERS:
+        owner[key] = value
+    elif isinstance(owner, type | types.CellType):
+        setattr(owner, key, value)
+    else:
+        instances.set_field(owner, key, value)
+
+
+class Inspector:
+    """It never uses `isinstance` on a value, which may be a proxy or an UnsavedValue."""
+
+    def __init__(self, is_job_module: Callable[[str], bool]) -> None:
+        self.is_job_module = functools.cache(is_job_module)
+        self.state_ids: Container[int] = ()
+        self._globals: dict[tuple[int, str], Global] = {}
+
+    def has_fields(self, value: Any) -> bool:
+        """Whether `value` is an instance that its attributes describe completely."""
+        cls: Any = type(value)
+        if cls is instances.UnsavedValue or issubclass(cls, type | enum.Enum):
+            return False
+        return instances.is_plain_class(cls, self.is_job_module(cls.__module__))
+
+    def read_contents(self, value: Any) -> Contents | None:
+        """Return the fields, which can be assigned, and the links, which cannot. None if opaque."""
+        cls: Any = type(value)
+        if cls in CONTAINERS:
+            if len(value) > MAX_ITEM_COUNT or cls in (set, frozenset):
+                return {}, {}
+            items = dict(value if issubclass(cls, dict) else enumerate(list(value)))
+            return ({}, items) if cls is tuple else (items, {})
+        if cls is Locals:
+            return self._read_frame(value.frame, value.state_names)
+        if cls is Global:
+            return {n: value.namespace[n] for n in [value.name] if n in value.namespace}, {}
+        if cls is types.CellType:
+            return {n: getattr(value, n) for n in ["cell_contents"] if hasattr(value, n)}, {}
+        if names := getattr(cls, "_fields", ()) if issubclass(cls, tuple) else _LINK_NAMES.get(cls):
+            return {}, {name: getattr(value, name) for name in names}
+        if cls is types.FunctionType:
+            return self._read_function(value)
+        if cls is types.ModuleType and self.is_job_module(value.__name__):
+            return {}, self._link_globals(vars(value), [n for n in vars(value) if n[:2] != "__"])
+        if issubclass(cls, type) and self.is_job_module(value.__module__):
+            members = {} if issubclass(cls, enum.EnumType) else dict(vars(value))
+            fields = {k: v for k, v in members.items() if k[:2] != "__" or callable(v)}
+            return fields, dict(enumerate(value.__bases__))
+        if self.has_fields(value):
+            return self._read_instance(value), dict(enumerate([cls, *list_hooks(value)]))
+        if frame := self.get_suspended_frame(value):
+            fields, links = self._read_frame(frame) if self.is_job_frame(frame) else ({}, {})
+            return {}, {**dict(enumerate(frames.list_loop_iterators(frame))), **fields, **links}
+        if issubclass(cls, Iterator) and iterators.is_restorable(value):
+            return {}, dict(enumerate(iterators.list_sources(value)))
+        return None
+
+    def compute_digest(self, value: Any) -> object:
+        """Cover whatever can change apart from the fields and the position. None if nothing."""
+        cls: Any = type(value)
+        if (digest := hash_live_array(value)) is not None:
+            return digest
+        if cls in CONTAINERS:
+            return self._hash_deeply(value) if len(value) > MAX_ITEM_COUNT or cls is set else None
+        if cls in (*GENERATORS.values(), bytearray, array.array) and cls is not np.random.Generator:
+            return xxhash.xxh3_64_intdigest(pickle.dumps(value))
+        if cls is getattr(sys.modules.get("torch"), "Generator", None):
+            return hash_live_array(value.get_state())
+        if self.has_fields(value):
+            base = instances.find_mutable_base(cls)
+            return base and self._hash_deeply(base(value))
+        if hasattr(cls, "hexdigest") and value.digest_size:
+            return value.hexdigest()
+        frame = self.get_suspended_frame(value)
+        if frame and frames.get_package(frame) not in _RESOURCE_PACKAGES:
+            yield_count = frame.f_code.co_code[::2].count(dis.opmap["YIELD_VALUE"])
+            values = self._read_frame(frame)[0].values()
+            loop_count = len(frames.list_loop_iterators(frame))
+            return yield_count > 1 and frame.f_lasti, loop_count, list(map(id, values))
+        if issubclass(cls, io.IOBase):
+            return iterators.read_position(value) is None and not value.closed
+        return None
+
+    def is_job_frame(self, frame: types.FrameType) -> bool:
+        return self.is_job_module(frame.f_globals.get("__name__", ""))
+
+    def get_suspended_frame(self, value: Any) -> Any:
+        if type(value) is not types.GeneratorType or value.gi_running:
+            return None
+        return value.gi_frame
+
+    def _read_frame(self, frame: types.FrameType, extra_names: Container[str] = ()) -> Contents:
+        live, prefix = frames.list_live_names(frame), frames.GLOBAL_PREFIX
+        values = sorted(frames.read_locals(frame).items())
+        fields = {name: value for name, value in values if name in live or name in extra_names}
+        global_names = [name.removeprefix(prefix) for name in live if name.startswith(prefix)]
+        return fields, self._link_globals(frame.f_globals, global_names)
+
+    def _read_function(self, function: Any) -> Contents:
+        code, namespace = function.__code__, function.__globals__
+        if not self.is_job_module(namespace.get("__name__", "")):
+            return {}, {"__wrapped__": vars(function).get("__wrapped__")}
+        links = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
+        links |= self._link_globals(namespace, frames.list_loaded_globals(code))
+        defaults = {"__defaults__": function.__defaults__, "__kw__": function.__kwdefaults__}
+        return dict(vars(function)), links | defaults
+
+    def _read_instance(self, value: Any) -> dict[str, Any]:
+        fields = instances.get_fields(value, include_contents=False)
+        if "torch" in sys.modules and "_parameters" in fields:
+            from stepmark.state.attributes import select_module_fields
+
+            return select_module_fields(value)
+        return fields
+
+    def _link_globals(self, namespace: dict[str, Any], names: list[str]) -> dict[str, Global]:
+        return {
+            name: self._globals.setdefault((id(namespace), name), Global(namespace, name))
+            for name in names
+        }
+
+    def _hash_deeply(self, container: object) -> int:
+        hasher = xxhash.xxh3_64()
+        pickler = _DigestPickler(types.SimpleNamespace(write=hasher.update))
+        pickler.inspector = self
+        pickler.dump(container)
+        return hasher.intdigest()
+
+
+class _DigestPickler(pickle.Pickler):
+    """The fastest traversal of built-in containers. Its output is only hashed."""
+
+    inspector: Inspector
+
+    def reducer_override(self, value: Any) -> Any:
+        if value is tuple:
+            return NotImplemented
+        is_outside = id(value) not in self.inspector.state_ids
+        if is_outside and self.inspector.has_fields(value):
+            return tuple, (), instances.get_fields(value)
+        return tuple, (id(value), is_outside and self.inspector.compute_digest(value))

@@ -1,0 +1,219 @@
+"""Other objects, in the attributes of a module or optimizer and in the job's variables.
+
+Such a value is no error, because most are constants or caches. It becomes one of these nodes:
+
+instance    An object of the job's own classes, or of a few library classes, by its fields.
+value       An immutable object of a standard class, by its constructor's arguments.
+iterator    An iterator over a list, tuple or range that the loop has created.
+enum        A member of an enumeration, by name.
+reference   An object that existed before the first step. A restore keeps it.
+unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
+"""
+
+import datetime
+import decimal
+import enum
+import fractions
+import functools
+import io
+import pathlib
+import sys
+import types
+from collections import deque
+from collections.abc import Collection, Iterator
+from typing import Any, NoReturn
+
+import numpy as np
+
+from stepmark.errors import UsageError
+from stepmark.state.containers import find_class
+
+INSTANCE_KINDS = frozenset({"instance", "value", "iterator", "enum", "reference", "unsaved"})
+_VALUE_CLASSES: dict[str, Any] = {
+    cls.__name__: cls
+    for cls in (range, slice, fractions.Fraction, decimal.Decimal, pathlib.PosixPath)
+} | {name: getattr(datetime, name) for name in ("date", "datetime", "timedelta", "timezone")}
+_IMMUTABLE_CLASSES = {type(None), bool, int, float, complex, str, bytes, *_VALUE_CLASSES.values()}
+_INPUT_CLASSES = ("torch.utils.data:Dataset", "torch.utils.data:DataLoader")
+_CONTENTS_FIELD = "<contents>"
+_LIBRARY_INSTANCES = (
+    "argparse:Namespace",
+    "types:SimpleNamespace",
+    "torch.quasirandom:SobolEngine",
+)
+_LIBRARY_BASES = (
+    "torch.distributions:Distribution",
+    "torch.nn:Module",
+    "torch.optim:Optimizer",
+    "torch.optim.lr_scheduler:LRScheduler",
+    "sklearn.base:BaseEstimator",
+)
+_MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
+_OPERATORS = (
+    "call bool iter next len contains getitem setitem delitem enter hash eq ne lt le gt ge neg abs "
+    "int float index add radd sub rsub mul rmul matmul rmatmul truediv rtruediv pow"
+)
+
+
+class UnsavedValue:
+    """Replaces an attribute value that a checkpoint lacks. Overwriting it is harmless."""
+
+    _path: str
+    _type_name: str
+
+    def __init__(self, path: str, type_name: str) -> None:
+        vars(self).update(_path=path, _type_name=type_name)
+
+    def _refuse_use(self, *_arguments: Any, **_options: Any) -> NoReturn:
+        raise UsageError(
+            f"{self._path} held a {self._type_name}, which a checkpoint cannot save, and the "
+            "resumed job uses it; create it before the first step and keep it unchanged, or keep "
+            "its data in the state, for example in an object with state_dict and load_state_dict"
+        )
+
+    def __deepcopy__(self, _memo: object) -> "UnsavedValue":
+        return self
+
+    def __repr__(self) -> str:
+        return f"<unsaved {self._type_name} at {self._path!r}>"
+
+    __getattr__ = __setattr__ = _refuse_use
+    # isinstance reads __class__.
+    __class__ = property(_refuse_use)
+
+
+for _operator in _OPERATORS.split():
+    setattr(UnsavedValue, f"__{_operator}__", UnsavedValue._refuse_use)
+
+
+def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
+    """Return the node kind and the type name. Classes in `packages` count as the job's own."""
+    cls: Any = type(value)
+    if cls is UnsavedValue:
+        return "unsaved", value._type_name
+    name = get_class_name(cls)
+    if cls in _VALUE_CLASSES.values():
+        return "value", cls.__name__
+    if issubclass(cls, enum.Enum) and value.name in cls.__members__:
+        return "enum", name
+    if is_plain_class(cls, get_package(cls) in packages):
+        return "instance", name
+    if issubclass(cls, Iterator) and not issubclass(cls, io.IOBase):
+        return "unsaved", name  # Its position changes although its identity does not.
+    if issubclass(cls, type | types.FunctionType | types.BuiltinFunctionType):
+        name = f"{cls.__name__} {value.__name__}"
+        if value.__name__ == "<lambda>":
+            name += f" of {value.__code__.co_names}"
+    return "reference", name
+
+
+def build_instance(
+    kind: str, name: str, keys: list[Any], items: list[Any], target: Any, classes: dict[str, Any]
+) -> Any:
+    """Return None if it cannot be built. `classes` has those that are not at module level."""
+    cls = classes.get(name) or find_class(name)
+    if kind == "value" and UnsavedValue not in map(type, items):
+        return _VALUE_CLASSES[name](*items)
+    if kind == "iterator":
+        iterator = iter(items[0])
+        iterator.__setstate__(items[1])
+        return iterator
+    if kind == "enum":
+        return cls.__members__.get(items[0]) if isinstance(cls, enum.EnumType) else None
+    if kind == "instance":
+        if target is None and isinstance(cls, type) and is_plain_class(cls, name in classes):
+            target = (find_mutable_base(cls) or object).__new__(cls)
+        if target is not None:
+            _set_fields(target, dict(zip(keys, items, strict=True)))
+    return target if kind in ("instance", "reference") else None
+
+
+@functools.lru_cache(maxsize=1024)
+def is_plain_class(cls: Any, is_job_class: bool) -> bool:
+    """Whether the attributes of an instance are all of its state, and hold no input source."""
+    if is_input_source(cls) or issubclass(cls, enum.Enum):
+        return False
+    if get_class_name(cls) in _LIBRARY_INSTANCES or _is_subclass(cls, _LIBRARY_BASES):
+        return True
+    is_selected = is_job_class or not _is_installed(cls) or hasattr(cls, "load_state_dict")
+    return is_selected and _has_only_fields(cls)
+
+
+def is_input_source(cls: type) -> bool:
+    """Whether it is a dataset or loader, which may be large and belongs to the cursor."""
+    is_source = hasattr(cls, "fetch_batch") or hasattr(cls, "read_records")
+    return is_source or get_package(cls) == "datasets" or _is_subclass(cls, _INPUT_CLASSES)
+
+
+def is_immutable(value: object) -> bool:
+    return type(value) in _IMMUTABLE_CLASSES or issubclass(type(value), np.generic)
+
+
+def _is_subclass(cls: type, base_names: tuple[str, ...]) -> bool:
+    return any(base in cls.__mro__ for base in map(find_class, base_names))
+
+
+def get_class_name(cls: type) -> str:
+    return f"{cls.__module__}:{cls.__qualname__}"
+
+
+def get_package(cls: type) -> str:
+    return str(cls.__module__).partition(".")[0]
+
+
+@functools.lru_cache(maxsize=1024)
+def _is_installed(cls: type) -> bool:
+    if get_package(cls) in sys.stdlib_module_names or get_package(cls) == "stepmark":
+        return True
+    return "-packages/" in (getattr(sys.modules.get(cls.__module__), "__file__", None) or "")
+
+
+@functools.lru_cache(maxsize=1024)
+def _has_only_fields(cls: type) -> bool:
+    """Whether the class has no base that keeps data elsewhere, such as Thread or ndarray."""
+    return all(
+        base is object
+        or base in _MUTABLE_BASES
+        or base.__module__ in ("abc", "typing", "collections", "collections.abc")
+        or get_package(base) == get_package(cls)
+        or not _is_installed(base)
+        for base in cls.__mro__
+    )
+
+
+def get_fields(instance: Any, *, include_contents: bool = True) -> dict[str, Any]:
+    state: Any = object.__getstate__(instance)
+    fields = {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else dict(state or {})
+    if include_contents and (base := find_mutable_base(type(instance))):
+        fields[_CONTENTS_FIELD] = base(instance)
+    return fields
+
+
+def _set_fields(instance: Any, fields: dict[str, Any]) -> None:
+    if base := find_mutable_base(type(instance)):
+        contents = fields.pop(_CONTENTS_FIELD)
+        # A subclass may forbid these methods, and dict's would bypass an OrderedDict's order.
+        methods: Any = next(cls for cls in type(instance).__mro__ if _is_standard_container(cls))
+        methods.clear(instance)
+        if base is dict:
+            for key, value in contents.items():
+                methods.__setitem__(instance, key, value)
+        else:
+            (methods.update if base is set else methods.extend)(instance, contents)
+    for name, value in fields.items():
+        set_field(instance, name, value)
+
+
+def set_field(instance: Any, name: str, value: object) -> None:
+    if isinstance(getattr(type(instance), name, None), types.MemberDescriptorType):
+        object.__setattr__(instance, name, value)
+    else:
+        vars(instance)[name] = value
+
+
+def find_mutable_base(cls: type) -> Any:
+    return next((base for base in _MUTABLE_BASES if issubclass(cls, base)), None)
+
+
+def _is_standard_container(cls: type) -> bool:
+    return issubclass(cls, _MUTABLE_BASES) and cls.__module__ in ("builtins", "collections")
