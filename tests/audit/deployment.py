@@ -66,6 +66,7 @@ class Deployment:
         (directory / "token").touch(0o600)
         (directory / "token").write_text(self._token)
         self._tls = create_tls_files(directory / "tls") if scenario.uses_tls else None
+        self._is_network_trusted = scenario.is_network_trusted
 
     def get_machine_name(self, machine):
         return "{}:{}".format(*self.get_address(machine))
@@ -88,13 +89,14 @@ class Deployment:
         options = ["--join", join, "--token-file", str(self._directory / "token")]
         for name in ("certificate", "key", "authority") if self._tls else ():
             options += [f"--tls-{name}", getattr(self._tls, name)]
-        return options
+        return [*options, "--trusted-network"] if self._is_network_trusted else options
 
     def open_job(self):
         if self.is_local:
             return closing(Job.open_directory(self.get_run_directory()))
         addresses = [self.get_address(machine) for machine in range(COORDINATOR_COUNT)]
-        return closing(Job(addresses, Credentials(self._token, "default", self._tls), None))
+        credentials = Credentials(self._token, "default", self._tls, self._is_network_trusted)
+        return closing(Job(addresses, credentials, None))
 
     def start(self, machines, serve_only=False, extra_arguments=()):
         paths = [os.getenv("PYTHONPATH"), str(PROJECT_ROOT), str(STARTUP_DIRECTORY)]

@@ -59,7 +59,7 @@ def connect_with_wrong_credentials(run, rng):
     deployment = run.deployment
     if deployment.is_local:
         return None
-    if run.scenario.uses_tls or rng.random() < 0.5:
+    if not run.scenario.is_network_trusted or rng.random() < 0.5:
         name = f"token-{secrets.token_hex(4)}"
         (run.directory / name).touch(0o600)
         (run.directory / name).write_text(secrets.token_hex(16))

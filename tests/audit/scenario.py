@@ -71,6 +71,7 @@ class Scenario(Struct, frozen=True):
     final_faults: tuple[str, ...] = ()
     """They strike around the final checkpoint."""
     uses_tls: bool = False
+    is_network_trusted: bool = False
 
 
 def create_workload(seed, world_size, steps_per_epoch=36):
@@ -151,6 +152,14 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     if rng.random() < 0.4:
         episodes.insert(rng.randrange(len(episodes)), Episode(0.1, (rng.choice(PLANNED_STOPS),)))
     uses_tls = not is_local and rng.random() < 0.4
+    is_trusted = not is_local and not uses_tls and rng.random() < 0.3
     return Scenario(
-        seed, workload, is_local, tuple(options), tuple(episodes), final_faults, uses_tls
+        seed,
+        workload,
+        is_local,
+        tuple(options),
+        tuple(episodes),
+        final_faults,
+        uses_tls,
+        is_trusted,
     )

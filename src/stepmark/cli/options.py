@@ -191,11 +191,11 @@ def create_credentials(
     tls_authority: Annotated[
         Path | None, _create_file_option("PEM certificate of the signer.", "STEPMARK_TLS_AUTHORITY")
     ] = None,
-    allow_forwarding: Annotated[
+    trusted_network: Annotated[
         bool,
         Option(
-            "--allow-forwarding",
-            help="Without TLS, accept connections through NAT or a tunnel, or any other relay.",
+            "--trusted-network",
+            help="Do not encrypt. Anyone on the network path can read and change the job.",
             rich_help_panel="Security",
         ),
     ] = False,
@@ -203,10 +203,12 @@ def create_credentials(
     paths = [str(path.resolve()) for path in (tls_certificate, tls_key, tls_authority) if path]
     if len(paths) not in (0, 3):
         raise UsageError("TLS needs all of --tls-certificate, --tls-key and --tls-authority")
+    if paths and trusted_network:
+        raise UsageError("--trusted-network turns encryption off, so it excludes the TLS options")
     if token_file is None:
         return None
     tls = TlsFiles(*paths) if paths else None
-    credentials = Credentials(read_token(token_file), job_name, tls, allow_forwarding)
+    credentials = Credentials(read_token(token_file), job_name, tls, trusted_network)
     _ = credentials.client_context  # Refuses unusable TLS files now, not at each connection.
     return credentials
 

@@ -122,9 +122,6 @@ def run_machine(
     failure_domain: Annotated[
         str | None, Option(help="A rack or zone. Default: this machine alone.")
     ] = None,
-    trusted_network: Annotated[
-        bool, Option("--trusted-network", help="Allow a public --host without TLS.")
-    ] = False,
     keep_serving: Annotated[
         bool, Option("--keep-serving", help="Serve readers after the job, until SIGTERM.")
     ] = False,
@@ -155,7 +152,6 @@ def run_machine(
         storage,
         failure_domain,
         parse_host(bind),
-        trusted_network,
     )
     with ExitStack() as resources:
         _launch(plan_machine(resources, run_dir, job, options), keep_serving or target is None)

@@ -2,10 +2,8 @@
 
 import os
 import re
-import socket
 import stat
 import tempfile
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -15,7 +13,6 @@ from stepmark.protocol.config import EVENT_LOG_NAME
 from stepmark.protocol.text import join_names
 from stepmark.reader.lease import LEASE_DIRECTORY_NAME
 from stepmark.reader.run_directory import CREATED_NAME, LAUNCH_NAME, TOKEN_NAME, read_launch_info
-from stepmark.transport.sockets import is_public_address
 
 _FILE_NAMES = "|".join(map(re.escape, (CREATED_NAME, EVENT_LOG_NAME, LAUNCH_NAME, TOKEN_NAME)))
 _RESERVED_NAME = re.compile(
@@ -50,15 +47,6 @@ def check_token_file(token_file: Path) -> None:
             f"every user can access the token in {token_file}, which has mode {mode:04o}; "
             "write a new token to a file with mode 0600"
         )
-
-
-def check_plaintext_host(host: str) -> None:
-    with suppress(socket.gaierror):  # A pod's name may resolve only after it has started.
-        if is_public_address(address := socket.gethostbyname(host)):
-            raise UsageError(
-                f"host {host} is the public address {address}, and traffic without TLS can be read "
-                "and changed; pass the TLS options, private addresses, or --trusted-network"
-            )
 
 
 def _has_launch_info(run_dir: Path) -> bool:

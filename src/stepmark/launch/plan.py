@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
-from stepmark.launch.access import check_plaintext_host, check_token_file, claim_run_directory
+from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
 from stepmark.reader.lease import DirectoryLease
 from stepmark.reader.run_directory import (
@@ -97,7 +97,6 @@ class MachineOptions:
     has_storage: bool = True
     failure_domain: str | None = None
     bind_host: str = "0.0.0.0"
-    is_network_trusted: bool = False
 
 
 def plan_local_cluster(
@@ -116,9 +115,8 @@ def plan_local_cluster(
     storage_names = {path.name for path in list_storage_directories(run_dir)}
     storage_names.update(f"storage-{index}" for index in range(job.storage_nodes))
     job = replace(job, create=job.target is not None and not (run_dir / CREATED_NAME).exists())
-    plan = LaunchPlan(
-        run_dir, job, Credentials(read_token(token_file), tls=tls), None, resources, lease
-    )
+    credentials = Credentials(read_token(token_file), tls=tls, is_network_trusted=True)
+    plan = LaunchPlan(run_dir, job, credentials, None, resources, lease)
 
     def add_node(role: Role, name: str) -> Address:
         return plan.add_node(role, name, name, (LOOPBACK, 0), LOOPBACK, None)
@@ -140,10 +138,6 @@ def plan_machine(
 ) -> LaunchPlan:
     """The coordinator listens on `port`, the storage node on the next, then one per agent."""
     check_token_file(options.token_file)
-    if options.credentials.tls is None and not options.is_network_trusted:
-        # A machine's own name may resolve to loopback although its peers reach it in public.
-        for host in (options.host, *(entry[0] for entry in options.join)):
-            check_plaintext_host(host)
     run_dir, lease = _prepare_directory(resources, run_dir, job)
     job = replace(job, create=job.create and not (run_dir / CREATED_NAME).exists())
     host, port = options.host, options.port

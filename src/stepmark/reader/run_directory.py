@@ -33,9 +33,11 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     token_file: str
     job_name: str
     tls: TlsFiles | None
+    is_network_trusted: bool = False
 
     def load_credentials(self) -> Credentials:
-        return Credentials(read_token(Path(self.token_file)), self.job_name, self.tls)
+        token = read_token(Path(self.token_file))
+        return Credentials(token, self.job_name, self.tls, self.is_network_trusted)
 
 
 def read_start_ticks(pid: int) -> str | None:
@@ -63,6 +65,7 @@ def write_launch_info(
         str(token_file.resolve()),
         credentials.job_name,
         credentials.tls,
+        credentials.is_network_trusted,
     )
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 

@@ -1,6 +1,9 @@
-"""Mutual challenge-response authentication with the job token. No I/O happens here.
+"""Mutual authentication with the job token. No I/O happens here.
 
-client -> server   MAGIC, client nonce
+Both ends first state their version and mode, which must be equal. By default they then agree on
+keys (noise.py). Inside TLS, and without encryption, they run a challenge-response instead:
+
+client -> server   client nonce
 server -> client   server nonce, the address at which the server accepted the connection
 client -> server   HMAC(token, "client" + both messages + job name)
 server -> client   HMAC(token, "server" + both messages + job name), or zeros as a refusal
@@ -16,17 +19,26 @@ import ssl
 from collections.abc import Generator
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import TYPE_CHECKING
 
-MAGIC = b"STEPMRK\x02"  # The last byte is the protocol version.
+if TYPE_CHECKING:
+    from stepmark.transport.noise import Session
+
+MAGIC = b"STEPMRK\x03"  # The last byte is the protocol version.
+NOISE_MODE, TLS_MODE, PLAIN_MODE = b"N", b"T", b"P"
 NONCE_BYTES = 16
 PROOF_BYTES = 32
-HELLO_BYTES = len(MAGIC) + NONCE_BYTES
 ADDRESS_BYTES = 24
 CHALLENGE_BYTES = NONCE_BYTES + ADDRESS_BYTES
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
-_WRONG_TOKEN = "the peer has a different job token or job name"
+WRONG_TOKEN = "the peer has a different job token or job name"
+_MODE_NAMES = {
+    MAGIC + NOISE_MODE: "the default encryption",
+    MAGIC + TLS_MODE: "the --tls-* options",
+    MAGIC + PLAIN_MODE: "--trusted-network (no encryption)",
+}
 
-Handshake = Generator[tuple[bytes, int], bytes, None]
+Handshake = Generator[tuple[bytes, int], bytes, "Session | None"]
 """Yields the bytes to send and the count of bytes to receive next, and is sent those."""
 
 
@@ -35,7 +47,7 @@ class ProtocolError(ConnectionError):
 
 
 class AuthenticationError(ProtocolError):
-    """The peer does not hold this job's token."""
+    """The peer does not have this job's token or security options."""
 
 
 @dataclass(frozen=True)
@@ -52,11 +64,15 @@ class Credentials:
     token: str = field(repr=False)
     job_name: str = "default"
     tls: TlsFiles | None = None
-    allows_forwarding: bool = False
-    """Skips the address check, for NAT and tunnels. Off, because it admits a relay as well.
+    is_network_trusted: bool = False
+    """Without tls, turns encryption off. That saves about 0.15 CPU seconds per GB at each end.
 
-    See "The handshake" in journal/defaults.md.
+    Turn it on only where nobody else can read or change packets. See journal/encryption.md.
     """
+
+    @property
+    def mode(self) -> bytes:
+        return TLS_MODE if self.tls else PLAIN_MODE if self.is_network_trusted else NOISE_MODE
 
     def compute_proof(self, role: bytes, messages: bytes) -> bytes:
         return hmac.digest(self.token.encode(), role + messages + self.job_name.encode(), "sha256")
@@ -82,41 +98,53 @@ class Credentials:
         return context
 
 
-def create_hello() -> bytes:
-    return MAGIC + secrets.token_bytes(NONCE_BYTES)
+def compare_modes(credentials: Credentials, is_client: bool) -> Handshake:
+    """Nothing is negotiated, so a peer cannot turn the encryption off."""
+    preamble = MAGIC + credentials.mode
+    received = yield preamble if is_client else b"", len(preamble)
+    if received not in _MODE_NAMES:
+        raise ProtocolError(f"connection starts with {received!r}, expected {preamble!r}")
+    if not is_client:
+        yield preamble, 0
+    if received != preamble:
+        raise AuthenticationError(
+            f"the peer uses {_MODE_NAMES[received]}, but this command uses "
+            f"{_MODE_NAMES[preamble]}; give all commands of a job the same security options"
+        )
+    return None
 
 
 def prove_as_client(credentials: Credentials, server_address: tuple[str, int]) -> Handshake:
-    hello = create_hello()
+    hello = secrets.token_bytes(NONCE_BYTES)
     challenge = yield hello, CHALLENGE_BYTES
     stated = challenge[NONCE_BYTES:].rstrip(b"\0")
     expected = _format_address(credentials, server_address)
     if stated and expected and stated != expected:
         raise AuthenticationError(
             f"the connection to {expected.decode()} is forwarded to {stated.decode('latin-1')!r}; "
-            "if that is your own NAT or tunnel, pass the TLS options or --allow-forwarding"
+            "if that is your own NAT or tunnel, run the job without --trusted-network"
         )
     proof = yield credentials.compute_proof(b"client", hello + challenge), PROOF_BYTES
     if not hmac.compare_digest(proof, credentials.compute_proof(b"server", hello + challenge)):
-        raise AuthenticationError(_WRONG_TOKEN)
+        raise AuthenticationError(WRONG_TOKEN)
+    return None
 
 
 def prove_as_server(credentials: Credentials, server_address: tuple[str, int]) -> Handshake:
-    hello = yield b"", HELLO_BYTES
-    if not hello.startswith(MAGIC):
-        raise ProtocolError(f"connection starts with {hello[: len(MAGIC)]!r}, expected {MAGIC!r}")
+    hello = yield b"", NONCE_BYTES
     address = _format_address(credentials, server_address).ljust(ADDRESS_BYTES, b"\0")
     challenge = secrets.token_bytes(NONCE_BYTES) + address
     proof = yield challenge, PROOF_BYTES
     if not hmac.compare_digest(proof, credentials.compute_proof(b"client", hello + challenge)):
         yield bytes(PROOF_BYTES), 0
-        raise AuthenticationError(_WRONG_TOKEN)
+        raise AuthenticationError(WRONG_TOKEN)
     yield credentials.compute_proof(b"server", hello + challenge), 0
+    return None
 
 
 def _format_address(credentials: Credentials, address: tuple[str, int]) -> bytes:
     """Return no bytes if the address is not checked. With TLS a relay lacks the certificate."""
-    if credentials.tls or credentials.allows_forwarding:
+    if credentials.tls:
         return b""
     host = address[0].removeprefix("::ffff:")  # How an IPv6 socket shows an IPv4 peer.
     return f"{host}:{address[1]}".encode()

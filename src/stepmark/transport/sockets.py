@@ -1,8 +1,6 @@
 """Authenticated blocking sockets, for threads that move bulk data."""
 
-import ipaddress
 import socket
-from contextlib import suppress
 from typing import Annotated
 
 import msgspec
@@ -10,6 +8,7 @@ import msgspec
 from stepmark.transport import handshake
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import Credentials
+from stepmark.transport.records import EncryptedSocket
 
 Address = tuple[str, Annotated[int, msgspec.Meta(ge=0, le=65535)]]
 KEEPALIVE_SECONDS = 10
@@ -36,46 +35,59 @@ def check_host(host: str) -> None:
         raise socket.gaierror(f"host {host!r} is not a valid name: {error}") from error
 
 
-def is_public_address(address: str) -> bool:
-    """Whether the IP address is routable on the internet."""
-    return ipaddress.ip_address(address).is_global
-
-
 def connect(address: Address, credentials: Credentials, timeout_seconds: float) -> socket.socket:
     """Return an authenticated socket whose timeout is timeout_seconds. Raises OSError."""
     check_host(address[0])
-    connection = socket.create_connection(address, timeout_seconds)
-    try:
-        configure_socket(connection)
-        if context := credentials.client_context:
-            connection = context.wrap_socket(connection)
-        _run_handshake(connection, handshake.prove_as_client(credentials, connection.getpeername()))
-    except BaseException:
-        connection.close()
-        raise
-    return connection
+    return _authenticate(socket.create_connection(address, timeout_seconds), credentials, True)
 
 
 def authenticate_client(connection: socket.socket, credentials: Credentials) -> socket.socket:
     """Authenticate an accepted socket and return the socket to use. Raises OSError."""
+    connection.settimeout(handshake.HANDSHAKE_TIMEOUT_SECONDS)
+    return _authenticate(connection, credentials, False)
+
+
+def preload_encryption(credentials: Credentials) -> None:
+    """Do the imports and the key derivation now, so that the first connection is fast."""
+    if credentials.mode == handshake.NOISE_MODE:
+        next(create_handshake(credentials, True, ("", 0)))
+
+
+def create_handshake(
+    credentials: Credentials, is_client: bool, server_address: Address
+) -> handshake.Handshake:
+    if credentials.mode == handshake.NOISE_MODE:
+        from stepmark.transport import noise  # A local cluster does not pay for this import.
+
+        return (noise.agree_as_client if is_client else noise.agree_as_server)(credentials)
+    prove = handshake.prove_as_client if is_client else handshake.prove_as_server
+    return prove(credentials, server_address)
+
+
+def _authenticate(
+    connection: socket.socket, credentials: Credentials, is_client: bool
+) -> socket.socket:
     try:
         configure_socket(connection)
-        connection.settimeout(handshake.HANDSHAKE_TIMEOUT_SECONDS)
-        if context := credentials.server_context:
-            connection = context.wrap_socket(connection, server_side=True)
-        _run_handshake(connection, handshake.prove_as_server(credentials, connection.getsockname()))
+        address = connection.getpeername() if is_client else connection.getsockname()
+        _run_handshake(connection, handshake.compare_modes(credentials, is_client))
+        if context := credentials.client_context if is_client else credentials.server_context:
+            connection = context.wrap_socket(connection, server_side=not is_client)
+        return _run_handshake(connection, create_handshake(credentials, is_client, address))
     except BaseException:
         connection.close()
         raise
-    return connection
 
 
-def _run_handshake(connection: socket.socket, steps: handshake.Handshake) -> None:
+def _run_handshake(connection: socket.socket, steps: handshake.Handshake) -> socket.socket:
     data, size = next(steps)
-    with suppress(StopIteration):
+    try:
         while True:
-            connection.sendall(data)
+            if data:
+                connection.sendall(data)
             data, size = steps.send(receive_exactly(connection, size))
+    except StopIteration as end:
+        return EncryptedSocket(connection, end.value) if end.value else connection
 
 
 def receive_into(connection: socket.socket, buffer: memoryview) -> None:

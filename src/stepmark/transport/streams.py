@@ -4,15 +4,18 @@ import asyncio
 import logging
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
-from contextlib import suppress
-from typing import Any, Generic
+from typing import TYPE_CHECKING, Any, Generic
 
 import msgspec
 
 from stepmark.transport import handshake
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import Credentials, ProtocolError
-from stepmark.transport.sockets import Address, check_host, configure_socket
+from stepmark.transport.records import EncryptedReader, encrypt_records
+from stepmark.transport.sockets import Address, check_host, configure_socket, create_handshake
+
+if TYPE_CHECKING:
+    from stepmark.transport.noise import Cipher
 
 MAX_QUEUED_BYTES = 8 << 20
 CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
@@ -21,27 +24,37 @@ logger = logging.getLogger(__name__)
 
 class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.reader = reader
+        self.reader: asyncio.StreamReader | EncryptedReader = reader
         self.writer = writer
+        self._raw_reader = reader
+        self._cipher: Cipher | None = None
 
-    def get_socket(self) -> Any:
-        # A TLS transport forgets its socket when the connection is lost.
-        if (connection := self.writer.get_extra_info("socket")) is None:
-            raise ConnectionResetError("the peer closed the connection")
-        return connection
+    async def authenticate(self, credentials: Credentials, is_client: bool) -> None:
+        connection = self.writer.get_extra_info("socket")
+        configure_socket(connection)
+        address = connection.getpeername() if is_client else connection.getsockname()
+        await self._run_handshake(handshake.compare_modes(credentials, is_client))
+        if context := credentials.client_context if is_client else credentials.server_context:
+            await self.writer.start_tls(context)
+        await self._run_handshake(create_handshake(credentials, is_client, address))
 
-    async def run_handshake(self, steps: handshake.Handshake) -> None:
+    async def _run_handshake(self, steps: handshake.Handshake) -> None:
         data, size = next(steps)
-        with suppress(StopIteration):
+        try:
             while True:
                 self.writer.write(data)
                 data, size = steps.send(await self.reader.readexactly(size))
+        except StopIteration as end:
+            if session := end.value:
+                self.reader = EncryptedReader(self._raw_reader, session.receiving)
+                self._cipher = session.sending
 
     def send(self, message: object) -> None:
         """Queue message, or drop it if the peer has stopped reading. Senders retransmit."""
         transport = self.writer.transport
         if not transport.is_closing() and transport.get_write_buffer_size() < MAX_QUEUED_BYTES:
-            transport.write(encode_frame(message))
+            frame = memoryview(encode_frame(message))
+            transport.write(encrypt_records(self._cipher, frame) if self._cipher else frame)
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[MessageT]) -> MessageT:
         size, checksum = decode_header(await self.reader.readexactly(HEADER.size))
@@ -65,15 +78,12 @@ async def open_channel(address: Address, credentials: Credentials, timeout: floa
     """Raises one of CONNECTION_ERRORS."""
     check_host(address[0])
     async with asyncio.timeout(timeout):
-        channel = Channel(*await asyncio.open_connection(*address, ssl=credentials.client_context))
+        channel = Channel(*await asyncio.open_connection(*address))
         try:
-            connection = channel.get_socket()
-            configure_socket(connection)
+            connection = channel.writer.get_extra_info("socket")
             # After a partition, a new connection is faster than TCP's retransmission backoff.
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(timeout * 1000))
-            await channel.run_handshake(
-                handshake.prove_as_client(credentials, connection.getpeername())
-            )
+            await channel.authenticate(credentials, is_client=True)
         except BaseException:
             channel.close()
             raise
@@ -102,11 +112,7 @@ async def serve_channels(
         channel = Channel(reader, writer)
         try:
             async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT_SECONDS):
-                connection = channel.get_socket()
-                configure_socket(connection)
-                await channel.run_handshake(
-                    handshake.prove_as_server(credentials, connection.getsockname())
-                )
+                await channel.authenticate(credentials, is_client=False)
         except CONNECTION_ERRORS as error:
             logger.debug("refused a connection: %r", error)
             channel.close()
@@ -114,14 +120,7 @@ async def serve_channels(
         if not _start_task(tasks, serve(channel)):
             channel.close()
 
-    context = credentials.server_context
-    return await asyncio.start_server(
-        accept,
-        sock=listener,
-        ssl=context,
-        ssl_handshake_timeout=handshake.HANDSHAKE_TIMEOUT_SECONDS if context else None,
-        backlog=4096,
-    )
+    return await asyncio.start_server(accept, sock=listener, backlog=4096)
 
 
 def call_in_task_group(

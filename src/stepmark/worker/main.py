@@ -21,7 +21,7 @@ from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
 from stepmark.protocol.agent import NOT_WAITING, Failure
 from stepmark.protocol.process import bind_to_parent
 from stepmark.protocol.worker import Notice, WorkerLoaded, WorkerSetup
-from stepmark.transport.sockets import receive_message
+from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.program import Program
@@ -47,6 +47,7 @@ def main() -> None:
     buffers = [SharedBuffer(descriptor) for descriptor in setup.buffer_descriptors]
     job, link = setup.config.job, AgentLink(connection)
     link.start(lambda directive: prefault_in_background(buffers, directive.spare_buffer_size or 0))
+    preload_encryption(setup.config.credentials)
     assert job.target
     try:
         with _freeze_loaded_objects():

@@ -23,7 +23,7 @@ from stepmark.quorum.messages import (
 from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, Version
 from stepmark.reader.run_directory import read_launch_info
 from stepmark.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frame
-from stepmark.transport.handshake import AuthenticationError, Credentials, create_hello
+from stepmark.transport.handshake import MAGIC, PLAIN_MODE, AuthenticationError, Credentials
 from stepmark.transport.sockets import connect, receive_exactly, receive_message, send_message
 from tests.cluster.harness import TIMEOUT_SECONDS
 
@@ -67,13 +67,14 @@ def test_every_port_refuses_unauthenticated_and_malformed_frames(scenario, nodes
         for data, reply_size in [
             (rng.randbytes(4096), 0),
             (request * 4, 0),
-            (create_hello() + bytes(32) + request, 72),
+            (MAGIC + PLAIN_MODE + bytes(16 + 32) + request, 81),
         ]:
             reply = send_until_closed(socket.create_connection(node.address, TIMEOUT_SECONDS), data)
             assert len(reply) <= reply_size
-            assert not any(reply[40:])  # After the challenge, a refusal and never a proof.
-        for credentials in (Credentials("the token of another job"), Credentials(token, "other")):
-            with pytest.raises(AuthenticationError):
+            assert not any(reply[49:])  # After the challenge, a refusal and never a proof.
+        for identity in (("the token of another job", "default"), (token, "other")):
+            credentials = Credentials(*identity, is_network_trusted=True)
+            with pytest.raises(AuthenticationError, match="different job token"):
                 connect(node.address, credentials, TIMEOUT_SECONDS)
         for data in [
             HEADER.pack(MAX_FRAME_BYTES + 1, 0),

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from stepmark import UsageError
-from stepmark.launch.access import check_plaintext_host, check_token_file
+from stepmark.launch.access import check_token_file
 from stepmark.launch.plan import plan_local_cluster
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.protocol.config import JobConfig
@@ -67,14 +67,6 @@ def test_token_that_every_user_can_read_is_refused():
             check_token_file(token_file)
         token_file.chmod(0o440)
         check_token_file(token_file)
-
-
-def test_public_address_without_tls_is_refused():
-    """The check parses these literals, and opens no socket."""
-    for address in ("127.0.0.1", "10.0.0.1", "100.64.0.1"):
-        check_plaintext_host(address)
-    with pytest.raises(UsageError, match="--trusted-network"):
-        check_plaintext_host("11.0.0.1")
 
 
 def test_export_is_private_and_follows_no_symbolic_link(tmp_path):

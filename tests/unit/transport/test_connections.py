@@ -2,7 +2,6 @@ import asyncio
 import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 
 import msgspec
 import pytest
@@ -56,16 +55,11 @@ def test_client_with_another_token_gets_no_proof():
     check_refusal(server, proof)
 
 
-def test_forwarded_connection_is_refused_unless_either_end_allows_it():
-    dialed, allowing = ("10.0.0.2", 7451), replace(CREDENTIALS, allows_forwarding=True)
+def test_forwarded_connection_without_encryption_is_refused():
     with pytest.raises(
         AuthenticationError, match=re.escape("10.0.0.2:7451 is forwarded to '10.0.0.1")
     ):
-        start_handshake(dialed=dialed)
-    for credentials in ((allowing, CREDENTIALS), (CREDENTIALS, allowing)):
-        client, server, _, _, proof = start_handshake(*credentials, dialed)
-        with pytest.raises(StopIteration):
-            client.send(server.send(proof)[0])
+        start_handshake(dialed=("10.0.0.2", 7451))
 
 
 def test_ipv4_mapped_address_is_not_a_forwarded_connection():
@@ -147,7 +141,7 @@ def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
 
     async def greet(channel):
         channel.send("hello")
-        await channel.reader.read()
+        assert not [message async for message in channel.iterate(msgspec.msgpack.Decoder())]
 
     async def run():
         listener = create_listener("127.0.0.1", 0)

@@ -1,0 +1,223 @@
+"""The default mode is standard Noise, and delivers exactly the bytes sent or fails."""
+
+import asyncio
+import hashlib
+import itertools
+import random
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from dataclasses import replace
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stepmark.transport import noise
+from stepmark.transport.handshake import AuthenticationError, Credentials, ProtocolError
+from stepmark.transport.records import (
+    BATCH_PLAINTEXT_BYTES,
+    MAX_PLAINTEXT_BYTES,
+    EncryptedReader,
+    EncryptedSocket,
+    encrypt_records,
+)
+from stepmark.transport.sockets import (
+    authenticate_client,
+    connect,
+    create_listener,
+    receive_exactly,
+    receive_message,
+    send_message,
+)
+from stepmark.transport.streams import open_channel, serve_channels
+from tests.tls_files import create_tls_files
+
+CREDENTIALS = Credentials("a token of the unit tests")
+KEY = bytes(range(32))
+SIZES = st.builds(
+    int.__add__,
+    st.sampled_from([3, 5000, MAX_PLAINTEXT_BYTES, BATCH_PLAINTEXT_BYTES]),
+    st.integers(-2, 2),
+)
+
+
+def run_key_agreement(client_credentials, server_credentials):
+    """Return what each end sent, and its session or error."""
+    ends = [noise.agree_as_client(client_credentials), noise.agree_as_server(server_credentials)]
+    sent, sizes = map(list, zip(*map(next, ends), strict=True))
+    offsets, results = [0, 0], [None, None]
+    for index in (0, 1) * 20:
+        data = sent[1 - index][offsets[index] :][: sizes[index]]
+        if results[index] is None and len(data) == sizes[index]:
+            offsets[index] += len(data)
+            try:
+                message, sizes[index] = ends[index].send(data)
+                sent[index] += message
+            except StopIteration as end:
+                results[index] = end.value
+            except ProtocolError as error:
+                results[index] = error
+    return sent, results
+
+
+@pytest.fixture
+def use_fixed_keys(monkeypatch):
+    key_class = noise.X25519PrivateKey
+    keys = itertools.cycle(key_class.from_private_bytes(bytes([n]) * 32) for n in (1, 2, 3, 4))
+    monkeypatch.setattr(key_class, "generate", lambda: next(keys))
+
+
+def wrap_socket(connection):
+    return EncryptedSocket(connection, noise.Session(noise.Cipher(KEY), noise.Cipher(KEY)))
+
+
+def decrypt_with_socket(records, size):
+    sender, receiver = socket.socketpair()
+    with sender:
+        sender.sendall(records)
+    with wrap_socket(receiver) as connection:
+        return receive_exactly(connection, size)
+
+
+def decrypt_with_stream(records, size):
+    async def read_plaintext():
+        reader = asyncio.StreamReader()
+        reader.feed_data(records)
+        reader.feed_eof()
+        return await EncryptedReader(reader, noise.Cipher(KEY)).readexactly(size)
+
+    return asyncio.run(read_plaintext())
+
+
+def test_messages_equal_those_of_another_noise_implementation(use_fixed_keys, monkeypatch):
+    """The expected values were computed with the noiseprotocol package, version 0.3.1."""
+    sent, (client, _) = run_key_agreement(CREDENTIALS, CREDENTIALS)
+    assert [hashlib.sha256(data).hexdigest() for data in sent] == [
+        "cba8930c28c807d6c9ef2e4bcd8f5c9076f0ab854ab875879962d20e630c885c",
+        "35a793ddcebdf5b34825f67d374482ae6d697a4c2a38d35d6503e0fc24c5a55c",
+    ]
+    monkeypatch.setattr(noise, "REKEY_MESSAGE_COUNT", 2)
+    records = [encrypt_records(client.sending, memoryview(b"state")).hex() for _ in range(3)]
+    assert records[0] == "0015f7baa9d2ae36f1925ddfee0357ed53d019a96a35b5"
+    assert records[2] == "001584f71791f9f2f3cd5e6c5f153ea29bef4870421704"
+
+
+def test_each_connection_and_direction_has_its_own_key():
+    sessions = [s for _ in range(2) for s in run_key_agreement(CREDENTIALS, CREDENTIALS)[1]]
+    assert len({bytes(encrypt_records(s.sending, memoryview(b"state"))) for s in sessions}) == 4
+
+
+def test_server_sends_nothing_that_depends_on_its_token_to_another_job(use_fixed_keys):
+    replies = set()
+    for credentials in (Credentials("another token"), replace(CREDENTIALS, job_name="other")):
+        sent, errors = run_key_agreement(CREDENTIALS, credentials)
+        assert [type(error) for error in errors] == [AuthenticationError] * 2
+        replies.add(sent[1])
+    assert len(replies) == 1
+
+
+@settings(max_examples=40, derandomize=True, deadline=None)
+@given(st.lists(SIZES, min_size=1, max_size=4), st.lists(SIZES, max_size=3))
+def test_nonblocking_sockets_deliver_the_stream_for_any_call_sizes(send_sizes, receive_sizes):
+    unsent = [memoryview(random.Random(size).randbytes(size)) for size in send_sizes]
+    expected, received = b"".join(unsent), bytearray()
+    sizes = itertools.cycle([*receive_sizes, 20_000])
+    sender, receiver = map(wrap_socket, socket.socketpair())
+    with sender, receiver:
+        sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 20_000)
+        sender.setblocking(False)
+        receiver.setblocking(False)
+        while len(received) < len(expected):
+            with suppress(BlockingIOError):
+                if unsent:
+                    remainder = unsent[0][sender.send(unsent[0]) :]
+                    unsent[:1] = [remainder] if remainder else []
+            with suppress(BlockingIOError):
+                received += receiver.recv(next(sizes))
+    assert received == expected
+
+
+@pytest.mark.parametrize("decrypt", [decrypt_with_socket, decrypt_with_stream])
+def test_changed_repeated_reordered_or_truncated_records_are_refused(decrypt):
+    cipher = noise.Cipher(KEY)
+    first, second = (bytes(encrypt_records(cipher, memoryview(text))) for text in (b"one", b"two"))
+    stream = first + second
+    assert decrypt(stream, 6) == b"onetwo"
+    changed = [stream[:i] + bytes([byte ^ 16]) + stream[i + 1 :] for i, byte in enumerate(stream)]
+    for records in (*changed, first + first, second + first, first, stream[:-1]):
+        with pytest.raises((ConnectionError, asyncio.IncompleteReadError)):
+            decrypt(records, 6)
+
+
+@pytest.mark.parametrize("count", [None, 1, BATCH_PLAINTEXT_BYTES + 1, 1 << 30])
+def test_sendfile_is_encrypted_and_stops_at_the_end_of_the_file(tmp_path, count):
+    content = random.Random(0).randbytes(BATCH_PLAINTEXT_BYTES + 100)
+    (tmp_path / "fragment").write_bytes(content)
+    expected = content[7:][:count]
+    sender, receiver = map(wrap_socket, socket.socketpair())
+    with open(tmp_path / "fragment", "rb") as file, ThreadPoolExecutor(1) as executor, receiver:
+        with sender:
+            received = executor.submit(receive_exactly, receiver, len(expected))
+            assert sender.sendfile(file, 7, count) == len(expected)
+            with pytest.raises(NotImplementedError, match="bypass"):
+                sender.sendmsg([content])
+        assert received.result() == expected
+        assert receiver.recv(1) == b""
+
+
+@pytest.fixture(scope="module")
+def modes(tmp_path_factory):
+    return {
+        "the default encryption": CREDENTIALS,
+        "the --tls": replace(CREDENTIALS, tls=create_tls_files(tmp_path_factory.mktemp("tls"))),
+        "--trusted-network": replace(CREDENTIALS, is_network_trusted=True),
+    }
+
+
+async def echo_from_channel(listener, client, server, message):
+    async def echo_messages(channel):
+        async for received in channel.iterate(msgspec.msgpack.Decoder()):
+            channel.send(received)
+
+    def run_client():
+        with connect(listener.getsockname(), client, 60) as connection:
+            send_message(connection, message)
+            return receive_message(connection, msgspec.msgpack.Decoder())
+
+    async with (
+        asyncio.TaskGroup() as tasks,
+        await serve_channels(listener, server, echo_messages, tasks),
+    ):
+        await asyncio.wait([reply := asyncio.create_task(asyncio.to_thread(run_client))])
+    return reply.result()
+
+
+async def echo_from_socket(listener, client, server, message):
+    def run_server():
+        with (
+            suppress(AuthenticationError),
+            authenticate_client(listener.accept()[0], server) as connection,
+        ):
+            send_message(connection, receive_message(connection, msgspec.msgpack.Decoder()))
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(run_server)
+        with closing(await open_channel(listener.getsockname(), client, 60)) as channel:
+            channel.send(message)
+            return await channel.receive(msgspec.msgpack.Decoder())
+
+
+@pytest.mark.parametrize("echo", [echo_from_channel, echo_from_socket])
+def test_equal_modes_connect_and_different_modes_are_both_named(modes, echo):
+    message = random.Random(0).randbytes(3 * MAX_PLAINTEXT_BYTES)
+    for client, server in itertools.product(modes, repeat=2):
+        with create_listener("127.0.0.1", 0) as listener:
+            exchange = echo(listener, modes[client], modes[server], message)
+            if client == server:
+                assert asyncio.run(exchange) == message
+            else:
+                pattern = f"the peer uses {server}.*, but this command uses {client}"
+                with pytest.raises(AuthenticationError, match=pattern):
+                    asyncio.run(exchange)
