@@ -15,19 +15,24 @@ from stepmark.errors import (
 
 if TYPE_CHECKING:
     from stepmark.data import (
+        ArrowDataset,
         Batch,
         BinaryDataset,
         Dataset,
         GeneratedDataset,
         JsonlDataset,
         Loader,
+        MixedDataset,
         NpyDataset,
+        PackedDataset,
         ParquetDataset,
+        TarDataset,
     )
     from stepmark.reader.state import load_state
     from stepmark.worker.worker import Worker
 
 __all__ = [
+    "ArrowDataset",
     "Batch",
     "BinaryDataset",
     "CorruptionError",
@@ -37,11 +42,14 @@ __all__ = [
     "JsonlDataset",
     "Loader",
     "MismatchError",
+    "MixedDataset",
     "NpyDataset",
+    "PackedDataset",
     "ParquetDataset",
     "ReplayError",
     "Rollback",
     "StepmarkError",
+    "TarDataset",
     "UsageError",
     "Worker",
     "load_state",

@@ -11,7 +11,8 @@ from numpy.lib import format as npy_format
 from numpy.typing import DTypeLike, NDArray
 
 from stepmark.data.arguments import check_integer
-from stepmark.data.file_dataset import SCAN_CHUNK_BYTES, FileDataset, FileReader, LoadedBlock
+from stepmark.data.file_dataset import FileDataset
+from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
 from stepmark.data.index import Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray
 from stepmark.data.shard_files import Paths
@@ -23,6 +24,8 @@ _MAX_NPY_HEADER_BYTES = 16384
 
 class _ArrayDataset(FileDataset[NDArray[Any]]):
     """Consecutive records of one dtype and shape. A batch is an array with one row per record."""
+
+    max_read_ahead_records = 0
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> NDArray[Any]:
         block = next(blocks)
@@ -69,7 +72,8 @@ def _scan_records(reader: FileReader, offsets: range, record_type: str, block_by
 class BinaryDataset(_ArrayDataset):
     """Headerless files of `record_size`-byte records.
 
-    `Batch.records` is an array of `dtype` with shape (records, record_size // itemsize).
+    `Batch.records` is an array of `dtype` with shape (records, record_size // itemsize). Bytes
+    after a file's last full record are an error unless `drop_remainder` is set.
     """
 
     def __init__(
@@ -78,6 +82,7 @@ class BinaryDataset(_ArrayDataset):
         record_size: int,
         *,
         dtype: DTypeLike = np.uint8,
+        drop_remainder: bool = False,
         storage_options: Mapping[str, Any] | None = None,
     ) -> None:
         self._record_size = check_integer("record_size", record_size, 1, MAX_RECORD_BYTES)
@@ -88,16 +93,19 @@ class BinaryDataset(_ArrayDataset):
                 f"got {element} of {element.itemsize} bytes"
             )
         self._record_type = _describe_record_type(element, (self._record_size // element.itemsize,))
-        super().__init__(paths, storage_options, f"binary{self._record_type}")
+        self._drop_remainder = bool(drop_remainder)
+        options = " with drop_remainder" if drop_remainder else ""
+        super().__init__(paths, storage_options, f"binary{self._record_type}{options}")
 
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
         size = reader.file.size
-        if remainder := size % self._record_size:
+        if (remainder := size % self._record_size) and not self._drop_remainder:
             raise DataError(
                 f"{reader.path!r} ends with a partial record at byte {size - remainder}: its size "
-                f"{size} is not a multiple of record_size={self._record_size}"
+                f"{size} is not a multiple of record_size={self._record_size}. Pass "
+                f"drop_remainder=True to omit the last {remainder} bytes."
             )
-        offsets = range(0, size, self._record_size)
+        offsets = range(0, size - remainder, self._record_size)
         return _scan_records(reader, offsets, self._record_type, block_bytes)
 
 

@@ -3,71 +3,25 @@
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
-from concurrent.futures import CancelledError
-from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-import xxhash
+import numpy as np
+from numpy.typing import ArrayLike
 
+from stepmark.data.block_readers import RandomAccessReader, WindowReader
+from stepmark.data.contexts import create_local_context, wrapper_scope
+from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.file_systems import create_shard_files
-from stepmark.data.index import Block, Shard, ShardIndex
+from stepmark.data.index import Shard
 from stepmark.data.indexing import Indexer
-from stepmark.data.layout import IntArray, Layout, Segment
-from stepmark.data.shard_files import Paths, Ranges, ShardFile, ShardFiles
+from stepmark.data.layout import IntArray, Layout
+from stepmark.data.shard_files import Paths, Ranges, ShardFile
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
 WindowT = TypeVar("WindowT")
 
-SCAN_CHUNK_BYTES = 4 * 2**20
 _READ_AHEAD_BYTES = 2**20
-_MAX_READ_AHEAD_RECORDS = 1024
-
-
-@dataclass(frozen=True)
-class FileReader:
-    """Range reads of one shard file."""
-
-    files: ShardFiles
-    file: ShardFile
-    cancelled: threading.Event
-
-    @property
-    def path(self) -> str:
-        return self.files.get_path(self.file.name)
-
-    def read_range(self, offset: int, length: int) -> bytes:
-        """Return `length` bytes, or fewer at the end of the file."""
-        return self.read_ranges([(offset, min(length, self.file.size - offset))])
-
-    def read_ranges(self, ranges: Ranges) -> bytes:
-        if self.cancelled.is_set():
-            raise CancelledError
-        return self.files.read_ranges(self.file, ranges, self.cancelled) if ranges else b""
-
-    def read_block(self, block: Block, ranges: Ranges | None = None) -> bytes:
-        """Return the bytes of `block`, which may consist of `ranges`, if its digest matches."""
-        offset, length, _, digest = block
-        data = self.read_ranges(ranges or [(offset, length)])
-        if xxhash.xxh3_64_intdigest(data) != digest:
-            raise DataError(
-                f"{self.path!r} changed after it was indexed: bytes {offset} to {offset + length} "
-                "do not match their digest. Restore the file to continue this job."
-            )
-        return data
-
-
-@dataclass(frozen=True)
-class LoadedBlock:
-    """A block's verified bytes and their origin."""
-
-    reader: FileReader
-    schema: bytes
-    shard: Shard
-    index: int
-    offset: int
-    record_count: int
-    data: bytes
 
 
 class FileDataset(ABC, Generic[WindowT]):
@@ -75,6 +29,10 @@ class FileDataset(ABC, Generic[WindowT]):
 
     `format_name` includes every option that affects the records; it enters the fingerprint.
     """
+
+    # See Layout.
+    has_rank_windows = False
+    max_read_ahead_records = 1024
 
     def __init__(
         self,
@@ -85,9 +43,40 @@ class FileDataset(ABC, Generic[WindowT]):
     ) -> None:
         self._files = create_shard_files(paths, storage_options, directory_pattern)
         self._format_name = format_name
+        self._opened: tuple[Layout, RandomAccessReader] | None = None
+
+    def get_shard_sizes(self) -> list[int]:
+        """Return the record count of each file. The first of these three calls indexes them."""
+        index = self._open_once()[1].index
+        sizes: list[int] = np.diff(index.block_starts[index.first_blocks]).tolist()
+        return sizes
+
+    def get_fingerprint(self) -> str:
+        return self._open_once()[0].fingerprint
+
+    def read_records(self, ids: ArrayLike) -> Any:
+        """Return the verified records with these ids, in the form of Batch.records."""
+        return (self._opened or self._open_once())[1].read_records(ids)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_opened": None}
+
+    def _open_once(self) -> tuple[Layout, RandomAccessReader]:
+        if (scope := wrapper_scope.get()) and self not in scope.layouts:
+            scope.layouts[self] = self.open(scope.context)
+        return self._open_locally()
+
+    def _open_locally(self) -> tuple[Layout, RandomAccessReader]:
+        if self._opened is None:
+            with create_local_context() as context:
+                self.open(context)
+        assert self._opened is not None
+        return self._opened
 
     def open(self, context: InputContext) -> Layout:
         """Obtain the shard index. This is a collective."""
+        if context.is_local:
+            return self._open_locally()[0]
         scan_cancelled = threading.Event()
 
         def scan_file(file: ShardFile, block_bytes: int) -> Shard:
@@ -102,16 +91,20 @@ class FileDataset(ABC, Generic[WindowT]):
         read_ahead_records = (
             _READ_AHEAD_BYTES * int(index.block_starts[-1]) // max(payload_bytes, 1)
         )
-        return Layout(
+        layout = Layout(
             fingerprint=(
                 f"{self._format_name}: {index.block_starts[-1]} records in "
                 f"{len(index.data.shards)} shards, digest {index.content_digest}"
             ),
             block_starts=index.block_starts,
             block_bytes=index.payload_bytes_per_block,
-            create_reader=lambda cancelled: _WindowReader(self, self._files, index, cancelled),
-            read_ahead_records=min(read_ahead_records, _MAX_READ_AHEAD_RECORDS),
+            create_reader=lambda cancelled: WindowReader(self, self._files, index, cancelled),
+            read_ahead_records=min(read_ahead_records, self.max_read_ahead_records),
+            sequential_runs=index.first_blocks if index.is_compressed else None,
+            has_rank_windows=index.is_compressed or self.has_rank_windows,
         )
+        self._opened = layout, RandomAccessReader(self, self._files, index, layout)
+        return layout
 
     @abstractmethod
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
@@ -143,53 +136,3 @@ class FileDataset(ABC, Generic[WindowT]):
     def join_records(self, parts: list[Any], record_type: str) -> Any:
         """Concatenate any number of take_records results."""
         return [record for part in parts for record in part]
-
-
-class _WindowReader(Generic[WindowT]):
-    """A RecordReader that keeps one decoded window in memory."""
-
-    def __init__(
-        self,
-        dataset: FileDataset[WindowT],
-        files: ShardFiles,
-        index: ShardIndex,
-        cancelled: threading.Event,
-    ) -> None:
-        self._dataset = dataset
-        self._files = files
-        self._index = index
-        self._cancelled = cancelled
-        self._current: tuple[IntArray, WindowT] | None = None
-        self._verified_footers: set[ShardFile] = set()
-
-    def __call__(self, ids: IntArray, segments: list[Segment]) -> Any:
-        parts = [
-            self._dataset.take_records(self._load_window(segment.blocks), segment.offsets)
-            for segment in segments
-        ]
-        if len(parts) == 1:
-            return parts[0]
-        return self._dataset.join_records(parts, self._index.record_type)
-
-    def _load_window(self, blocks: IntArray) -> WindowT:
-        if self._current is None or self._current[0] is not blocks:
-            self._current = None  # Free the old window before reading the new one.
-            starts = self._index.block_starts
-            record_count = int((starts[blocks + 1] - starts[blocks]).sum())
-            loaded_blocks = self._files.map_calls(
-                self._load_block, self._index.locate_blocks(blocks)
-            )
-            self._current = blocks, self._dataset.decode_window(loaded_blocks, record_count)
-        return self._current[1]
-
-    def _load_block(self, location: tuple[Shard, int]) -> LoadedBlock:
-        shard, index = location
-        offset, _, record_count, _ = block = shard.blocks[index].item()
-        reader = FileReader(self._files, shard.file, self._cancelled)
-        if shard.footer and shard.file not in self._verified_footers:
-            reader.read_block(shard.footer)
-            self._verified_footers.add(shard.file)
-        data = reader.read_block(block, self._dataset.get_block_ranges(shard, index))
-        return LoadedBlock(
-            reader, self._index.data.schema, shard, index, offset, record_count, data
-        )

@@ -28,6 +28,8 @@ _VERSION_FIELDS = (
 
 
 class _LocalFiles(ShardFiles):
+    stream_buffer_bytes = 64 * 1024
+
     def list_files(self) -> list[ShardFile]:
         _resolve_directory.cache_clear()
         return super().list_files()
@@ -100,6 +102,8 @@ def _check_size(file: ShardFile, size: int) -> None:
 
 
 class _RemoteFiles(ShardFiles):
+    stream_buffer_bytes = 8 * 2**20
+
     def __init__(
         self, urls: list[str], directory_pattern: str, storage_options: Mapping[str, Any]
     ) -> None:

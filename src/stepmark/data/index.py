@@ -1,6 +1,7 @@
 """The shard index and its cache file."""
 
 import logging
+import struct
 import uuid
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +19,7 @@ BLOCK_DTYPE = np.dtype(
 )
 # The fields of BLOCK_DTYPE.
 Block = tuple[int, int, int, int]
+_BLOCK_FORMAT = struct.Struct("<QIIQ")
 
 _CACHE_HEADER = b"stepmark shard index 2\n"
 _CHANGES_NAME = "shard-changes.txt"
@@ -45,6 +47,7 @@ class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
         footer: The byte range of metadata that decoding requires.
         details: What else the file format needs to decode a block.
         partition: The column values that the file's directory names hold.
+        is_compressed: The blocks describe the decompressed bytes.
     """
 
     file: ShardFile
@@ -54,10 +57,14 @@ class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
     footer: Block | None = None
     details: bytes = b""
     partition: dict[str, str | None] = {}
+    is_compressed: bool = False
 
     @property
     def blocks(self) -> NDArray[np.void]:
         return np.frombuffer(self.packed_blocks, BLOCK_DTYPE)
+
+    def get_block(self, index: int) -> Block:
+        return _BLOCK_FORMAT.unpack_from(self.packed_blocks, index * _BLOCK_FORMAT.size)
 
     @property
     def block_count(self) -> int:
@@ -85,7 +92,7 @@ class ShardIndex:
         self.data = msgspec.msgpack.decode(encoded, type=IndexData)
         shards = self.data.shards
         block_counts = [shard.block_count for shard in shards]
-        self._first_blocks = compute_starts(block_counts)
+        self.first_blocks = compute_starts(block_counts)
         table = b"".join([shard.packed_blocks for shard in shards])
         self.block_starts = compute_starts(np.frombuffer(table, BLOCK_DTYPE)["record_count"])
         self.record_type = next((shard.record_type for shard in shards if shard.packed_blocks), "")
@@ -99,6 +106,9 @@ class ShardIndex:
         digest.update(msgspec.msgpack.encode([block_counts, self.record_type, footers]))
         if any(partitions := [shard.partition for shard in shards]):
             digest.update(msgspec.msgpack.encode(partitions))
+        self.is_compressed = any(shard.is_compressed for shard in shards)
+        if self.is_compressed:  # This changes the record order.
+            digest.update(b"compressed")
         self.content_digest = digest.hexdigest()
 
     def encode(self) -> bytes:
@@ -106,9 +116,9 @@ class ShardIndex:
 
     def locate_blocks(self, blocks: IntArray) -> list[tuple[Shard, int]]:
         """Return the shard of each block, and the block's index in that shard."""
-        shard_indexes = self._first_blocks.searchsorted(blocks, side="right") - 1
+        shard_indexes = self.first_blocks.searchsorted(blocks, side="right") - 1
         shards = [self.data.shards[index] for index in shard_indexes.tolist()]
-        return list(zip(shards, (blocks - self._first_blocks[shard_indexes]).tolist(), strict=True))
+        return list(zip(shards, (blocks - self.first_blocks[shard_indexes]).tolist(), strict=True))
 
 
 def load_index(path: Path) -> ShardIndex | None:

@@ -4,12 +4,14 @@ import json
 import re
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import IO, Any
 
 import msgspec
 import numpy as np
 
-from stepmark.data.file_dataset import SCAN_CHUNK_BYTES, FileDataset, FileReader, LoadedBlock
+from stepmark.data.compression import is_compressed, open_stream
+from stepmark.data.file_dataset import FileDataset
+from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
 from stepmark.data.index import Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray, compute_starts
 from stepmark.data.shard_files import Paths
@@ -34,22 +36,28 @@ class _Window:
 class JsonlDataset(FileDataset[_Window]):
     """UTF-8 files with one JSON value per line. `Batch.records` is a list of parsed values.
 
-    `paths` is a path, glob pattern or fsspec URL, or a list of them.
+    `paths` is a path, glob pattern or fsspec URL, or a list of them. Files whose names end with
+    .gz or .zst are decompressed.
     """
 
     def __init__(self, paths: Paths, *, storage_options: Mapping[str, Any] | None = None) -> None:
         super().__init__(paths, storage_options, "jsonl")
 
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
+        with open_stream(reader) as stream:
+            return self._scan_stream(reader, stream, block_bytes)
+
+    def _scan_stream(self, reader: FileReader, stream: IO[bytes], block_bytes: int) -> Shard:
         # Boundaries depend on record lengths alone, so line endings and blank lines do not affect
         # the shuffled order.
         blocks = []
         payload_bytes = 0
         offset = 0
         chunk_bytes = max(SCAN_CHUNK_BYTES, 4 * block_bytes)
-        while offset < reader.file.size:
-            data = reader.read_range(offset, chunk_bytes)
-            is_last_chunk = offset + len(data) == reader.file.size
+        data, is_last_chunk = b"", False
+        while not is_last_chunk:
+            data += stream.read(chunk_bytes - len(data))
+            is_last_chunk = len(data) < chunk_bytes
             complete_bytes = len(data) if is_last_chunk else data.rfind(b"\n") + 1
             if len(data) - complete_bytes > MAX_LINE_BYTES:
                 position = _describe_position(reader, offset + complete_bytes)
@@ -70,7 +78,10 @@ class JsonlDataset(FileDataset[_Window]):
             if consumed_bytes == 0:
                 chunk_bytes *= 2
             offset += consumed_bytes
-        return Shard(reader.file, pack_blocks(blocks), payload_bytes)
+            data = data[consumed_bytes:]
+        return Shard(
+            reader.file, pack_blocks(blocks), payload_bytes, is_compressed=is_compressed(reader)
+        )
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> _Window:
         window = _Window([], np.empty((record_count, 3), np.int64))
@@ -132,13 +143,15 @@ def _decode_python_json(line: bytes, reader: FileReader, offset: int) -> Any:
         )
         raise DataError(
             f"{_describe_position(reader, offset)}: expected one JSON value per line in "
-            f"uncompressed UTF-8: {reason}. The line starts with {line[:60]!r}"
+            f"uncompressed UTF-8, or in a file named *.gz or *.zst: {reason}. "
+            f"The line starts with {line[:60]!r}"
         ) from error
 
 
 def _describe_position(reader: FileReader, offset: int) -> str:
-    line_number = 1 + sum(
-        reader.read_range(start, min(SCAN_CHUNK_BYTES, offset - start)).count(b"\n")
-        for start in range(0, offset, SCAN_CHUNK_BYTES)
-    )
+    with open_stream(reader) as stream:
+        line_number = 1 + sum(
+            stream.read(min(SCAN_CHUNK_BYTES, offset - start)).count(b"\n")
+            for start in range(0, offset, SCAN_CHUNK_BYTES)
+        )
     return f"{reader.path!r}, line {line_number} (byte {offset})"

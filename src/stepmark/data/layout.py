@@ -48,6 +48,11 @@ class Layout:
         block_bytes: The approximate size of a full block in memory.
         create_reader: Takes an event that cancels pending reads. A reader serves one thread.
         read_ahead_records: Smaller batches are read together, to share the cost of a call.
+            It is 0 unless the records are lists.
+        sequential_runs: The first block of each run that can only be read from its start, followed
+            by the block count. Whole runs are shuffled, instead of blocks.
+        has_rank_windows: Each rank forms windows from its own blocks. Otherwise the ranks that
+            share a window all decode it.
     """
 
     fingerprint: str
@@ -55,6 +60,8 @@ class Layout:
     block_bytes: int
     create_reader: Callable[[threading.Event], RecordReader]
     read_ahead_records: int = 0
+    sequential_runs: IntArray | None = None
+    has_rank_windows: bool = False
 
     @property
     def record_count(self) -> int:

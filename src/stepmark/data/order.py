@@ -16,23 +16,45 @@ def compute_rank_range(record_count: int, rank: int, world_size: int) -> range:
     return range(start, start + quotient + (rank < remainder))
 
 
+def _expand_ranges(starts: IntArray, indexes: IntArray) -> IntArray:
+    """Concatenate range(starts[index], starts[index + 1]) for each of `indexes`."""
+    sizes = starts[indexes + 1] - starts[indexes]
+    values = np.repeat(starts[indexes] - compute_starts(sizes)[:-1], sizes)
+    values += np.arange(len(values))
+    return values
+
+
 class EpochOrder:
     """One epoch's permutation of all record ids, computed one window at a time.
 
     Blocks are permuted across the whole dataset and grouped into windows, and records are permuted
-    within each window. A `seed` of None gives the dataset's own order.
+    within each window. A `seed` of None gives the dataset's own order. `share` restricts
+    the positions to those of one rank.
     """
 
-    def __init__(self, layout: Layout, seed: int | None, epoch: int, window_blocks: int) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        seed: int | None,
+        epoch: int,
+        window_blocks: int,
+        share: range | None = None,
+    ) -> None:
         self.epoch = epoch
         self._seed = seed
         self._block_starts = layout.block_starts
         block_count = len(layout.block_starts) - 1
-        self._blocks = self._permute(block_count, "blocks")
+        if (runs := layout.sequential_runs) is None:
+            self._blocks = self._permute(block_count, "blocks")
+        else:
+            self._blocks = _expand_ranges(runs, self._permute(len(runs) - 1, "shards"))
+        block_positions = compute_starts(np.diff(layout.block_starts)[self._blocks])
+        self._share = share if share and layout.has_rank_windows else range(layout.record_count)
+        first = int(block_positions.searchsorted(self._share.start, side="right")) - 1
+        block_count = int(block_positions.searchsorted(self._share.stop)) - first
         # Windows have near-equal block counts, so that the last one mixes as well as the others.
         window_count = divide_up(block_count, window_blocks)
-        self._window_bounds = np.arange(window_count + 1) * block_count // window_count
-        block_positions = compute_starts(np.diff(layout.block_starts)[self._blocks])
+        self._window_bounds = first + np.arange(window_count + 1) * block_count // window_count
         self._window_starts = block_positions[self._window_bounds]
         self._window_positions = range(0)
         self._window: Segment | None = None
@@ -53,14 +75,20 @@ class EpochOrder:
 
     def _compute_window(self, position: int) -> Segment:
         index = int(np.searchsorted(self._window_starts, position, side="right")) - 1
-        self._window_positions = range(*self._window_starts[index : index + 2])
+        start, stop = self._window_starts[index : index + 2].tolist()
+        self._window_positions = range(max(start, self._share.start), min(stop, self._share.stop))
         blocks = self._blocks[self._window_bounds[index] : self._window_bounds[index + 1]]
-        first_ids = self._block_starts[blocks]
-        sizes = self._block_starts[blocks + 1] - first_ids
-        offsets = self._permute(len(self._window_positions), f"window {index}")
-        ids = np.repeat(first_ids - compute_starts(sizes)[:-1], sizes)[offsets]
-        ids += offsets
-        return Segment(blocks, offsets, ids)
+        offsets = self._permute(stop - start, f"window {index + self._window_bounds[0]}")
+        if len(self._window_positions) < len(offsets):
+            # Ranks that share a block divide its records by a permutation of that block.
+            starts = compute_starts(self._block_starts[blocks + 1] - self._block_starts[blocks])
+            positions = np.arange(start, stop)
+            for edge in {0, len(blocks) - 1}:
+                part = positions[starts[edge] : starts[edge + 1]]
+                part[:] = part[self._permute(len(part), f"block {blocks[edge]}")]
+            is_own = (self._share.start <= positions) & (positions < self._share.stop)
+            offsets = offsets[is_own[offsets]]
+        return Segment(blocks, offsets, _expand_ranges(self._block_starts, blocks)[offsets])
 
     def _permute(self, size: int, label: str) -> IntArray:
         if self._seed is None:

@@ -14,7 +14,8 @@ import numpy as np
 import xxhash
 
 from stepmark.data import tables
-from stepmark.data.file_dataset import FileDataset, FileReader, LoadedBlock
+from stepmark.data.file_dataset import FileDataset
+from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.index import Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray, Layout
 from stepmark.data.parquet_footer import (

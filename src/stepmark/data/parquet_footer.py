@@ -11,7 +11,7 @@ import struct
 from dataclasses import dataclass
 from typing import Any
 
-from stepmark.data.file_dataset import FileReader
+from stepmark.data.file_reader import FileReader
 from stepmark.data.tables import load_schema
 from stepmark.errors import DataError
 

@@ -17,7 +17,7 @@ def derive_key(*parts: int | str) -> int:
     return int.from_bytes(hashlib.sha256(text.encode()).digest()[:8], "little")
 
 
-def _hash_counters(counters: NDArray[np.uint64], key: int) -> NDArray[np.uint64]:
+def _hash_counters(counters: NDArray[np.uint64], key: Any) -> NDArray[np.uint64]:
     """Replace each counter, in place, with that output of the SplitMix64 stream seeded by `key`."""
     counters *= np.uint64(0x9E3779B97F4A7C15)
     counters += np.uint64(key)
@@ -55,10 +55,12 @@ class _PrecomputedSeed(ISeedSequence):
 
 
 def create_record_generators(
-    seed: int, epoch: int, ids: NDArray[np.int64]
+    seed: int, epochs: list[int], ids: NDArray[np.int64]
 ) -> Iterator[np.random.Generator]:
     """Yield a new generator for each id, keyed by (seed, epoch, id)."""
     counters = ids[:, None] * _PCG64_SEED_WORDS + np.arange(_PCG64_SEED_WORDS)
-    for words in _hash_counters(counters.astype(np.uint64), derive_key("transform", seed, epoch)):
+    keys_by_epoch = {epoch: derive_key("transform", seed, epoch) for epoch in set(epochs)}
+    keys = np.array([keys_by_epoch[epoch] for epoch in epochs], np.uint64)
+    for words in _hash_counters(counters.astype(np.uint64), keys[:, None]):
         seed_sequence: Any = _PrecomputedSeed(words)
         yield np.random.Generator(np.random.PCG64(seed_sequence))

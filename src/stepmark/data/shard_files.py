@@ -41,6 +41,9 @@ class ShardFiles(ABC):
     A pattern that names a directory stands for `directory_pattern` below it, unless that is empty.
     """
 
+    stream_buffer_bytes: int
+    """The size of one request when a file is read sequentially."""
+
     def __init__(self, patterns: list[str], directory_pattern: str, url_prefix: str = "") -> None:
         self._directory_pattern = directory_pattern
         literal_prefixes = [_WILDCARD.split(pattern)[0] for pattern in patterns]

@@ -7,6 +7,8 @@ from typing import Protocol, TypeVar
 
 BatchT = TypeVar("BatchT", covariant=True)
 
+UNKNOWN_STEP_COUNT = 2**62
+
 
 @dataclass(frozen=True)
 class InputContext:
@@ -22,6 +24,7 @@ class InputContext:
             digests in the cursor may no longer apply.
         saved_dataset: The "dataset" fingerprint of the checkpoint. Empty for a new job.
         is_recovery: This machine has run an earlier generation since it was started.
+        is_local: The input is opened outside worker.steps, so indexing uses no collective.
     """
 
     rank: int
@@ -33,6 +36,7 @@ class InputContext:
     is_input_changed: bool = False
     saved_dataset: str = ""
     is_recovery: bool = False
+    is_local: bool = False
 
 
 class BatchSource(Protocol[BatchT]):
@@ -45,7 +49,11 @@ class BatchSource(Protocol[BatchT]):
         """Return the named settings that must be equal between ranks and on resume."""
 
     def get_step_count(self) -> int:
-        """Return the job's total number of steps, which is the same on all ranks."""
+        """Return the job's total number of steps, which is the same on all ranks.
+
+        An input that finds its end by reading returns an upper bound, such as UNKNOWN_STEP_COUNT,
+        until start or fetch_batch has found that no batch follows.
+        """
 
     def start(self, step: int, cursor: object) -> None:
         """Seek to `step`. `cursor` is what get_cursor returned there, or None for a new job."""

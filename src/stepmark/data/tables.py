@@ -97,25 +97,27 @@ def _have_equal_keys(first: Any, second: Any) -> bool:
     )
 
 
-def _normalize_type(data_type: Any) -> Any:
+def _normalize_type(data_type: Any, keeps_dictionaries: bool = False) -> Any:
     """Return one type for all encodings of the same values. It has 64-bit offsets."""
     import pyarrow
     from pyarrow import types
 
+    normalize = functools.partial(_normalize_type, keeps_dictionaries=keeps_dictionaries)
     if types.is_dictionary(data_type):
-        return _normalize_type(data_type.value_type)
+        values = normalize(data_type.value_type)
+        return pyarrow.dictionary(data_type.index_type, values) if keeps_dictionaries else values
     if types.is_string(data_type) or types.is_string_view(data_type):
         return pyarrow.large_string()
     if types.is_binary(data_type) or types.is_binary_view(data_type):
         return pyarrow.large_binary()
     if types.is_struct(data_type):
-        return pyarrow.struct([(field.name, _normalize_type(field.type)) for field in data_type])
+        return pyarrow.struct([(field.name, normalize(field.type)) for field in data_type])
     if types.is_map(data_type):
-        return pyarrow.map_(*map(_normalize_type, (data_type.key_type, data_type.item_type)))
+        return pyarrow.map_(normalize(data_type.key_type), normalize(data_type.item_type))
     if isinstance(data_type, pyarrow.ListType | pyarrow.LargeListType | pyarrow.FixedSizeListType):
-        return pyarrow.large_list(_normalize_type(data_type.value_type))
+        return pyarrow.large_list(normalize(data_type.value_type))
     if isinstance(data_type, pyarrow.ExtensionType):  # It exists only once its module is imported.
-        return _normalize_type(data_type.storage_type)
+        return normalize(data_type.storage_type)
     return data_type
 
 
@@ -130,7 +132,12 @@ def cast_table(table: Any, schema: Any) -> Any:
     """Convert a table, or a dict of columns, to the result of merge_fields."""
     import pyarrow
 
-    columns = [table[field.name] for field in schema]
+    columns = []
+    for field in schema:
+        column = table[field.name]
+        if column.type != field.type:  # pyarrow cannot decode a dictionary of views in one cast.
+            column = column.cast(_normalize_type(column.type, keeps_dictionaries=True))
+        columns.append(column)
     return pyarrow.Table.from_arrays(columns, schema=schema)
 
 
@@ -201,11 +208,12 @@ def _convert_scalar(scalar: Any) -> Any:
 
 
 @contextmanager
-def report_arrow_errors(path: str, format_name: str, offset: int) -> Iterator[None]:
+def report_arrow_errors(path: str, format_name: str, offset: int | None = None) -> Iterator[None]:
     """Convert decoding errors. pyarrow reports some as OSError, although it does no I/O here."""
     try:
         yield
     except (OSError, ValueError, OverflowError, NotImplementedError) as error:
+        position = "" if offset is None else f" at byte {offset}"
         raise DataError(
-            f"{path!r} has malformed {format_name} data at byte {offset}: {str(error)!r}"
+            f"{path!r} has malformed {format_name} data{position}: {str(error)!r}"
         ) from error

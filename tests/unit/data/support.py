@@ -1,23 +1,31 @@
 """Runs loaders outside a worker, with one thread per rank, and writes sample shards."""
 
+import gzip
+import io
+import itertools
 import json
+import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet
 
 from stepmark.data import (
+    ArrowDataset,
     BinaryDataset,
     InputContext,
     JsonlDataset,
     Loader,
     NpyDataset,
     ParquetDataset,
+    TarDataset,
     indexing,
 )
+from stepmark.data.compression import zstd
 
 
 def create_context(cache_directory, rank=0, world_size=1):
@@ -50,6 +58,11 @@ class ThreadGroup:
                 for rank, loader in enumerate(loaders)
             ]
         return [future.exception() for future in futures]
+
+    def run_ranks(self, function):
+        """Return function(context) of each rank."""
+        with ThreadPoolExecutor(self.world_size) as executor:
+            return list(executor.map(function, map(self._create_context, range(self.world_size))))
 
     def _create_context(self, rank):
         def all_gather(message):
@@ -119,6 +132,24 @@ def write_parquet(path, ids):
     pyarrow.parquet.write_table(table, path, row_group_size=40)
 
 
+def write_arrow(new_writer, path, ids):
+    table = pyarrow.table({"id": ids, "text": pyarrow.array(map(str, ids), pyarrow.string())})
+    with new_writer(path, table.schema) as writer:
+        writer.write_table(table, max_chunksize=40)
+
+
+def write_tar(path, ids):
+    with tarfile.open(path, "w:gz" if path.suffix == ".gz" else "w") as archive:
+        for record_id, extension in itertools.product(ids.tolist(), ["cls", "txt"]):
+            member = tarfile.TarInfo(f"{record_id}.{extension}")
+            member.size = len(str(record_id))
+            archive.addfile(member, io.BytesIO(b"%d" % record_id))
+
+
+def write_compressed_jsonl(compress, path, ids):
+    path.write_bytes(compress(encode_jsonl(ids.tolist())))
+
+
 # Each entry has a shard writer, a dataset constructor, and a function that gives a record's id.
 FORMATS = {
     "jsonl": (lambda path, ids: path.write_bytes(encode_jsonl(ids.tolist())), JsonlDataset, int),
@@ -133,6 +164,12 @@ FORMATS = {
         lambda record: record.sum() / 5,
     ),
     "parquet": (write_parquet, ParquetDataset, lambda record: int(record["text"])),
+    "jsonl.gz": (partial(write_compressed_jsonl, gzip.compress), JsonlDataset, int),
+    "jsonl.zst": (partial(write_compressed_jsonl, zstd.compress), JsonlDataset, int),
+    "tar": (write_tar, TarDataset, lambda record: int(record["txt"])),
+    "tar.gz": (write_tar, TarDataset, lambda record: int(record["txt"])),
+    "arrow": (partial(write_arrow, pyarrow.ipc.new_file), ArrowDataset, itemgetter("id")),
+    "arrows": (partial(write_arrow, pyarrow.ipc.new_stream), ArrowDataset, itemgetter("id")),
 }
 
 

@@ -13,6 +13,7 @@ from tests.unit.data.support import (
     open_loader,
     read_batches,
     read_records,
+    read_values,
     simulate_process_restart,
     write_dataset,
 )
@@ -38,7 +39,7 @@ def test_ranks_read_each_record_once(tmp_path, monkeypatch, suffix, shard_sizes)
     assert len(batch_types) == 1
 
 
-@pytest.mark.parametrize("suffix", FORMATS)
+@pytest.mark.parametrize("suffix", ["jsonl", "bin", "npy", "parquet"])
 @pytest.mark.parametrize(
     ("change", "message"),
     [("edit", "digest"), ("truncate", "size changed"), ("delete", "No such file")],
@@ -53,6 +54,51 @@ def test_shard_that_changes_mid_run_names_file_and_position(tmp_path, suffix, ch
         path.unlink()
     with pytest.raises(DataError, match=rf"1\.{suffix}'.* bytes \d+ to \d+.*{message}"):
         read_batches(loader)
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+def test_no_edit_mid_run_changes_a_record(tmp_path, suffix):
+    loader = open_loader(write_dataset(tmp_path, suffix, [30]), tmp_path, prefetch=0)
+    expected, path, error_count = repr(read_batches(loader)), tmp_path / f"0.{suffix}", 0
+    content = path.read_bytes()
+    for offset in np.linspace(0, len(content) - 1, 40, dtype=int):
+        path.write_bytes(content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :])
+        try:
+            assert repr(read_batches(loader)) == expected
+        except DataError as error:
+            assert f"0.{suffix}' changed after it was indexed" in str(error)
+            error_count += 1
+    assert error_count > 20
+
+
+@pytest.mark.parametrize("suffix", ["jsonl.gz", "jsonl.zst", "tar", "tar.gz", "arrow", "arrows"])
+def test_no_truncation_loses_records(tmp_path, suffix):
+    dataset, path = write_dataset(tmp_path, suffix, [50]), tmp_path / f"0.{suffix}"
+    content = path.read_bytes()
+    end = len(content.rstrip(b"\0")) if suffix == "tar" else len(content)
+    for size in {0, 1, end // 2, end - 8, end - 1, *range(0, min(end, 4096), 512)}:
+        path.write_bytes(content[:size])
+        with pytest.raises(DataError, match=rf"0\.{suffix}'"):
+            open_loader(dataset, tmp_path)
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+def test_every_step_can_be_the_first(tmp_path, monkeypatch, suffix):
+    monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 20)
+    dataset = write_dataset(tmp_path, suffix, [50, 0, 45])
+    loader = open_loader(dataset, tmp_path, 11, epochs=2, shuffle_blocks=2)
+    loader.open(create_context(tmp_path, 1, 2))
+    batches = read_batches(loader)
+    for step in range(len(batches)):
+        assert repr(read_batches(loader, step)) == repr(batches[step:])
+
+
+def test_binary_remainder_is_dropped_only_on_request(tmp_path):
+    np.arange(7, dtype="u2").tofile(tmp_path / "a.bin")
+    with pytest.raises(DataError, match="drop_remainder=True to omit the last 2 bytes"):
+        open_loader(BinaryDataset(tmp_path / "a.bin", 6, dtype="u2"), tmp_path)
+    dataset = BinaryDataset(tmp_path / "a.bin", 6, dtype="u2", drop_remainder=True)
+    assert np.array_equal(read_values(dataset, tmp_path), [[0, 1, 2], [3, 4, 5]])
 
 
 @pytest.mark.parametrize("suffix", ["bin", "npy", "parquet"])

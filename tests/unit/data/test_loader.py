@@ -57,8 +57,6 @@ def test_calls_out_of_sequence_are_rejected(tmp_path):
     loader = Loader(DATASET, 200)
     with pytest.raises(UsageError, match="not open"):
         loader.start(0, None)
-    with pytest.raises(UsageError, match=r"worker\.steps"):
-        list(loader)
     loader.open(create_context(tmp_path))
     with pytest.raises(UsageError, match="before start"):
         loader.fetch_batch()

@@ -1,0 +1,223 @@
+"""Arrow IPC shards, in the file and the stream format. A block is a run of record batches."""
+
+import functools
+import threading
+from bisect import bisect_right
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from stepmark.data import tables
+from stepmark.data.compression import SeekableStream
+from stepmark.data.file_dataset import FileDataset
+from stepmark.data.file_reader import FileReader, LoadedBlock
+from stepmark.data.index import Block, Shard, describe_block, pack_blocks
+from stepmark.data.layout import IntArray
+from stepmark.data.shard_files import Paths, Ranges
+from stepmark.errors import DataError
+
+_FILE_MAGIC = b"ARROW1"
+
+
+class _Details(msgspec.Struct, array_like=True):
+    """Shard.details.
+
+    Attributes:
+        headers: The schema, dictionaries and footer, which are needed to decode a record batch.
+        first_batches: The first record batch of each block, followed by the batch count.
+        reset_offsets: Where a stream replaces all of its dictionaries.
+    """
+
+    is_stream: bool
+    headers: list[Block] = []
+    first_batches: list[int] = []
+    reset_offsets: list[int] = []
+
+
+class ArrowDataset(FileDataset[tables.TableWindow]):
+    """Arrow IPC (Feather) files, or directories from Hugging Face's `save_to_disk`.
+
+    `Batch.records` is a list with one dict per row. `columns` selects top-level columns.
+    """
+
+    has_rank_windows = True
+
+    def __init__(
+        self,
+        paths: Paths,
+        columns: Sequence[str] | None = None,
+        *,
+        storage_options: Mapping[str, Any] | None = None,
+    ) -> None:
+        self._columns = tables.check_columns("ArrowDataset", columns)
+        format_name = f"arrow(columns={self._columns})"
+        # Dataset.map adds cache-*.arrow files to a directory that was loaded.
+        super().__init__(paths, storage_options, format_name, "data-*-of-*.arrow")
+
+    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
+        details = _Details(reader.read_range(0, len(_FILE_MAGIC)) != _FILE_MAGIC, [], [0], [0])
+        blocks: list[Block] = []
+        start = row_count = payload_bytes = 0
+        with tables.report_arrow_errors(reader.path, "Arrow"):
+            batches = (_scan_stream if details.is_stream else _scan_file)(reader, details)
+            record_type = ""
+            for index, (batch, offset, end) in enumerate(batches):
+                record_type = record_type or tables.describe_fields(
+                    self._select_fields(reader, batch.schema)
+                )
+                start = start or offset
+                row_count += len(batch)
+                payload_bytes += batch.get_total_buffer_size()
+                if end - start > tables.MAX_BLOCK_BYTES:
+                    raise _create_size_error(reader, offset)
+                if row_count and end - start >= block_bytes:
+                    blocks.append(_read_block(reader, start, end, row_count))
+                    details.first_batches.append(index + 1)
+                    start = row_count = 0
+            if row_count:
+                blocks.append(_read_block(reader, start, end, row_count))
+                details.first_batches.append(index + 1)
+        encoded = msgspec.msgpack.encode(details)
+        return Shard(reader.file, pack_blocks(blocks), payload_bytes, record_type, details=encoded)
+
+    def merge_schemas(self, shards: list[Shard]) -> bytes:
+        files = {}
+        for shard in shards:
+            if shard.record_type not in files:
+                reader = FileReader(self._files, shard.file, threading.Event())
+                schema = _open_ipc(_RecordingStream(reader), _load_details(shard.details)).schema
+                files[shard.record_type] = reader.path, self._select_fields(reader, schema)
+        return tables.merge_fields(files.values())
+
+    def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
+        return tables.TableWindow(map(_decode_block, blocks))
+
+    def take_records(self, window: tables.TableWindow, offsets: IntArray) -> Any:
+        return window.take_rows(offsets)
+
+    def _select_fields(self, reader: FileReader, schema: Any) -> list[Any]:
+        return tables.select_fields(reader.path, schema, self._columns or schema.names)
+
+
+def _scan_file(reader: FileReader, details: _Details) -> Iterator[tuple[Any, int, int]]:
+    """Yield each record batch with its start and end offset, and fill in the headers."""
+    source = _RecordingStream(reader)
+    file = _open_ipc(source, details)
+    if file.num_record_batches:
+        file.get_batch(0)  # The first call also reads all dictionaries.
+    header_ranges = set(source.ranges)
+    for index in range(file.num_record_batches):
+        source.ranges.clear()
+        batch = file.get_batch(index)
+        header_ranges.difference_update(source.ranges)
+        yield batch, min(source.ranges)[0], max(map(sum, source.ranges))
+    details.headers = [
+        _read_block(reader, start, start + size) for start, size in sorted(header_ranges)
+    ]
+
+
+def _scan_stream(reader: FileReader, details: _Details) -> Iterator[tuple[Any, int, int]]:
+    """Like _scan_file. A batch's offsets include the dictionaries that directly precede it."""
+    import pyarrow
+
+    source = _RecordingStream(reader)
+    stream = _open_ipc(source, details)
+    start, previous, dictionary_count = source.position, stream.stats, 0
+    details.headers.append(_read_block(reader, 0, start))
+    for batch in stream:
+        end, stats = source.position, stream.stats
+        if count := stats.num_dictionary_batches - previous.num_dictionary_batches:
+            dictionary_count = dictionary_count or count
+            if (count, stats.num_dictionary_deltas) == (
+                dictionary_count,
+                previous.num_dictionary_deltas,
+            ):
+                details.reset_offsets.append(start)
+            source.seek(start)
+            for _ in range(count):
+                pyarrow.ipc.read_message(source)
+            details.headers.append(_read_block(reader, start, source.position))
+            source.seek(end)
+        yield batch, start, end
+        start, previous = end, stats
+    if source.position == start or source.position < reader.file.size:
+        raise ValueError(f"expected only the end-of-stream marker after byte {start}")
+
+
+def _decode_block(block: LoadedBlock) -> Any:
+    import pyarrow
+
+    details, schema = _load_details(block.shard.details), tables.load_schema(block.schema)
+    headers = details.headers
+    if details.is_stream:
+        reset_offset = details.reset_offsets[bisect_right(details.reset_offsets, block.offset) - 1]
+        first, stop = (
+            bisect_right(headers, (offset,), 1) for offset in (reset_offset, block.offset)
+        )
+        headers = headers[:1] + headers[first:stop]
+    parts = {header[0]: block.reader.read_block(header) for header in headers}
+    source = _SparseStream(block, parts | {block.offset: block.data})
+    with tables.report_arrow_errors(block.reader.path, "Arrow", block.offset):
+        file = _open_ipc(source, details)
+        table = pyarrow.Table.from_batches(
+            file.read_next_batch() if details.is_stream else file.get_batch(index)
+            for index in range(*details.first_batches[block.index : block.index + 2])
+        ).select(schema.names)
+        table.validate(full=True)
+        return tables.cast_table(table, schema)
+
+
+def _open_ipc(source: SeekableStream, details: _Details) -> Any:
+    from pyarrow import ipc
+
+    options = ipc.IpcReadOptions(use_threads=False)
+    return (ipc.open_stream if details.is_stream else ipc.open_file)(source, options=options)
+
+
+@functools.lru_cache(1024)
+def _load_details(encoded: bytes) -> _Details:
+    return msgspec.msgpack.decode(encoded, type=_Details)
+
+
+def _read_block(reader: FileReader, start: int, end: int, row_count: int = 0) -> Block:
+    return describe_block(start, reader.read_range(start, end - start), row_count)
+
+
+def _create_size_error(reader: FileReader, offset: int) -> DataError:
+    return DataError(
+        f"{reader.path!r} has a record batch of more than {tables.MAX_BLOCK_BYTES} bytes at byte "
+        f"{offset}; write the file with a smaller max_chunksize"
+    )
+
+
+class _RecordingStream(SeekableStream):
+    """Notes the ranges that pyarrow reads, since it has no API for the offsets of messages."""
+
+    def __init__(self, reader: FileReader) -> None:
+        super().__init__(reader.file.size)
+        self._reader = reader
+        self.ranges: Ranges = []
+
+    def read(self, size: int = -1) -> bytes:
+        if min(size, self._reader.file.size) > tables.MAX_BLOCK_BYTES:
+            raise _create_size_error(self._reader, self.position)
+        data = self._reader.read_range(self.position, size)
+        self.ranges.append((self.position, len(data)))
+        self.position += len(data)
+        return data
+
+
+class _SparseStream(SeekableStream):
+    """A file of which only the verified `parts`, by offset, exist. A read skips a gap."""
+
+    def __init__(self, block: LoadedBlock, parts: dict[int, bytes]) -> None:
+        super().__init__(block.shard.file.size)
+        self._parts = sorted(parts.items())
+        self._ends = [offset + len(data) for offset, data in self._parts]
+
+    def read(self, size: int = -1) -> Any:
+        offset, data = self._parts[bisect_right(self._ends, self.position, hi=len(self._ends) - 1)]
+        start = max(self.position - offset, 0)
+        self.position = offset + start + size
+        return memoryview(data)[start : start + size]

@@ -1,0 +1,154 @@
+"""A started Loader: prefetches batches, and tracks the position of those that were handed out."""
+
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from stepmark.data.batch import Batch
+from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
+from stepmark.data.layout import IntArray
+from stepmark.data.prefetch import Prefetcher
+from stepmark.data.streams import ReadSettings, RecordSource, RecordStream
+from stepmark.data.transforms import Transform, transform_records
+from stepmark.errors import MismatchError, UsageError
+
+_SYNCHRONOUS = "synchronous"
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """An opened dataset, and the Loader's arguments that turn its records into batches."""
+
+    source: RecordSource
+    settings: ReadSettings
+    step_count: int
+    skip_steps: int
+    prefetch: int
+    transform: Transform | None
+    transform_seed: int
+
+
+@dataclass(slots=True)
+class _Item:
+    """A prefetched batch, the stream's state after it, and the generators that changed."""
+
+    epoch: int
+    ids: IntArray
+    records: Any
+    stream_cursor: object
+    is_last: bool
+    drawn_names: set[str]
+
+
+class BatchReader:
+    prefetcher: Prefetcher[_Item]
+
+    def __init__(self, schedule: Schedule, step: int, cursor: object) -> None:
+        self._stream_cursor: object = None
+        if isinstance(cursor, dict) and "stream" in cursor:
+            cursor, self._stream_cursor = cursor["step"], cursor["stream"]
+        if cursor not in (None, step, [step, _SYNCHRONOUS]):
+            raise MismatchError(f"the saved input cursor {cursor!r} does not match step {step}")
+        self.step_count = schedule.step_count
+        self._schedule = schedule
+        self.next_step = step
+        self._is_synchronous = isinstance(cursor, list)
+        """The transform or dataset draws from a global generator, so it must run between steps."""
+        has_user_code = schedule.transform is not None or schedule.source.has_user_code
+        self._watched_names = GENERATOR_NAMES if has_user_code else frozenset()
+        """The global generators that no step is known to draw from."""
+        stream, cancelled = self._create_stream()
+        self._agree_on_progress(0, stream.is_exhausted())
+        self._start_prefetcher(self._generate_items(stream, step, cancelled), cancelled)
+
+    def fetch_batch(self) -> Batch:
+        if self.next_step == self.step_count:
+            raise UsageError(f"fetch_batch was called after all {self.next_step} steps")
+        item = self.prefetcher.fetch_item()
+        if item.drawn_names:
+            item = self._handle_draws(item)
+        else:
+            self._advance_cursor(item)
+        epoch = self._agree_on_progress(item.epoch, item.is_last)
+        return Batch(self.next_step - 1, epoch, item.ids, item.records)
+
+    def get_cursor(self) -> object:
+        step = [self.next_step, _SYNCHRONOUS] if self._is_synchronous else self.next_step
+        return {"step": step, "stream": self._stream_cursor} if self._stream_cursor else step
+
+    def close(self) -> None:
+        """Stop prefetching, and release the window and the prefetched batches."""
+        self.prefetcher.close()
+        self.prefetcher = Prefetcher(iter(()), 0, threading.Event())
+
+    def _advance_cursor(self, item: _Item) -> None:
+        self.next_step += 1
+        self._stream_cursor = item.stream_cursor
+
+    def _agree_on_progress(self, epoch: int, is_exhausted: bool) -> int:
+        """Return the lowest epoch of all ranks, and end the input if they are all exhausted."""
+        if not self._schedule.source.needs_agreement:
+            return epoch
+        message = msgspec.msgpack.encode((epoch, is_exhausted))
+        messages = self._schedule.settings.context.all_gather(message)
+        epochs, are_exhausted = zip(*map(msgspec.msgpack.decode, messages), strict=True)
+        if all(are_exhausted):
+            self.step_count = self.next_step
+        return int(min(epochs))
+
+    def _create_stream(self) -> tuple[RecordStream, threading.Event]:
+        schedule, cancelled = self._schedule, threading.Event()
+        position = (self.next_step + schedule.skip_steps) * schedule.settings.batch_size
+        return schedule.source.create_stream(position, self._stream_cursor, cancelled), cancelled
+
+    def _start_prefetcher(self, items: Iterator[_Item], cancelled: threading.Event) -> None:
+        depth = 0 if self._is_synchronous else self._schedule.prefetch
+        self.prefetcher = Prefetcher(items, depth, cancelled)
+
+    def _handle_draws(self, item: _Item) -> _Item:
+        """Find out whether the loader or a concurrent step drew, and start the next batches."""
+        self.prefetcher.close()
+        if self.next_step == 0 or not self._schedule.prefetch:  # No step ran at the same time.
+            self._is_synchronous = True
+            self._advance_cursor(item)
+            stream, cancelled = self._create_stream()
+        else:
+            stream, cancelled = self._create_stream()
+            drawn_names, item = item.drawn_names, self._read_item(stream, cancelled)
+            if item.drawn_names:
+                raise UsageError(
+                    f"the loader's transform or dataset drew from the global generator of "
+                    f"{min(item.drawn_names)} for step {self.next_step}. It runs ahead of the "
+                    "steps, so a resume would not repeat that draw; use the transform's rng "
+                    "argument, or pass prefetch=0"
+                )
+            self._watched_names -= drawn_names
+            self._advance_cursor(item)
+        self._start_prefetcher(self._generate_items(stream, self.next_step, cancelled), cancelled)
+        return item
+
+    def _generate_items(
+        self, stream: RecordStream, first_step: int, cancelled: threading.Event
+    ) -> Iterator[_Item]:
+        """End after a change of a watched generator."""
+        for _ in range(first_step, self._schedule.step_count):
+            item = self._read_item(stream, cancelled)
+            yield item
+            if item.drawn_names:
+                return
+
+    def _read_item(self, stream: RecordStream, cancelled: threading.Event) -> _Item:
+        schedule, epoch = self._schedule, stream.get_epoch()
+        count = schedule.settings.batch_size
+        # The retries of a file system's client may draw from `random`.
+        chunk = None if schedule.source.has_user_code else stream.read_chunk(count)
+        with record_draws(() if self._is_synchronous else self._watched_names) as drawn_names:
+            ids, _, records = chunk = chunk or stream.read_chunk(count)
+            if schedule.transform is not None:
+                records = transform_records(
+                    schedule.transform, chunk, schedule.transform_seed, cancelled
+                )
+        return _Item(epoch, ids, records, stream.get_cursor(), stream.is_exhausted(), drawn_names)

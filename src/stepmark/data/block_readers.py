@@ -1,0 +1,146 @@
+"""Readers that load a file dataset's blocks and return its records."""
+
+import threading
+from collections import OrderedDict
+from collections.abc import Iterator
+from typing import IO, TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from stepmark.data.arguments import check_integer
+from stepmark.data.compression import create_stream, report_stream_errors
+from stepmark.data.file_reader import FileReader, LoadedBlock
+from stepmark.data.index import Block, Shard, ShardIndex
+from stepmark.data.layout import IntArray, Layout, Segment, group_offsets
+from stepmark.data.shard_files import ShardFile, ShardFiles
+from stepmark.errors import UsageError
+
+if TYPE_CHECKING:
+    from stepmark.data.file_dataset import FileDataset
+
+CACHE_BYTES = 256 * 2**20
+_CACHED_STREAM_COUNT = 4
+_SKIP_BYTES = 256 * 1024
+
+
+class WindowReader:
+    """A RecordReader that keeps one decoded window in memory."""
+
+    def __init__(
+        self,
+        dataset: "FileDataset[Any]",
+        files: ShardFiles,
+        index: ShardIndex,
+        cancelled: threading.Event,
+        stream_count: int = 1,
+    ) -> None:
+        self._dataset = dataset
+        self._files = files
+        self._index = index
+        self._cancelled = cancelled
+        self._current: tuple[IntArray, Any] | None = None
+        self._stream_count = stream_count
+        self._streams: dict[ShardFile, IO[bytes]] = {}
+        self._verified_footers: set[ShardFile] = set()
+
+    def __call__(self, ids: IntArray, segments: list[Segment]) -> Any:
+        parts = [
+            self._dataset.take_records(self._load_window(segment.blocks), segment.offsets)
+            for segment in segments
+        ]
+        if len(parts) == 1:
+            return parts[0]
+        return self._dataset.join_records(parts, self._index.record_type)
+
+    def load_blocks(self, blocks: IntArray) -> Iterator[LoadedBlock]:
+        locations = self._index.locate_blocks(blocks)
+        if self._index.is_compressed:
+            return map(self._load_block, locations)
+        return self._files.map_calls(self._load_block, locations)
+
+    def _load_window(self, blocks: IntArray) -> Any:
+        if self._current is None or self._current[0] is not blocks:
+            self._current = None  # Free the old window before reading the new one.
+            starts = self._index.block_starts
+            record_count = int((starts[blocks + 1] - starts[blocks]).sum())
+            window = self._dataset.decode_window(self.load_blocks(blocks), record_count)
+            self._current = blocks, window
+        return self._current[1]
+
+    def _load_block(self, location: tuple[Shard, int]) -> LoadedBlock:
+        shard, index = location
+        offset, _, record_count, _ = block = shard.get_block(index)
+        reader = FileReader(self._files, shard.file, self._cancelled)
+        if shard.footer and shard.file not in self._verified_footers:
+            reader.read_block(shard.footer)
+            self._verified_footers.add(shard.file)
+        if shard.is_compressed:
+            data = reader.verify_block(block, self._decompress_block(reader, block))
+        else:
+            data = reader.read_block(block, self._dataset.get_block_ranges(shard, index))
+        schema = self._index.data.schema
+        return LoadedBlock(reader, schema, shard, index, offset, record_count, data)
+
+    def _decompress_block(self, reader: FileReader, block: Block) -> bytes:
+        """Continue the file's previous stream if that is possible."""
+        offset, length, _, _ = block
+        stream = self._streams.pop(reader.file, None)  # A stream that has failed is not reused.
+        if len(self._streams) == self._stream_count:
+            del self._streams[next(iter(self._streams))]
+        if stream is None or stream.tell() > offset:
+            stream = create_stream(reader)
+        with report_stream_errors(f"{reader.path!r} changed after it was indexed"):
+            while stream.read(min(offset - stream.tell(), _SKIP_BYTES)):
+                pass
+            data = stream.read(length)
+        self._streams[reader.file] = stream
+        return data
+
+
+class RandomAccessReader:
+    """Reads any ids, from any thread, through a cache of the most recently used blocks."""
+
+    def __init__(
+        self, dataset: "FileDataset[Any]", files: ShardFiles, index: ShardIndex, layout: Layout
+    ) -> None:
+        self.index = index
+        self._dataset = dataset
+        self._reader = WindowReader(dataset, files, index, threading.Event(), _CACHED_STREAM_COUNT)
+        self._window_blocks = layout.choose_window_blocks()
+        self._capacity = max(2 * self._window_blocks, CACHE_BYTES // max(layout.block_bytes, 1))
+        self._cache: OrderedDict[int, Any] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def read_records(self, ids: ArrayLike) -> Any:
+        array, starts = np.asarray(ids), self.index.block_starts
+        if array.ndim != 1:
+            raise UsageError(f"ids must be a sequence of integers, got shape {array.shape}")
+        for value in (array.min(), array.max()) if len(array) else ():
+            check_integer("a record id", value, 0, int(starts[-1]) - 1)
+        groups, inverse = group_offsets(starts, array.astype(np.int64))
+        with self._lock:
+            parts = [
+                self._dataset.take_records(self._load_block(block), offsets)
+                for block, offsets in groups
+            ]
+        records = self._dataset.join_records(parts, self.index.record_type)
+        if isinstance(records, list):
+            return list(map(records.__getitem__, inverse.tolist()))
+        return records[inverse]
+
+    def _load_block(self, block: int) -> Any:
+        if block not in self._cache:
+            first = block
+            if self.index.is_compressed:  # Keep the preceding blocks, which are decompressed too.
+                [(_, index_in_shard)] = self.index.locate_blocks(np.array([block]))
+                limit = block - min(index_in_shard, self._window_blocks - 1)
+                while first > limit and first - 1 not in self._cache:
+                    first -= 1
+            loaded_blocks = self._reader.load_blocks(np.arange(first, block + 1))
+            for key, loaded in enumerate(loaded_blocks, first):
+                self._cache[key] = self._dataset.decode_window(iter([loaded]), loaded.record_count)
+                if len(self._cache) > self._capacity:
+                    self._cache.popitem(last=False)
+        self._cache.move_to_end(block)
+        return self._cache[block]

@@ -1,0 +1,61 @@
+"""Verified range reads of one shard file."""
+
+import threading
+from concurrent.futures import CancelledError
+from dataclasses import dataclass
+
+import xxhash
+
+from stepmark.data.index import Block, Shard
+from stepmark.data.shard_files import Ranges, ShardFile, ShardFiles
+from stepmark.errors import DataError
+
+SCAN_CHUNK_BYTES = 4 * 2**20
+
+
+@dataclass(slots=True)
+class FileReader:
+    """Range reads of one shard file."""
+
+    files: ShardFiles
+    file: ShardFile
+    cancelled: threading.Event
+
+    @property
+    def path(self) -> str:
+        return self.files.get_path(self.file.name)
+
+    def read_range(self, offset: int, length: int) -> bytes:
+        """Return `length` bytes, or fewer at the end of the file."""
+        return self.read_ranges([(offset, min(length, self.file.size - offset))])
+
+    def read_ranges(self, ranges: Ranges) -> bytes:
+        if self.cancelled.is_set():
+            raise CancelledError
+        return self.files.read_ranges(self.file, ranges, self.cancelled) if ranges else b""
+
+    def read_block(self, block: Block, ranges: Ranges | None = None) -> bytes:
+        """Return the bytes of `block`, which may consist of `ranges`, if its digest matches."""
+        return self.verify_block(block, self.read_ranges(ranges or [block[:2]]))
+
+    def verify_block(self, block: Block, data: bytes) -> bytes:
+        offset, length, _, digest = block
+        if xxhash.xxh3_64_intdigest(data) != digest:
+            raise DataError(
+                f"{self.path!r} changed after it was indexed: bytes {offset} to {offset + length} "
+                "do not match their digest. Restore the file to continue this job."
+            )
+        return data
+
+
+@dataclass(slots=True)
+class LoadedBlock:
+    """A block's verified bytes and their origin."""
+
+    reader: FileReader
+    schema: bytes
+    shard: Shard
+    index: int
+    offset: int
+    record_count: int
+    data: bytes

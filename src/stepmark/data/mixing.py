@@ -1,0 +1,154 @@
+"""The stream of a MixedDataset. Its batches are full, and its datasets wrap around within them."""
+
+import threading
+from itertools import chain
+from typing import Any
+
+import numpy as np
+
+from stepmark.data.layout import IntArray, Layout, compute_starts, divide_up
+from stepmark.data.mix_schedule import MixSchedule
+from stepmark.data.records import interleave_records
+from stepmark.data.streams import (
+    Chunk,
+    EpochReader,
+    EpochSource,
+    ReadSettings,
+    RecordSource,
+    RecordStream,
+)
+
+
+class MixedSource(RecordSource):
+    def __init__(
+        self, sources: list[RecordSource], shares: list[float], settings: ReadSettings
+    ) -> None:
+        self.sources = sources
+        self.settings = settings
+        self.schedule = MixSchedule(shares, settings.context.rank, settings.context.world_size)
+        self.has_user_code = any(source.has_user_code for source in sources)
+        self.fingerprint = " + ".join(
+            f"{weight} x ({source.fingerprint})"
+            for weight, source in zip(self.schedule.weights, sources, strict=True)
+        )
+        self._record_counts = {
+            index: source.layout.record_count
+            for index, source in enumerate(sources)
+            if isinstance(source, EpochSource)
+        }
+        self._current_epoch = 0, range(0)
+
+    def find_end(self, epochs: int) -> int:
+        """Return the global position at which every dataset has been read `epochs` times."""
+        counts = self._record_counts.items()
+        return max(self.schedule.find_end(index, epochs * count) for index, count in counts)
+
+    def compute_epoch(self, global_position: int) -> int:
+        epoch, positions = self._current_epoch
+        if global_position not in positions and self._record_counts:
+            epoch = min(
+                int(self.schedule.count_records(index, global_position).sum()) // count
+                for index, count in self._record_counts.items()
+            )
+            self._current_epoch = epoch, range(global_position, self.find_end(epoch + 1))
+        return epoch
+
+    def count_steps(self, epochs: int) -> int:
+        step_size = self.settings.context.world_size * self.settings.batch_size
+        return divide_up(self.find_end(epochs), step_size)
+
+    def create_stream(self, position: int, cursor: Any, cancelled: threading.Event) -> RecordStream:
+        context, streams = self.settings.context, list[RecordStream]()
+        cursors = cursor if isinstance(cursor, list) else []
+        for index, source in enumerate(self.sources):
+            counts = self.schedule.count_records(index, position * context.world_size)
+            start = int(counts[context.rank])
+            if isinstance(source, EpochSource):
+                streams.append(_RepeatingStream(self, index, source.layout, start, cancelled))
+            else:
+                inner_cursor = cursors[index] if index < len(cursors) else None
+                streams.append(source.create_stream(start, inner_cursor, cancelled))
+        return _MixedStream(self, streams, position)
+
+
+class _MixedStream(RecordStream):
+    def __init__(self, source: MixedSource, streams: list[RecordStream], position: int) -> None:
+        self._source = source
+        self._streams = streams
+        self._position = position
+
+    def get_epoch(self) -> int:
+        return self._source.compute_epoch(self._position * self._source.settings.context.world_size)
+
+    def get_cursor(self) -> object:
+        cursors = [stream.get_cursor() for stream in self._streams]
+        return cursors if any(cursors) else None
+
+    def read_chunk(self, count: int) -> Chunk:
+        self._position += count
+        if len(self._streams) == 1:
+            return self._streams[0].read_chunk(count)
+        indexes = self._source.schedule.get_datasets(self._position - count, count)
+        counts = np.bincount(indexes, minlength=len(self._streams)).tolist()
+        # A count of 0 is read too, so that the form of the records is the same in all batches.
+        chunks = [
+            stream.read_chunk(size) for stream, size in zip(self._streams, counts, strict=True)
+        ]
+        ids, epochs, records = _interleave_chunks(chunks, indexes.argsort(kind="stable").argsort())
+        return ids * len(chunks) + indexes, epochs, records
+
+
+class _RepeatingStream(RecordStream):
+    """One dataset of a mix. A rank's share of an epoch is as long as the schedule requires."""
+
+    def __init__(
+        self,
+        mix: MixedSource,
+        index: int,
+        layout: Layout,
+        position: int,
+        cancelled: threading.Event,
+    ) -> None:
+        self._schedule = mix.schedule
+        self._rank = mix.settings.context.rank
+        self._index = index
+        self._record_count = layout.record_count
+        self._position = position
+        self._reader = EpochReader(layout, mix.settings, cancelled)
+        self._reader_epoch = 0
+
+    def get_epoch(self) -> int:
+        global_position = self._schedule.locate_record(self._index, self._position)
+        counts = self._schedule.count_records(self._index, global_position)
+        return int(counts.sum()) // self._record_count
+
+    def read_chunk(self, count: int) -> Chunk:
+        chunks: list[Chunk] = []
+        end = self._position + count
+        while self._position < end or not chunks:
+            if count and not self._reader.remaining_count:
+                self._seek_reader()
+            ids, records = self._reader.read_records(end - self._position)
+            chunks.append((ids, [self._reader_epoch] * len(ids), records))
+            self._position += len(ids)
+        return chunks[0] if len(chunks) == 1 else _interleave_chunks(chunks, np.arange(count))
+
+    def _seek_reader(self) -> None:
+        schedule, rank, epoch = self._schedule, self._rank, self.get_epoch()
+        before, after = (
+            schedule.count_records(self._index, schedule.find_end(self._index, count))
+            for count in (epoch * self._record_count, (epoch + 1) * self._record_count)
+        )
+        share = range(*compute_starts(after - before)[rank : rank + 2].tolist())
+        self._reader.seek(epoch, share, self._position - int(before[rank]))
+        self._reader_epoch = epoch
+
+
+def _interleave_chunks(chunks: list[Chunk], order: IntArray) -> Chunk:
+    ids, epoch_lists, parts = zip(*chunks, strict=True)
+    epochs = list(chain.from_iterable(epoch_lists))
+    return (
+        np.concatenate(ids)[order],
+        list(map(epochs.__getitem__, order.tolist())) if any(epochs) else epochs,
+        interleave_records(list(parts), list(map(len, ids)), order),
+    )

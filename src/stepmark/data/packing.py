@@ -1,0 +1,201 @@
+"""The stream of a PackedDataset.
+
+Each rank packs its own documents. The cursor names the first document that has unused tokens, so a
+resume tokenizes that one again, and a checkpoint holds no tokens.
+"""
+
+import copy
+import math
+import threading
+from array import array
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import CancelledError
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from stepmark.data.compositions import PackedDataset
+from stepmark.data.layout import divide_up
+from stepmark.data.mixing import MixedSource
+from stepmark.data.records import list_records
+from stepmark.data.streams import Chunk, RecordSource, RecordStream
+from stepmark.errors import DataError, MismatchError, UsageError
+
+_READ_DOCUMENTS = 64
+_MIN_EMPTY_DOCUMENTS = 1000
+
+
+class PackedSource(RecordSource):
+    needs_agreement = True
+
+    def __init__(self, dataset: PackedDataset, documents: MixedSource) -> None:
+        self.dataset = dataset
+        self.documents = documents
+        self.has_user_code = documents.has_user_code
+        self.fingerprint = (
+            f"packed(sequence_length={dataset.sequence_length}, separator_token="
+            f"{dataset.separator_token}, pad_token={dataset.pad_token}) {documents.fingerprint}"
+        )
+
+    def count_steps(self, epochs: int) -> None:
+        return None
+
+    def create_stream(self, position: int, cursor: Any, cancelled: threading.Event) -> RecordStream:
+        return _PackedStream(self, position, cursor if isinstance(cursor, dict) else {}, cancelled)
+
+
+@dataclass(slots=True)
+class _Document:
+    """`end` counts the stream's tokens up to and including this document's."""
+
+    position: int
+    tokens: "array[int]"
+    end: int
+    digest: str = ""
+
+    def compute_digest(self) -> str:
+        self.digest = self.digest or xxhash.xxh3_64_hexdigest(self.tokens)
+        return self.digest
+
+
+class _PackedStream(RecordStream):
+    """Always buffers one further sequence if there is one, so that it knows its last batch."""
+
+    def __init__(
+        self,
+        source: PackedSource,
+        position: int,
+        cursor: dict[str, Any],
+        cancelled: threading.Event,
+    ) -> None:
+        self._dataset = source.dataset
+        self._source = source.documents
+        self._context = source.documents.settings.context
+        self._sequence_position = position
+        self._document_position: int = cursor.get("document", 0)
+        self._used_token_count: int = cursor.get("token", 0)
+        self._read_token_count = 0
+        self._documents: deque[_Document] = deque()
+        self._records = self._generate_records(cancelled)
+        self._cancelled = cancelled
+        self._buffer = array("q")
+        self._fill_buffer(1)
+        if cursor.get("digest") and self._documents and self.get_cursor() != cursor:
+            if not self._context.is_input_changed:
+                raise MismatchError(
+                    f"the tokens of this rank's document {cursor['document']} differ from the "
+                    "checkpoint's: tokenize has changed or is not deterministic "
+                    "(--allow-change dataset accepts this)"
+                )
+            self._used_token_count = min(self._used_token_count, len(self._buffer))
+        del self._buffer[: self._used_token_count]
+        self._fill_buffer(self._dataset.sequence_length)
+
+    def get_epoch(self) -> int:
+        position = self._documents[0].position if self._documents else self._document_position
+        return self._source.compute_epoch(position * self._context.world_size + self._context.rank)
+
+    def get_cursor(self) -> object:
+        if not self._documents:
+            return {"document": self._document_position}
+        document = self._documents[0]
+        offset = self._used_token_count - (document.end - len(document.tokens))
+        return {"document": document.position, "token": offset, "digest": document.compute_digest()}
+
+    def is_exhausted(self) -> bool:
+        return len(self._buffer) < (
+            self._dataset.sequence_length if self._dataset.pad_token is None else 1
+        )
+
+    def read_chunk(self, count: int) -> Chunk:
+        length, pad_token, epoch = (
+            self._dataset.sequence_length,
+            self._dataset.pad_token,
+            self.get_epoch(),
+        )
+        self._fill_buffer((count + 1) * length)
+        token_count = min(count * length, len(self._buffer))
+        if pad_token is None:
+            token_count -= token_count % length
+        tokens = self._buffer[:token_count]
+        del self._buffer[:token_count]
+        self._used_token_count += token_count
+        while self._documents and self._documents[0].end <= self._used_token_count:
+            self._documents.popleft()
+        if pad_token is not None:
+            tokens.extend([pad_token] * (-token_count % length))
+        sequences = np.frombuffer(tokens, np.int64).reshape(-1, length)
+        positions = np.arange(self._sequence_position, self._sequence_position + len(sequences))
+        self._sequence_position += count
+        ids = positions * self._context.world_size + self._context.rank
+        return ids, [epoch] * len(ids), sequences
+
+    def _generate_records(self, cancelled: threading.Event) -> Iterator[tuple[int, Any]]:
+        end, position = math.inf, self._document_position
+        if (epochs := self._source.settings.epochs) is not None:
+            end = divide_up(
+                self._source.find_end(epochs) - self._context.rank, self._context.world_size
+            )
+        stream = self._source.create_stream(position, None, cancelled)
+        while position < end:
+            ids, _, records = stream.read_chunk(int(min(_READ_DOCUMENTS, end - position)))
+            position += len(ids)
+            yield from zip(ids.tolist(), list_records(records, len(ids)), strict=True)
+
+    def _fill_buffer(self, token_count: int) -> None:
+        empty_count = 0
+        while len(self._buffer) < token_count and (item := next(self._records, None)):
+            if self._cancelled.is_set():
+                raise CancelledError
+            tokens = self._tokenize_record(*item)
+            if not self._read_token_count and tokens != self._tokenize_record(*item):
+                raise UsageError(
+                    f"tokenize returned different tokens in two calls for record id {item[0]}; "
+                    "a resume needs a deterministic function"
+                )
+            empty_count = 0 if tokens else empty_count + 1
+            if tokens:
+                self._buffer += tokens
+                self._read_token_count += len(tokens)
+                self._documents.append(
+                    _Document(self._document_position, tokens, self._read_token_count)
+                )
+            elif (
+                empty_count % _MIN_EMPTY_DOCUMENTS == 0
+                and empty_count > 2 * self._source.find_end(1)
+            ):
+                raise DataError(
+                    f"tokenize returned no tokens for {empty_count} consecutive records"
+                )
+            self._document_position += 1
+
+    def _tokenize_record(self, record_id: int, record: Any) -> "array[int]":
+        if (tokenize := self._dataset.tokenize) is not None:
+            try:
+                # The first record is tokenized twice, and tokenize may modify its argument.
+                record = tokenize(record if self._read_token_count else copy.deepcopy(record))
+            except Exception as error:
+                error.add_note(f"in tokenize of record id {record_id}")
+                raise
+        try:
+            tokens = _convert_tokens(record)
+        except (TypeError, ValueError, OverflowError) as error:
+            raise DataError(
+                f"tokenize must return a flat sequence of integers; record id {record_id} gave "
+                f"{record!r:.200}"
+            ) from error
+        if tokens and self._dataset.separator_token is not None:
+            tokens.append(self._dataset.separator_token)
+        return tokens
+
+
+def _convert_tokens(values: Any) -> "array[int]":
+    if isinstance(values, list):
+        return array("q", values)
+    tokens = np.asarray(memoryview(values) if isinstance(values, bytes) else values)
+    if tokens.ndim != 1 or (len(tokens) and tokens.dtype.kind not in "iu"):
+        raise TypeError(f"got shape {tokens.shape} and dtype {tokens.dtype}")
+    return array("q", tokens.astype(np.int64, copy=False).tobytes())
