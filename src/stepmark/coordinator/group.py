@@ -280,7 +280,7 @@ class Group:
         if not activities.isdisjoint(("idle", "starting")):
             return
         self.step = max(self.step, *(report.progress.step for report in self.reports))
-        self.step_count = self.reports[0].progress.step_count
+        self.step_count = self.reports[0].progress.step_count or None  # 0 if it is unknown.
         self.has_returned = activities == {"returned"}
         if not self.is_running:
             self.is_running = True

@@ -4,8 +4,10 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Any, TypeVar
 
+from stepmark.data.source import UNKNOWN_STEP_COUNT
 from stepmark.errors import Rollback
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.group import ExchangeGroup
@@ -65,6 +67,10 @@ class Session:
         link.call_when_closed(self.listener.close)
 
     @property
+    def cache_directory(self) -> Path:
+        return Path(self.config.run_dir) / "cache"
+
+    @property
     def step(self) -> int:
         return self.machine.step
 
@@ -89,7 +95,8 @@ class Session:
         return directive
 
     def set_activity(self, activity: Activity) -> None:
-        self.page.set_activity(self.generation, activity, self.step, self.machine.step_count)
+        step_count = 0 if self.machine.step_count == UNKNOWN_STEP_COUNT else self.machine.step_count
+        self.page.set_activity(self.generation, activity, self.step, step_count)
 
     def run_collective(
         self, call: Callable[[ExchangeGroup, int, int], tuple[ResultT, int]], extra_control: int = 0

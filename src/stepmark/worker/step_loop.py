@@ -47,7 +47,7 @@ class StepLoop(Generic[BatchT]):
         context = InputContext(
             assignment.rank,
             assignment.world_size,
-            Path(session.config.run_dir) / "cache",
+            session.cache_directory,
             session.run_all_gather,
             self._report_progress,
             tuple(entry.batch for entry in replay.reference_steps.values()),
@@ -66,6 +66,7 @@ class StepLoop(Generic[BatchT]):
             self._explain_resume()
         if not machine.is_at_end():
             source.start(session.step, cursor)
+            machine.step_count = source.get_step_count()
         session.run_barrier()
         machine.start_stepping(len(replay.reference_steps))
         session.set_activity("stepping")
@@ -76,6 +77,7 @@ class StepLoop(Generic[BatchT]):
         start_time, overlaps_checkpoint = time.perf_counter(), False
         while not machine.is_at_end():
             batch = self._source.fetch_batch()
+            machine.step_count = self._source.get_step_count()
             session.check_fence()
             self._replay.begin_step(batch)
             self.in_step = True
