@@ -84,6 +84,7 @@ def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
             "state_bytes": sum(part.size for part in checkpoint.parts),
             "output_bytes": sum(part.output_size for part in checkpoint.parts),
             "pinned": checkpoint.pinned,
+            "verified": checkpoint.is_verified,
         }
         for checkpoint in job.get_view().record.checkpoints
     ]
