@@ -155,6 +155,9 @@ class ReshufflingSampler(ResumableIndex, data.Sampler):
     def __init__(self):
         self.generator = random.Random(0)
 
+    def __len__(self):
+        return RECORD_COUNT
+
     def set_epoch(self, epoch):
         self.index, self.order = 0, self.generator.sample(RECORDS, RECORD_COUNT)
 

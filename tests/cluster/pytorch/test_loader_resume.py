@@ -132,6 +132,58 @@ def test_dataset_that_reads_the_state_resumes():
         assert run.read_until(end_step) == expected[step:end_step]
 
 
+def test_reading_again_leaves_the_state_unchanged():
+    def create_run(*arguments):
+        def count_records(records):
+            state["record_count"] += len(records)
+            return records
+
+        state = {"record_count": 0}
+        return Run({"dataset": kinds.RECORDS, "collate_fn": count_records}, *arguments, state=state)
+
+    first = create_run()
+    first.read_until(17)
+    for step in (3, 17):
+        assert create_run(step, first.snapshots[step]).state["record_count"] == 2 * step
+
+
+@pytest.mark.parametrize(
+    ("kind", "num_workers", "expected"),
+    [
+        ("shuffle", 0, ([15, 2], 1.1772601921875576)),
+        ("global_noise", 0, ([20.008695905777863, 21.00354327540746], 1.0825976448179604)),
+        ("global_noise", 2, ([20.00644000891302, 21.120874049087888], 1.699672969134579)),
+        (
+            "saved_global_generator",
+            0,
+            ([20.092979652930083, 21.000875870233912], 1.699672969134579),
+        ),
+    ],
+)
+def test_batches_and_draws_equal_those_of_the_first_release(kind, num_workers, expected):
+    """Version 0.1.0 gave these values for step 60."""
+    options = kinds.KINDS[kind](None) | {"num_workers": num_workers}
+    assert Run(options).read_until(61)[60] == expected
+
+
+@pytest.mark.parametrize("kind", ["shuffle", "hugging_face_shuffle", "saved_global_generator"])
+def test_cursor_of_the_first_release_resumes(kind):
+    first = Run(kinds.KINDS[kind](None))
+    expected = first.read_until(STEP_COUNT)
+    cursor = restore_state({}, first.snapshots[36], 1)
+    released_cursor = {
+        "seeds": cursor["seeds"],
+        "loader": cursor["loader_state"],
+        "keys": cursor["epoch_keys"][1],
+        "epoch_start": cursor["epoch_start"][2],
+        "needs_replay": kind == "saved_global_generator",
+    }
+    second = Run(kinds.KINDS[kind](None), 36, take_snapshot({}, released_cursor))
+    assert second.read_until(37) == expected[36:37]
+    third = Run(kinds.KINDS[kind](None), 37, second.snapshots[37])
+    assert third.read_until(STEP_COUNT) == expected[37:]
+
+
 @pytest.mark.parametrize("step", [1, 17, 25, 45])
 def test_changed_data_is_refused_by_name(step):
     snapshot = take_snapshot_at({"dataset": kinds.RECORDS}, step)

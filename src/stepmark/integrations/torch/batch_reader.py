@@ -20,6 +20,7 @@ from stepmark.integrations.torch.epoch_reader import (
     has_own_order,
     list_generators,
 )
+from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step, encode_cursor
 from stepmark.integrations.torch.loader_variables import VariableMonitor
 from stepmark.integrations.torch.process_seeds import draw_keys
@@ -139,7 +140,8 @@ class BatchReader:
         cursor = self.cursor
         if epoch not in cursor.epoch_keys:
             # Ranks that seed a generator alike, to shuffle alike, get equal keys for it.
-            cursor.epoch_keys[epoch] = draw_keys()
+            with preserve_global_generators():
+                cursor.epoch_keys[epoch] = draw_keys()
         self._epoch_reader = EpochReader(
             self.loader, self.monitor, epoch, cursor.seeds, cursor.epoch_keys[epoch], loader_state
         )

@@ -29,9 +29,11 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class _Attempt:
+    """A way to resume. Its trial also compares the checkpoint's first reference batch."""
+
     position: Position
-    compares_batches: bool = True
-    compares_variables: bool = True
+    compares_batches: bool = False
+    compares_variables: bool = False
 
 
 def resume_reader(reader: BatchReader, step: int, encoded: Any, context: InputContext) -> None:
@@ -46,7 +48,7 @@ def resume_reader(reader: BatchReader, step: int, encoded: Any, context: InputCo
         resume = _Resume(reader, step, saved, context)
         fallback = Position((step - 1) // saved.epoch_steps)
         positions = [position, fallback] if context.is_input_changed else [position]
-        resume.run_attempts([_Attempt(start, False, False) for start in positions])
+        resume.run_attempts([_Attempt(start) for start in positions])
 
 
 def _convert_first_format(reader: BatchReader, step: int, encoded: Any) -> tuple[Cursor, Position]:
@@ -69,30 +71,36 @@ class _Resume:
         self._context = context
 
     def generate_attempts(self) -> Iterator[_Attempt]:
-        saved, origin = self._saved, self._saved.origin
-        epoch, last_index = divmod(self._step - 1, self._reader.cursor.epoch_steps)
+        saved, epoch_steps = self._saved, self._reader.cursor.epoch_steps
+        epoch, last_index = divmod(self._step - 1, epoch_steps)
         new_epoch = Position(epoch, 0, {}, saved.epoch_start.checksum)
-        if (epoch, last_index) == divmod(self._step - 1, saved.epoch_steps):
-            hints = [saved.recent[0]] if saved.recent[0].index > saved.epoch_start.index else []
-            hints += [saved.epoch_start, new_epoch] if epoch > origin.epoch else []
-            for hint in hints:
-                # A hint's batches are read twice, so it must skip at least as many.
-                hint_step = compute_step(saved, hint)
-                is_shorter = self._step - hint_step < hint_step - compute_step(saved, origin)
-                if is_shorter and (not hint.loader_state or can_seek(hint.loader_state)):
-                    yield _Attempt(hint)
-            yield _Attempt(origin, compares_variables=False)
-            # The restore has changed a variable of the loader, so earlier batches depended on
-            # earlier values of the state, and only the next batch can be compared.
-            if self._reader.monitor.compute_changes():
-                if can_seek(saved.loader_state):
-                    yield _Attempt(
-                        Position(epoch, last_index + 1, saved.loader_state), False, False
-                    )
-                yield _Attempt(new_epoch, compares_batches=False)
-                yield _Attempt(Position(), compares_batches=False)
-        if self._context.is_input_changed or saved.epoch_steps != self._reader.cursor.epoch_steps:
-            yield _Attempt(new_epoch, False, False)
+        if (epoch, last_index) != divmod(self._step - 1, saved.epoch_steps):
+            yield _Attempt(new_epoch)
+            return
+        positions = saved.recent[:1] if saved.recent[0].index > saved.epoch_start.index else []
+        positions += [saved.epoch_start, new_epoch] if epoch > saved.origin.epoch else []
+        hints = list(filter(self._is_shortcut, positions))
+        # The restore has changed a variable of the loader, so the loader can reach the state.
+        uses_state = bool(self._reader.monitor.compute_changes())
+        yield from (
+            _Attempt(hint, compares_batches=True, compares_variables=True) for hint in hints
+        )
+        yield _Attempt(saved.origin, compares_batches=True, compares_variables=uses_state)
+        if uses_state:  # Earlier batches may have depended on earlier values of the state.
+            if can_seek(saved.loader_state):
+                yield _Attempt(Position(epoch, last_index + 1, saved.loader_state))
+            yield _Attempt(new_epoch, compares_variables=True)
+            yield _Attempt(Position(), compares_variables=True)
+            yield _Attempt(saved.origin, compares_batches=True)
+        if self._context.is_input_changed:
+            yield from (_Attempt(hint, compares_variables=True) for hint in hints)
+            yield _Attempt(new_epoch)
+
+    def _is_shortcut(self, position: Position) -> bool:
+        """A hint's batches are read twice, so it must skip at least as many."""
+        step = compute_step(self._saved, position)
+        is_shorter = self._step - step < step - compute_step(self._saved, self._saved.origin)
+        return is_shorter and (not position.loader_state or can_seek(position.loader_state))
 
     def run_attempts(self, attempts: list[_Attempt]) -> None:
         report_progress = partial(self._context.report_progress, "reading the input again")
