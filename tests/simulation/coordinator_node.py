@@ -21,6 +21,7 @@ class CoordinatorNode(Node):
         self.call_periodically(
             config.retry_seconds, lambda: self.publish(self.machine.create_report())
         )
+        self.call_periodically(config.retry_seconds, self._probe_silent_agents)
 
     def get_status(self) -> JobStatus:
         return self.machine.get_status(self.read_clock(), include_nodes=False)
@@ -35,6 +36,15 @@ class CoordinatorNode(Node):
     def handle_disconnect(self, peer) -> None:
         self.machine.handle_disconnect(peer.info.process_id)
         self._wake()
+
+    def _probe_silent_agents(self) -> None:
+        """The kernel of a paused process acknowledges."""
+        if (leader := self.machine.leader) and leader.group:
+            now, stopped = self.read_clock(), leader.group.stopped_agents
+            for key in stopped.list_silent_agents(now):
+                agent = self.network.nodes_by_id.get(key)
+                if agent and self.network.can_connect(self.host, agent.host):
+                    stopped.handle_acknowledgement(key, now)
 
     def _wake(self) -> None:
         if not self._is_awake:

@@ -39,6 +39,7 @@ class AgentMachine:
         self.buffers = BufferState()
         self.transferred_bytes = self.part_size = 0
         self.standby_is_ready = False
+        self.idle_seconds = math.inf
         self._info = info
         self._failure_timeout = failure_timeout
         self._worker = WorkerState()
@@ -239,5 +240,6 @@ class AgentMachine:
             snapshot_age_seconds=now - self._snapshot_time,
             reference=self._reference if buffers.upload else b"",
             rewrite=self._rewrite_result,
+            idle_seconds=self.idle_seconds,
         )
         return [Publish(report)]

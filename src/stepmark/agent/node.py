@@ -19,6 +19,7 @@ from stepmark.agent.actions import (
     StartRewrite,
     StartUpload,
 )
+from stepmark.agent.cpu_activity import CpuActivity
 from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_reserve import MemoryReserve
 from stepmark.agent.pacing import UploadPacer
@@ -54,6 +55,7 @@ class AgentNode:
         self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
         self._running: dict[str, Transfer] = {}
         self._reserve = MemoryReserve(config.job.background_niceness)
+        self._cpu = CpuActivity()
         self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
         self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
             tasks,
@@ -82,7 +84,9 @@ class AgentNode:
             self._machine.transferred_bytes = upload.total_bytes
             if progress.activity == "holding" or (permit and permit.hold):
                 upload.bytes_per_second = None  # The job's last checkpoint is queued behind it.
-        self._execute(self._machine.tick(time.monotonic(), progress))
+        now, pid = time.monotonic(), self._workers.worker.process.pid
+        self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
+        self._execute(self._machine.tick(now, progress))
 
     def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
         if isinstance(directive, CoordinatorList):

@@ -49,10 +49,13 @@ class Directives:
         if inputs != self._inputs or agents.keys() != self._directives.keys():
             self._rebuild(inputs)
         retry_seconds = 2 * context.config.heartbeat_seconds
+        timeout = context.config.failure_timeout
         for process_id, send_time in list(self._send_times.items()):
             report, directive = agents.get(process_id), self._directives.get(process_id)
             if report is None or directive is None or _is_reported(directive, report):
                 del self._send_times[process_id]
+            elif context.registry.get_silence_seconds(now, process_id) > timeout:
+                continue  # A stopped agent's kernel acknowledges nothing once its buffer is full.
             elif now - send_time >= retry_seconds:
                 context.send(process_id, directive)
                 self._send_times[process_id] = now

@@ -18,6 +18,8 @@ TRANSIENT_STALL_TIMEOUTS = 8
 """A stall that ends by itself is assumed to last up to this many failure timeouts."""
 BACKOFF_FACTOR = 4.0
 STARTUP_TIMEOUT_SECONDS = 300.0
+COMPUTE_TIMEOUT_SECONDS = 600.0
+"""The wait for a rank that uses a CPU, which may be an evaluation or an endless loop."""
 ALL_RANKS_TIMEOUT_SECONDS = 1800.0
 BROKEN_LINK_SECONDS = 600.0
 
@@ -46,6 +48,17 @@ class FailureHistory:
     def list_broken_links(self, now: float) -> set[Link]:
         self.broken_links = {link: end for link, end in self.broken_links.items() if end > now}
         return set(self.broken_links)
+
+
+def choose_stall_timeout(config: JobConfig, shortest: float, rollback_seconds: float) -> float:
+    """Return shortest if a replacement beats a transient stall, else a wait that outlasts one.
+
+    journal/stragglers.md compares this rule with a timeout that equals rollback_seconds.
+    """
+    transient_seconds = TRANSIENT_STALL_TIMEOUTS * config.failure_timeout
+    if shortest + rollback_seconds < transient_seconds:
+        return config.step_timeout or shortest
+    return config.step_timeout or max(rollback_seconds, transient_seconds + config.failure_timeout)
 
 
 class FailureDetector:
@@ -142,13 +155,15 @@ class FailureDetector:
             if stalled_seconds < minimum_delay or _is_blocked(report):
                 continue
             delay = stalled_seconds if progress.suspended else min(group_wait, stalled_seconds)
-            work_seconds = redo_seconds - max(delay, waits[0])
+            compute_seconds = self._get_compute_seconds(report, delay)
+            work_seconds = redo_seconds - max(delay, waits[0]) + compute_seconds
             timeout = self._get_timeout(report, work_seconds + history.recovery_seconds)
+            timeout += compute_seconds
             if progress.activity == "stepping" and history.counts["straggler", progress.step]:
                 repeated_wait = max(repeated_wait, delay)
             if delay >= minimum_delay:
                 lagging.append(rank)
-            if delay >= timeout / 2:
+            if delay >= (timeout + compute_seconds) / 2:
                 suspected.append(rank)
             limit = ALL_RANKS_TIMEOUT_SECONDS * self._get_backoff("straggler", report)
             if delay >= timeout or stalled_seconds >= max(limit, self._get_timeout(report, 0.0)):
@@ -170,21 +185,21 @@ class FailureDetector:
         )
         return Verdict("straggler", tuple(overdue), message)
 
+    def _get_compute_seconds(self, report: AgentReport, delay: float) -> float:
+        """Return the part of delay that counts as the rank's own work, and not as a stall."""
+        limit = COMPUTE_TIMEOUT_SECONDS * self._get_backoff("straggler", report)
+        if self._config.step_timeout or report.progress.suspended or delay >= limit:
+            return 0.0
+        return max(0.0, delay - report.idle_seconds)
+
     def _get_backoff(self, cause: str, report: AgentReport) -> float:
         exponent: int = min(self._history.counts[cause, report.progress.step], 32)
         return BACKOFF_FACTOR**exponent
 
     def _get_timeout(self, report: AgentReport, rollback_seconds: float) -> float:
-        """Replace a rank early if that beats a transient stall, else wait for such a stall to end.
-
-        journal/stragglers.md compares this rule with a timeout that equals rollback_seconds.
-        """
         config, progress = self._config, report.progress
-        timeout = config.failure_timeout * (1 if progress.suspended else 2)
-        transient_seconds = TRANSIENT_STALL_TIMEOUTS * config.failure_timeout
-        if timeout + rollback_seconds >= transient_seconds:
-            timeout = max(rollback_seconds, transient_seconds + config.failure_timeout)
-        timeout = config.step_timeout or timeout
+        shortest = config.failure_timeout * (1 if progress.suspended else 2)
+        timeout = choose_stall_timeout(config, shortest, rollback_seconds)
         if progress.suspended:
             return timeout
         if progress.activity == "finishing":

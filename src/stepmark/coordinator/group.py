@@ -7,6 +7,7 @@ from stepmark.coordinator.assignment import assign_ranks, choose_environment, fi
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.failures import FailureDetector, FailureHistory, Verdict
+from stepmark.coordinator.stopped_agents import StoppedAgents
 from stepmark.coordinator.trial import TrialPhase, TrialRestore
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
@@ -147,6 +148,7 @@ class Group:
         self.checkpoints = Checkpoints(context, now, record, allocate_attempt)
         self.detector = FailureDetector(context.config, history, record.version.generation)
         self.trial = TrialRestore(context.config, record)
+        self.stopped_agents = StoppedAgents(context, assignments)
         self.reports: list[AgentReport] = []
         """By rank."""
         self.is_running = False
@@ -176,8 +178,18 @@ class Group:
             self._observe_progress(now)
         if self._is_ending():
             return None
-        verdict = self.detector.check(now, self.reports, now - self.checkpoints.boundary_time)
+        reports = self.stopped_agents.discount_pauses(now, self.reports)
+        verdict = self.detector.check(now, reports, now - self.checkpoints.boundary_time)
         return verdict and self._limit_restarts(verdict)
+
+    def choose_awaited_agents(self, now: float) -> list[int]:
+        """Return the silent agents that do not count as lost yet."""
+        rollback_seconds = now - self.checkpoints.boundary_time + self._history.recovery_seconds
+        stopped = self.stopped_agents
+        return stopped.choose_awaited_agents(now, rollback_seconds) if self.is_running else []
+
+    def list_lagging_ranks(self) -> tuple[int, ...]:
+        return tuple(sorted({*self.detector.lagging_ranks, *self.stopped_agents.ranks}))
 
     def advance_checkpoints(
         self, now: float, record: Record, can_store: bool, due: bool, hold: bool

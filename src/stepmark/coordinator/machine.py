@@ -91,7 +91,8 @@ class CoordinatorMachine:
         """Call at least every config.heartbeat_seconds."""
         self._observe_clock(now)
         context, proposer, registry = self.context, self.proposer, self.registry
-        registry.remove_silent_processes(now)
+        group = self.leader.group if self.leader else None
+        registry.remove_silent_processes(now, group.choose_awaited_agents(now) if group else ())
         context.leases = {step: end for step, end in context.leases.items() if end > now}
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))

@@ -95,6 +95,15 @@ class CoordinatorNode:
         while True:
             await asyncio.sleep(self._config.job.retry_seconds)
             self._links.publish(self._machine.create_report())
+            self._probe_silent_agents()
+
+    def _probe_silent_agents(self) -> None:
+        if (leader := self._machine.leader) and leader.group:
+            now, stopped = time.monotonic(), leader.group.stopped_agents
+            for key in stopped.list_silent_agents(now):
+                if channel := self._channels.get(key):
+                    stopped.handle_acknowledgement(key, now - channel.read_acknowledgement_age())
+                    channel.send(self._machine.get_coordinator_list())
 
     async def _serve(self, channel: Channel) -> None:
         machine, process_id = self._machine, None

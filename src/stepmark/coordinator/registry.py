@@ -1,6 +1,7 @@
 """The latest report of every live process."""
 
 from collections import Counter
+from collections.abc import Collection
 
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.control import CoordinatorReport
@@ -69,9 +70,13 @@ class Registry:
         missing_count = MAX_WITNESSES - sum(report.disk_is_healthy for report in used)
         return self.storage | {r.node_id: r for r in used + unused[: max(0, missing_count)]}
 
-    def remove_silent_processes(self, now: float) -> None:
+    def remove_silent_processes(self, now: float, awaited: Collection[int] = ()) -> None:
         deadline = now - self._failure_timeout
-        self.timed_out = {key: now - t for key, t in self._report_times.items() if t < deadline}
+        self.timed_out = {
+            key: now - t
+            for key, t in self._report_times.items()
+            if t < deadline and key not in awaited
+        }
         for process_id in self.timed_out:
             self.remove_process(process_id)
 

@@ -30,7 +30,7 @@ def add_leader_status(status: JobStatus, now: float, context: Context, leader: L
         seconds_left=group.get_seconds_left(now) if group else None,
         checkpoint_interval_seconds=group.checkpoints.get_interval_seconds() if group else None,
         redundancy=None if leader.rewrites.import_count else leader.rewrites.redundancy,
-        waiting_for_ranks=group.detector.lagging_ranks if group else (),
+        waiting_for_ranks=group.list_lagging_ranks() if group else (),
         draining=tuple(sorted(busy_machines)),
         drained=tuple(sorted(machines - busy_machines)),
     )
@@ -82,7 +82,7 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
             f"checkpoints need {storage.parity_count + 1} failure domains, "
             f"and {storage.domain_count} are up"
         )
-    if ranks := group.detector.lagging_ranks:
+    if ranks := group.list_lagging_ranks():
         return "running", f"waiting for rank {join_names(ranks)}"
     return "running", group.checkpoints.last_error
 

@@ -205,3 +205,5 @@ class AgentReport(Struct, frozen=True, tag=True):
     reference: bytes = b""
     """The digests of the steps that followed the upload's snapshot."""
     rewrite: RewriteResult | None = None
+    idle_seconds: float = math.inf
+    """The time since the worker or its descendants last used a CPU."""

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 import socket
+import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import TYPE_CHECKING, Any, Generic
 
@@ -19,6 +21,8 @@ if TYPE_CHECKING:
 
 MAX_QUEUED_BYTES = 8 << 20
 CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
+_LAST_ACK_MILLISECONDS = struct.Struct("56xI")
+"""tcpi_last_ack_recv in struct tcp_info."""
 logger = logging.getLogger(__name__)
 
 
@@ -69,6 +73,14 @@ class Channel:
             logger.warning("closing a connection: %s", error)
         except CONNECTION_ERRORS:
             pass
+
+    def read_acknowledgement_age(self) -> float:
+        """Return the seconds since the peer's kernel last sent a TCP acknowledgement."""
+        if self.writer.transport.is_closing():
+            return math.inf
+        connection = self.writer.get_extra_info("socket")
+        info = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _LAST_ACK_MILLISECONDS.size)
+        return float(_LAST_ACK_MILLISECONDS.unpack(info)[0]) / 1000
 
     def close(self) -> None:
         self.writer.transport.abort()

@@ -1,5 +1,7 @@
 import os
 import signal
+import time
+from pathlib import Path
 
 import pytest
 
@@ -27,6 +29,28 @@ def test_stopped_agent_is_replaced_and_returns_as_a_spare(scenario):
     scenario.wait_for_commits()
     assert list_failures(scenario) == [("lost", [1])]
     scenario.stop_and_check()
+
+
+def test_stopped_agent_is_waited_for_if_a_rollback_costs_more(scenario):
+    scenario.launch(
+        storage_nodes=3, spares=1, checkpoint_steps=10**6, failure_timeout=SHORT_TIMEOUT_SECONDS
+    )
+    scenario.wait_for_event("running")
+    time.sleep(7.5 * SHORT_TIMEOUT_SECONDS)
+    agent = scenario.find_node(rank=1)
+    signal_node(agent, signal.SIGSTOP)
+    time.sleep(2 * SHORT_TIMEOUT_SECONDS)
+    assert scenario.get_status().waiting_for_ranks == (1,)
+    signal_node(agent, signal.SIGCONT)
+    scenario.wait_for_status(lambda status: not status.waiting_for_ranks)
+    scenario.stop_and_check()
+    assert list_failures(scenario) == []
+
+
+def test_rank_that_computes_alone_is_not_evicted(cluster):
+    target = f"{Path(__file__).with_name('evaluating_job.py')}:train"
+    options = {"workers": 2, "storage_nodes": 3, "failure_timeout": SHORT_TIMEOUT_SECONDS}
+    assert list_failures(cluster.run(target, 3 * SHORT_TIMEOUT_SECONDS, **options)) == []
 
 
 @pytest.mark.parametrize("stall", ["stopped", "hung"])

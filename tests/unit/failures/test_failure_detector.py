@@ -43,13 +43,16 @@ def create_detector(history=None, **settings):
     return FailureDetector(JobConfig(**settings), history or FailureHistory(), GENERATION)
 
 
-def run_stall(detector, seconds=10_000, slow=(0,), world_size=4, age=0.0, **progress):
+def run_stall(
+    detector, seconds=10_000, slow=(0,), world_size=4, age=0.0, compute_seconds=0, **progress
+):
     """Stall the slow ranks, age seconds after the rollback point. Return when they are evicted."""
     for now in range(seconds):
         reports = [
             create_report(rank, now, **progress) if rank in slow else create_report(rank, now, 0)
             for rank in range(world_size)
         ]
+        reports = [replace(r, idle_seconds=max(0, now - compute_seconds)) for r in reports]
         if verdict := detector.check(now, reports, age + now):
             assert (verdict.cause, verdict.ranks, verdict.stops_job) == ("straggler", slow, False)
             return now
@@ -74,6 +77,10 @@ def test_stall_of_40_seconds_never_costs_more_than_waiting(suspended):
     ("arguments", "expected_time"),
     [
         ({"age": 30}, 45),
+        ({"compute_seconds": 10_000}, 600),
+        ({"compute_seconds": 10_000, "slow": (0, 1, 2, 3)}, 1800),
+        ({"compute_seconds": 5}, 15),
+        ({"compute_seconds": 100}, 202),
         ({"age": 500}, 502),
         ({"slow": (0, 1)}, 10),
         ({"slow": (0, 1, 2)}, 100),
@@ -123,6 +130,17 @@ def test_legitimately_slow_rank_is_not_evicted_in_a_loop():
     assert times == [10, 40, None]
     assert run_stall(create_detector(history), 150, step=STEP + 1) is None
     assert run_stall(create_detector(history), step=STEP + 2) == 198
+
+
+def test_rank_that_computes_is_waited_for_unless_a_step_timeout_is_set():
+    assert run_stall(create_detector(), 45, compute_seconds=45) is None
+    assert run_stall(create_detector(step_timeout=3), 45, compute_seconds=45) == 3
+
+
+def test_computation_beyond_the_limit_is_evicted_only_once():
+    history, steps = FailureHistory(), (STEP, STEP, STEP + 100)
+    times = [run_stall(create_detector(history), 900, compute_seconds=900, step=s) for s in steps]
+    assert times == [600, None, None]
 
 
 def test_ranks_that_wait_for_a_commit_are_no_stragglers():

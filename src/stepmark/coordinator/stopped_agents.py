@@ -1,0 +1,59 @@
+"""Waits for a silent agent whose kernel still answers, if that is cheaper than a rollback."""
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.failures import choose_stall_timeout
+from stepmark.protocol.agent import AgentReport, Assignment
+
+
+class StoppedAgents:
+    def __init__(self, context: Context, assignments: dict[int, Assignment]) -> None:
+        self.ranks: tuple[int, ...] = ()
+        """The ranks that are waited for."""
+        self._config = context.config
+        self._registry = context.registry
+        self._assignments = assignments
+        self._acknowledgement_times: dict[int, float] = {}
+        self._stopped_times: dict[int, float] = {}
+        """When each agent was last known to be stopped."""
+
+    def list_silent_agents(self, now: float) -> list[int]:
+        """Send these a message every retry_seconds, for their kernels to acknowledge."""
+        return [key for key in self._assignments if self._is_silent(now, key)]
+
+    def handle_acknowledgement(self, process_id: int, acknowledgement_time: float) -> None:
+        self._acknowledgement_times[process_id] = acknowledgement_time
+
+    def choose_awaited_agents(self, now: float, rollback_seconds: float) -> list[int]:
+        """rollback_seconds is the age of the rollback point plus the duration of a recovery."""
+        config, registry, awaited = self._config, self._registry, []
+        for key, acknowledgement_time in self._acknowledgement_times.items():
+            if now - acknowledgement_time < config.failure_timeout / 2 and self._is_silent(
+                now, key
+            ):
+                silence = registry.get_silence_seconds(now, key)
+                # Without a spare, the job would wait for this agent and then roll back too.
+                has_spare = len(registry.agents) > len(self._assignments)
+                shortest = config.failure_timeout if has_spare else float("inf")
+                if silence < choose_stall_timeout(config, shortest, rollback_seconds - silence):
+                    awaited.append(key)
+                    self._stopped_times[key] = now
+        self.ranks = tuple(self._assignments[key].rank for key in awaited)
+        return awaited
+
+    def discount_pauses(self, now: float, reports: list[AgentReport]) -> list[AgentReport]:
+        """An agent that wakes may report its whole pause as a stall before its worker runs."""
+        reports = list(reports)
+        for key, stopped_time in self._stopped_times.items():
+            rank = self._assignments[key].rank
+            if reports[rank].stalled_seconds > now - stopped_time:
+                reports[rank] = replace(reports[rank], stalled_seconds=now - stopped_time)
+        return reports
+
+    def _is_silent(self, now: float, process_id: int) -> bool:
+        registry = self._registry
+        return (
+            process_id in registry.agents
+            and registry.get_silence_seconds(now, process_id) > self._config.failure_timeout / 3
+        )
