@@ -25,7 +25,7 @@ def log_calls(owner, name, phase):
 
 
 def patch_coordinator(changes):
-    from stepmark.coordinator.group import GroupFormation
+    from stepmark.coordinator.formation import GroupFormation
     from stepmark.coordinator.leader import Leader
 
     send_directives = Leader._send_directives

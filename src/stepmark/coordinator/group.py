@@ -1,137 +1,24 @@
-"""The ranks of one generation: forming the group, and following it until it ends."""
+"""Follows the ranks of one generation until it ends."""
 
 from collections.abc import Callable, Collection
-from typing import NamedTuple
 
-from stepmark.coordinator.assignment import assign_ranks, choose_environment, find_refusal
+from stepmark.coordinator.assignment import find_refusal
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.failures import FailureDetector, FailureHistory, Verdict
 from stepmark.coordinator.stopped_agents import StoppedAgents
 from stepmark.coordinator.trial import TrialPhase, TrialRestore
-from stepmark.errors import MismatchError
-from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import Record
 
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
-LARGE_JOB_RANKS = 64
 RESTART_FACTOR = 8
-
-
-class _Candidates(NamedTuple):
-    agents: list[AgentReport]
-    environment: dict[str, str]
-    refusals: list[str]
-    usable: list[AgentReport]
-    """The agents that are not refused, although their workers may still be loading."""
 
 
 def _get_snapshot_step(reports: list[AgentReport]) -> int:
     return max(report.upload.snapshot.step for report in reports if report.upload)
-
-
-class GroupFormation:
-    def __init__(self, context: Context, history: FailureHistory) -> None:
-        self.message = ""
-        self._context = context
-        self._history = history
-        self._refusal_time: float | None = None
-        self._loading_time: float | None = None
-
-    def assign(
-        self, now: float, record: Record, excluded: Collection[int]
-    ) -> dict[int, Assignment]:
-        """Return the assignments by process id in rank order; none if agents are lacking."""
-        config, history = self._context.config, self._history
-        agents, environment, refusals, usable = self._find_candidates(record, excluded)
-        fit = [report for report in usable if report.environment is not None]
-        if len(fit) < record.world_size:
-            self._explain_shortage(now, record, agents, refusals)
-            return {}
-        busy = self._list_busy_machines(record)
-        is_loading = len(fit) < len(usable)
-        if is_loading and sum(r.info.machine not in busy for r in fit) < record.world_size:
-            self._loading_time = self._loading_time or now
-            if now - self._loading_time < config.failure_timeout:
-                return {}
-        checkpoint = record.get_newest_checkpoint()
-        process_ids = self._choose_ranks(now, record, fit)
-        addresses = [self._context.registry.agents[key].info.address for key in process_ids]
-        evicted, history.evicted = history.evicted, set()
-        return {
-            process_id: Assignment(
-                rank,
-                record.world_size,
-                {peer: addresses[peer] for peer in get_peer_ranks(rank, record.world_size)},
-                checkpoint.step if checkpoint else None,
-                environment,
-                record.input_fingerprint,
-                restart_worker=process_id in evicted,
-                checkpoint_generation=checkpoint.generation if checkpoint else None,
-                reference=checkpoint.parts[rank].reference if checkpoint else b"",
-            )
-            for rank, process_id in enumerate(process_ids)
-        }
-
-    def list_preloads(
-        self, now: float, record: Record, excluded: Collection[int]
-    ) -> dict[int, int]:
-        """Return the rank that assign() is likely to give each agent that replaces another."""
-        if not self._context.config.preload_spares:
-            return {}
-        usable = self._find_candidates(record, excluded).usable
-        new = {report.info.process_id for report in usable if report.last_rank is None}
-        if len(usable) < record.world_size or len(new) == len(usable):  # Or a cold start.
-            return {}
-        process_ids = self._choose_ranks(now, record, usable)
-        return {key: rank for rank, key in enumerate(process_ids) if key in new}
-
-    def _find_candidates(self, record: Record, excluded: Collection[int]) -> _Candidates:
-        agents = [
-            report
-            for process_id, report in self._context.registry.agents.items()
-            if process_id not in excluded and report.job_id in (0, record.job_id)
-        ]
-        environment = choose_environment(record, agents, self._context.config.allowed_changes)
-        refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
-        usable = [report for report in agents if not refusals[report.info.process_id]]
-        return _Candidates(agents, environment, list(filter(None, refusals.values())), usable)
-
-    def _choose_ranks(self, now: float, record: Record, fit: list[AgentReport]) -> list[int]:
-        checkpoint, history = record.get_newest_checkpoint(), self._history
-        links, busy = history.list_broken_links(now), self._list_busy_machines(record)
-        return assign_ranks(record.world_size, fit, checkpoint, history.evicted, links, busy)
-
-    def _list_busy_machines(self, record: Record) -> list[str]:
-        """A large job's coordinators slow a rank on their machine, and with it every step."""
-        if record.world_size < LARGE_JOB_RANKS:
-            return []
-        standbys = self._context.registry.coordinators.values()
-        return [self._context.info.machine, *(report.info.machine for report in standbys)]
-
-    def _explain_shortage(
-        self, now: float, record: Record, agents: list[AgentReport], refusals: list[str]
-    ) -> None:
-        usable_count = len(agents) - len(refusals)
-        if usable_count >= record.world_size:
-            self.message, self._refusal_time = "", None
-            return
-        self.message = (
-            f"waiting for a node: {usable_count} agents are up for {record.world_size} workers, "
-            "and there is no spare"
-        )
-        if refusals:  # The first line of a load error is only the head of its traceback.
-            reason = refusals[0].splitlines()[-1]
-            self.message = f"{len(refusals)} of {len(agents)} agents cannot run the job; {reason}"
-        is_refused = len(agents) >= record.world_size
-        self._refusal_time = (self._refusal_time or now) if is_refused else None
-        # An agent that is still on its way could make up for an unfit spare.
-        timeout = self._context.config.failure_timeout if usable_count else 0.0
-        if self._refusal_time is not None and now - self._refusal_time >= timeout:
-            raise MismatchError(refusals[0])
 
 
 class Group:

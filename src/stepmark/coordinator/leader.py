@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.failures import FailureHistory
-from stepmark.coordinator.group import Group, GroupFormation
+from stepmark.coordinator.formation import GroupFormation
+from stepmark.coordinator.group import Group
 from stepmark.coordinator.membership import Membership, update_node_names
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.placement import StorageMap
