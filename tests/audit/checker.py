@@ -80,6 +80,20 @@ def check_commits_complete(scenario, history, model):
             yield f"step {step} was reported before every rank had applied it: {event}"
 
 
+@register_check
+def check_manifests_verified(scenario, history, model):
+    """A manifest names no part that was corrupt before its snapshot, nor one of the previous."""
+    for event in select_events(history, "commit_after_corruption"):
+        if names := set(event["reply"]["part_names"][-1]) & set(event["corrupt_names"]):
+            yield f"the checkpoint of step {event['reply']['step']} names corrupt {sorted(names)}"
+    rewound_steps = {rewind["step"] for rewind in list_rewinds(history)}
+    for event in select_replies(history, "state"):
+        *older, newest = map(set, event["reply"]["part_names"])
+        # After a rollback, the checkpoint before the newest may be a much older, pinned one.
+        if older and newest & older[-1] and event["reply"]["step"] not in rewound_steps:
+            yield f"the two newest checkpoints share {sorted(newest & older[-1])}"
+
+
 @register_period_check
 def check_restores_newest(scenario, history, model, rewind):
     reports = list_commit_reports(scenario, history, model)

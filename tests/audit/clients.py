@@ -28,6 +28,10 @@ def describe_placement(record, checkpoint, rank):
     return {
         "is_delta": checkpoint.parts[rank].delta is not None,
         "holders": [list_holders(part.delta or part.base) for part in checkpoint.parts],
+        "part_names": [
+            ["g{}-a{}-r{}.{}".format(*stored.key) for stored in retained.list_objects()]
+            for retained in record.checkpoints
+        ],
         "parity_counts": sorted({len(list_holders(o)) - o.data_count for o in objects}),
     }
 

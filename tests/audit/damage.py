@@ -1,8 +1,8 @@
 """Damage to storage directories, within the stated tolerance.
 
 Each function starts from full redundancy and damages at most PARITY_COUNT nodes, of which at
-most one gets an old image. A restart needs 4 of 5 intact voters, so at most one node loses its
-vote while the cluster is down.
+most one gets an old image. Five machines have no witness and need 4 intact voters after a
+crash, so at most one of them loses its vote while the cluster is down.
 """
 
 import os
@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 import psutil
 
 from tests.audit.deployment import send_signal
-from tests.audit.faults import register_fault
+from tests.audit.faults import FAULTS, register_fault
 from tests.audit.scenario import PARITY_COUNT, STORAGE_NODE_COUNT
 
 DAMAGE_WEIGHTS = {}
@@ -43,7 +43,7 @@ def suspend_storage(run, indexes, next_signal):
 def restart_storage(run, rng, indexes, lost_vote_count):
     """The directories are changed while their nodes, or all processes, are down."""
     run.lost_vote_count = lost_vote_count
-    if lost_vote_count < 2 and rng.random() < 0.5:
+    if (lost_vote_count < 2 or run.deployment.is_local) and rng.random() < 0.5:
         with run.restart_launchers(run.deployment.machines):
             run.deployment.kill(run.deployment.machines)
             yield "while everything is down"
@@ -98,6 +98,23 @@ def flip_fragment_bits(run, rng):
     indexes = choose_nodes(rng)
     for index in indexes:
         corrupt_fragments(run, rng, index)
+    return indexes
+
+
+@register_fault(DAMAGE_WEIGHTS, 3)
+def corrupt_parts_before_checkpoint(run, rng):
+    """Change the first byte of stored parts, delta bases among them. No reader reports it."""
+    indexes, corrupt_names = choose_nodes(rng), set()
+    with run.clients.reader_lock:
+        for directory in map(run.deployment.get_storage_directory, indexes):
+            for path in directory.glob("fragments/*.part.*"):
+                with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                    os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), 0)
+                    corrupt_names.add(path.stem)
+        is_committed = FAULTS["checkpoint"](run, rng) is not None
+        reply = run.clients.read_state(0)["reply"] if is_committed else None
+    if reply:
+        run.log.append("commit_after_corruption", corrupt_names=sorted(corrupt_names), reply=reply)
     return indexes
 
 

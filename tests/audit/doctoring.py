@@ -23,6 +23,16 @@ def report_commit_early(history):
     event["reply"]["committed_step"] = 5
 
 
+def commit_on_corrupt_base(history):
+    event = find_last(history, "commit_after_corruption")
+    event["corrupt_names"].append(event["reply"]["part_names"][-1][0])
+
+
+def share_base(history):
+    names = find_last(history, "commit_after_corruption")["reply"]["part_names"]
+    names.append(names[-1][:1])
+
+
 def restore_older_checkpoint(history):
     find_last(history, "restore").update(step=0, generations=[])
 
@@ -195,6 +205,8 @@ EXPECTED_CHECKS = {
     retract_generation: "generations_monotonic",
     forget_logged_commit: "restores_newest",
     change_all_output: "all_output_consistent",
+    commit_on_corrupt_base: "manifests_verified",
+    share_base: "manifests_verified",
     lower_parity: "parity_kept",
     commit_void_snapshot: "void_snapshots_aborted",
     interrupt_library: "interrupts_safe",

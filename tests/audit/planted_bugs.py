@@ -44,7 +44,38 @@ KILLS = create_directed_scenario(["kill_worker"] * 10, step_seconds=0.17)
 EARLY_WRITES = replace(
     create_directed_scenario(["kill_worker"] * 6, **LARGE_STATE), options=(*OPTIONS[:-1], "2")
 )
+CORRUPT_BASES = replace(
+    create_directed_scenario(
+        ["checkpoint"] * 3,
+        "corrupt_parts_before_checkpoint",
+        state_bytes=(4_000_000,) * 3,
+        frozen_fractions=(0.9,) * 3,
+        step_seconds=0.1,
+    ),
+    options=("--failure-timeout", "2", "--checkpoint-steps", "2"),
+)
 BUGS = {
+    "unverified_base": PlantedBug(
+        "coordinator/confirmation.py",
+        "in dict.fromkeys(objects):",
+        "in (o for o in objects if o.key[:2] == self._id):",
+        "manifests_verified",
+        CORRUPT_BASES,
+    ),
+    "unread_fragments": PlantedBug(
+        "storage/fragment_store.py",
+        "if not check_data:",
+        "if True:",
+        "manifests_verified",
+        CORRUPT_BASES,
+    ),
+    "shared_base": PlantedBug(
+        "quorum/record.py",
+        "return older.difference(",
+        "return older.union(",
+        "manifests_verified",
+        CORRUPT_BASES,
+    ),
     "untracked_write": PlantedBug(
         "worker/background_copy.py",
         "None if is_read and not written else WRITE_ERROR",

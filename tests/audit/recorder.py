@@ -122,7 +122,7 @@ class Run:
         self._wait_for_all_nodes()
 
     def wait_until_restart_is_tolerated(self):
-        if self.lost_vote_count > 1:
+        if self.lost_vote_count > 1 and not self.deployment.is_local:
             self._wait_for_repair()
 
     @contextmanager

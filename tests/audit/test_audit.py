@@ -20,7 +20,7 @@ LOCAL_SCENARIO = Scenario(
     episodes=(
         Episode(0.15, ("pin", "export")),
         Episode(0.1, ("kill_leader", "kill_worker"), damage="flip_fragment_bits"),
-        Episode(0.2, ("kill_everything",)),
+        Episode(0.2, ("kill_everything",), damage="corrupt_parts_before_checkpoint"),
     ),
 )
 MACHINES_SCENARIO = Scenario(
