@@ -66,7 +66,7 @@ def print_variants(directory, variants, worker_count):
         latency = median(commit["commit_latency_seconds"] for commit in group)
         line = f" {variant} L={latency:.2f} cpu=" + "+".join(
             f"{1e3 * median(cpu_seconds[role, commit['attempt']] for commit in group):.0f}"
-            for role in ("send", "receive")
+            for role in ("send", "receive", "verify")
         )
         if samples := cycles[variant]:
             line += f" n={len(samples)} C=" + "/".join(

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import ConfirmFragments, RecordContent, WriteRecord
+from stepmark.quorum.record import has_majority
 from tests.simulation.checker import require
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.event_loop import Disk, Host
@@ -311,6 +312,11 @@ class RandomFaults:
         existing = {host.disk.state.node_id for host in cluster.list_hosts("witness")}
         if not existing:
             return "every host has a storage node"
+        nodes = cluster.list_nodes("storage")
+        if has_majority(
+            record, {n.disk.state.node_id for n in nodes if n.machine.acceptor.confirmed}
+        ):
+            return "every witness was lost without a restart"
         return "a witness was lost too" if named - existing else "no witness was named"
 
     def _relaunch(self, **options: object) -> None:

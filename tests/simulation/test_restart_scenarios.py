@@ -3,7 +3,9 @@
 import pytest
 
 from stepmark.protocol.control import Command
+from stepmark.quorum.acceptor import AcceptorState
 from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.event_loop import Disk
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     assert_no_commit,
@@ -122,6 +124,18 @@ def test_image_of_a_shutdown_cannot_hide_a_later_run():
     cluster.replace_disk(a)
     cluster.replace_disk(b, image)
     cluster.relaunch()
+    cluster.run_to_end()
+
+
+def test_witness_on_an_image_from_before_the_job_takes_part():
+    cluster = start_cluster(workers=4)
+    named = cluster.checker.newest.witnesses
+    late = next(h for h in cluster.list_hosts("agent") if h.disk.state.node_id in named)
+    wipe_minority(cluster)
+    cluster.replace_disk(late, Disk(AcceptorState(late.disk.state.node_id)))
+    cluster.start(*(host for host in cluster.hosts if host is not late))
+    assert_no_commit(cluster)
+    cluster.start(late)
     cluster.run_to_end()
 
 

@@ -1,8 +1,9 @@
 """Changes how each checkpoint of one run is uploaded, and logs the CPU time of the transfers.
 
 single_machine.py puts this directory on PYTHONPATH. Attempt i uses variant i modulo their count.
-A variant joins settings with "+": niceN, idle, batch, rateMB, unpaced, roundKIB, nodigest, nodelta.
-Raising a thread's priority again needs root. nodigest is a bound: its parts cannot be restored.
+A variant joins settings with "+": niceN, idle, batch, rateMB, unpaced, roundKIB, nodigest, nodelta,
+noread (holders check only trailers). Raising a thread's priority again needs root. nodigest is a
+bound: its parts cannot be restored.
 """
 
 import json
@@ -67,7 +68,7 @@ def patch_agent():
 
 
 def patch_storage():
-    from stepmark.storage import fragment_server
+    from stepmark.storage import fragment_server, fragment_store
 
     write_fragment = fragment_server.FragmentServer._write
 
@@ -78,6 +79,14 @@ def patch_storage():
         return call_and_log("receive", attempt, write_fragment, self, connection, request)
 
     fragment_server.FragmentServer._write = write_variant
+    is_intact = fragment_store.FragmentStore.is_intact
+
+    def verify_variant(self, fragment, check_data=True, *arguments):
+        attempt = fragment.key.attempt
+        check_data = check_data and "noread" not in get_settings(attempt)
+        return call_and_log("verify", attempt, is_intact, self, fragment, check_data, *arguments)
+
+    fragment_store.FragmentStore.is_intact = verify_variant
 
 
 def patch_launcher():

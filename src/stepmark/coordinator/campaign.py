@@ -53,6 +53,8 @@ class Campaign:
             (r.record_sequence for r in registry.agents.values() if r.job_id == registry.job_id),
             default=0,
         )
+        if known := proposer.known:
+            registry.named_witnesses = known.witnesses + known.next_witnesses
         nodes = registry.get_acceptors()
         if proposer.phase is not Phase.STANDBY:
             self._check_competitors(now, nodes)

@@ -18,6 +18,8 @@ class Registry:
         self.storage: dict[int, StorageReport] = {}
         """By node identity. Nodes that hold another job are left out."""
         self.witnesses: dict[int, StorageReport] = {}
+        self.named_witnesses: tuple[int, ...] = ()
+        """Those of the highest known record. On an old disk image, one may hold no job."""
         self.agents: dict[int, AgentReport] = {}
         self.coordinators: dict[int, CoordinatorReport] = {}
         self.storage_revision = 0
@@ -65,8 +67,8 @@ class Registry:
     def get_acceptors(self) -> dict[int, StorageReport]:
         """Return the nodes that get the record. Of many new witnesses, only a few are needed."""
         reports = self.witnesses.values() if self.job_id else ()
-        used = [report for report in reports if report.job_id == self.job_id]
-        unused = [report for report in reports if not report.job_id and report.disk_is_healthy]
+        used = [r for r in reports if r.job_id == self.job_id or r.node_id in self.named_witnesses]
+        unused = [r for r in reports if not r.job_id and r.disk_is_healthy]
         missing_count = MAX_WITNESSES - sum(report.disk_is_healthy for report in used)
         return self.storage | {r.node_id: r for r in used + unused[: max(0, missing_count)]}
 
