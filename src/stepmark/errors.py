@@ -9,6 +9,10 @@ class UsageError(StepmarkError):
     """The caller passed an invalid argument or broke a rule of the interface."""
 
 
+class ForkError(UsageError):
+    """A process that the worker has forked called a collective."""
+
+
 class MismatchError(StepmarkError):
     """The configuration differs from the checkpoint's, or between ranks."""
 

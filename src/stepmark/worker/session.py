@@ -1,5 +1,6 @@
 """One rank in one generation, which is the life of a worker process: fencing and collectives."""
 
+import os
 import socket
 import time
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from stepmark.data.source import UNKNOWN_STEP_COUNT
-from stepmark.errors import Rollback
+from stepmark.errors import ForkError, Rollback
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
@@ -37,6 +38,7 @@ class Session:
         assert directive.assignment
         self.config = config = setup.config
         self.link = link
+        self._process_id = os.getpid()
         self.program = program
         self.buffers = buffers
         self.generation = directive.generation
@@ -84,6 +86,8 @@ class Session:
         return self.link.directive.generation != self.generation
 
     def check_fence(self) -> None:
+        if os.getpid() != self._process_id:
+            raise ForkError("only the worker's own process can call a collective, not a forked one")
         if self.is_fenced():
             raise Rollback
 

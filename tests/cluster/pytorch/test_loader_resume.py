@@ -212,11 +212,18 @@ def test_allowed_change_that_did_not_happen_stays_exact():
     assert read_with_resumes(create_options, [17, 44], is_input_changed=True) == expected
 
 
-def test_dataset_that_deadlocks_after_a_fork_resumes(monkeypatch):
+@pytest.mark.parametrize("kind", ["shuffle", "local_generator"])
+def test_loader_that_deadlocks_after_a_fork_resumes(kind, monkeypatch):
     monkeypatch.setattr(trial_process, "_PROGRESS_TIMEOUT_SECONDS", 0.2)
     process_id = os.getpid()
-    options = {"dataset": kinds.Augmented(lambda _: os.getpid() != process_id and time.sleep(60))}
-    assert read_with_resumes(options.copy, [17]) == read_with_resumes(options.copy, [])
+
+    def collate_records(records):
+        return records if os.getpid() == process_id else time.sleep(60)
+
+    def create_options():
+        return kinds.KINDS[kind](None) | {"collate_fn": collate_records}
+
+    assert read_with_resumes(create_options, [17]) == read_with_resumes(create_options, [])
 
 
 def test_endless_stream_runs_for_max_batches(caplog):

@@ -1,7 +1,6 @@
-"""An endless stream is cut off by max_batches, and its dataset is a local variable."""
+"""An endless stream with its own generator runs for max_batches steps."""
 
 import numpy as np
-import torch
 from project.checksum import run_checksum_loop
 from torch.utils.data import IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
@@ -9,18 +8,12 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 from stepmark.integrations.torch import TorchLoader
 
 
-class RandomWindows(IterableDataset):
-    def __init__(self):
-        self.tokens = np.load("data/shard-0.npy", mmap_mode="r").ravel()
-        self.rng = np.random.default_rng(0)
-
+class Noise(IterableDataset):
     def __iter__(self):
+        generator = np.random.default_rng(0)
         while True:
-            start = self.rng.integers(len(self.tokens) - 4)
-            yield torch.tensor(self.tokens[start : start + 4])
+            yield generator.random()
 
 
 def train(worker):
-    dataset = RandomWindows()
-    loader = StatefulDataLoader(dataset, batch_size=2)
-    run_checksum_loop(worker, TorchLoader(loader, max_batches=40))
+    run_checksum_loop(worker, TorchLoader(StatefulDataLoader(Noise(), 4), max_batches=40))

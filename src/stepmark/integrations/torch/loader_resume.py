@@ -8,7 +8,7 @@ variables. Positions lie before the checkpoint, so nothing is ever read ahead of
 import logging
 from collections.abc import Iterator
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -99,37 +99,36 @@ class _Resume:
     def _is_shortcut(self, position: Position) -> bool:
         """A hint's batches are read twice, so it must skip at least as many."""
         step = compute_step(self._saved, position)
-        is_shorter = self._step - step < step - compute_step(self._saved, self._saved.origin)
+        is_shorter = self._step - step <= step - compute_step(self._saved, self._saved.origin)
         return is_shorter and (not position.loader_state or can_seek(position.loader_state))
 
     def run_attempts(self, attempts: list[_Attempt]) -> None:
+        report_trial = partial(self._context.report_progress, "verifying the loader's position")
         report_progress = partial(self._context.report_progress, "reading the input again")
-        failures: list[str] = []
+        failure, has_used_loader = "", False
         for attempt in attempts:
-            failure = ""
-            if attempt is not attempts[-1]:
-                report_trial = partial(
-                    self._context.report_progress, "verifying the loader's position"
-                )
-                failure = run_trial(partial(self._try_attempt, attempt), report_trial)
-            if failure:
-                failures.append(failure)
+            if attempt is not attempts[-1] and (
+                trial_failure := run_trial(partial(self._try_attempt, attempt), report_trial)
+            ):
+                failure = trial_failure
                 continue
-            if failures and attempt.compares_batches:
+            if failure and attempt.compares_batches:
                 logger.warning(
                     "TorchLoader reads its input again from epoch %d, because after a seek %s",
                     attempt.position.epoch,
-                    failures[-1],
+                    failure,
                 )
-            if failure := self._replay_batches(attempt, report_progress):
-                # The loader's objects are no longer new, so no other attempt would be exact.
-                raise MismatchError(
-                    f"the dataset of TorchLoader differs from the checkpoint's: {failure}. Either "
-                    "its data or code has changed (--allow-change dataset accepts this, and "
-                    "resumes by count), or it depends on an unseeded generator, the time, or a "
-                    "value that the loop changes outside `state`"
-                )
-            return
+            if has_used_loader and attempt.compares_batches:
+                # An attempt whose trial could not run has failed here, and changed the objects.
+                attempt = replace(attempt, compares_variables=True)
+            if not (failure := self._replay_batches(attempt, report_progress)):
+                return
+            has_used_loader = True
+        raise MismatchError(
+            f"the dataset of TorchLoader differs from the checkpoint's: {failure}. Either its data "
+            "or code has changed (--allow-change dataset accepts this), or it depends on an "
+            "unseeded generator, the time, or a value that the loop changes outside `state`"
+        )
 
     def _try_attempt(self, attempt: _Attempt, report_progress: ReportProgress) -> str:
         with closing(self._reader) as reader:

@@ -11,6 +11,8 @@ from multiprocessing.connection import Connection
 
 import torch
 
+from stepmark.errors import ForkError
+
 ReportProgress = Callable[[int, int], None]
 Check = Callable[[ReportProgress], str]
 """Reports (done, total) as it runs, and returns the cause of its failure or an empty string."""
@@ -20,8 +22,8 @@ _PROGRESS_TIMEOUT_SECONDS = 20.0
 _POLL_SECONDS = 0.5
 
 
-def run_trial(check: Check, report_progress: ReportProgress) -> str:
-    """Return the result of `check`. One that stops reporting progress has found no failure."""
+def run_trial(check: Check, report_progress: ReportProgress) -> str | None:
+    """Return the result of `check`, or None if it cannot run in a forked process."""
     context = multiprocessing.get_context("fork")
     receiver, sender = context.Pipe(duplex=False)
     process = context.Process(target=_run_check, args=(check, sender), name="stepmark-trial")
@@ -31,11 +33,11 @@ def run_trial(check: Check, report_progress: ReportProgress) -> str:
         progress, progress_time = (0, 1), time.monotonic()
         while time.monotonic() - progress_time < _PROGRESS_TIMEOUT_SECONDS:
             if receiver.poll(_POLL_SECONDS):
-                if isinstance(message := receiver.recv(), str):
+                if isinstance(message := receiver.recv(), str | None):
                     return message
                 progress, progress_time = message, time.monotonic()
             report_progress(*progress)
-        return ""
+        return None
     except EOFError:
         return "the process that tried it has crashed"
     finally:
@@ -47,8 +49,11 @@ def run_trial(check: Check, report_progress: ReportProgress) -> str:
 def _run_check(check: Check, sender: Connection) -> None:
     torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
     _detach_descriptors(sender.fileno())
+    failure: str | None
     try:
         failure = check(lambda done, total: sender.send((done, total)))
+    except ForkError:
+        failure = None
     except Exception as error:
         failure = f"the loader raised {error!r}"
     sender.send(failure)
