@@ -22,6 +22,7 @@ from stepmark.parts.messages import (
 )
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.limits import describe_limit
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.fragment_store import FragmentStore, open_fragment
@@ -131,8 +132,9 @@ class FragmentServer:
         except (OSError, CorruptionError) as error:
             if not self._store.has_directories():  # Not a faulty disk, which writers would avoid.
                 return Refusal("catching_up", "node was wiped and is about to restart")
-            self._warnings.log("cannot store %s: %s", request.fragment, error)
-            return Refusal("write_failed", str(error))
+            message = f"{error}{describe_limit(error)}"
+            self._warnings.log("cannot store %s: %s", request.fragment, message)
+            return Refusal("write_failed", message)
         with self._lock:
             refusal = self._machine.add_fragment(request.fragment)
         if refusal is None:
