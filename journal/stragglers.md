@@ -34,36 +34,53 @@ instead of 62 s. It is tuned to stalls of 40 s; `--step-timeout` overrides it. T
 replace the threshold in `FailureDetector._get_timeout` with
 `timeout = max(2 * config.failure_timeout, rollback_seconds)`.
 
-**One miss remains.** A stopped process group late in the interval costs 48 s. The coordinator sees
-only silence, as from a dead machine, which is the commoner fault. Waiting 45 s for silent machines
-whenever R is above 35 s would save 8 s here and add 40 s to every such death.
+## A stopped process group
 
-## Waiting for a stopped process group
+Late in the interval it cost 48 s, and with a longer interval up to the whole of it: the coordinator
+saw only silence, as from a dead machine.
 
-The rule stays as it is. These figures are calculated, not measured. The best alternative waits 45 s
-for a silent rank whenever R is above 35 s. It saves R - 35 s if the stall ends after 40 s, and
-loses 40 s if the rank never returns. For a fault at a uniform point of the interval, with 2 s of
-recovery:
+| Option | Result |
+|---|---|
+| Wait 45 s for every silent rank if R is above 35 s | By calculation, at a 46 s interval it gains 1.8 s for a stall and loses 11.3 s for a death; at 190 s, 65 s and 33 s. It breaks the limit of 8 s for a dead machine. |
+| The launcher reports that a signal has stopped its agent | A scheduler's suspension and a frozen container stop the launcher too. |
+| The agent's kernel still acknowledges TCP | Chosen |
 
-| Interval (C) | Mean gain for a stall | Mean loss for a death | Share of stalls that breaks even |
-|---|---|---|---|
-| 33 s (50 ms) | 0 | 0 | The rule never applies |
-| 46 s (0.1 s) | 1.8 s | 11.3 s | 86% |
-| 100 s (0.46 s) | 22 s | 27 s | 54% |
-| 190 s (1.67 s) | 65 s | 33 s | 34% |
+The leader sends a small message to a silent agent every T/6, and reads `tcpi_last_ack_recv`. While the
+last acknowledgement is younger than T/2, the agent gets the timeout of a stopped worker. Without a spare
+it always gets the long one, because the job would otherwise wait for it and then roll back as well.
 
-- **Waiting for every silent machine** breaks the limit of 8 s, whatever the share.
-- **Waiting only on evidence** keeps that limit: the launcher can see that a signal has stopped its
-  agent, and could tell the leader. With a long interval that would gain per event. But the evidence
-  exists only if someone stops that one process group. A scheduler's suspension, a frozen container
-  and a paused VM stop the launcher too. A worker that a debugger or a signal stops, and a slow step,
-  are waited for already. So the case is rare outside tests, and its gain in lost time is the rate
-  times the figure above: 0.02% at a 46 s interval, even if it were as frequent as deaths.
-- **A kernel that still acknowledges TCP** would cover frozen containers. It does so on a machine
-  that hangs in swap or on its disk too, which must be replaced in 8 s.
+This option was first rejected, because a machine that hangs in swap or on its disk acknowledges too,
+as does a TCP proxy in front of a dead one. That price is now paid: such a machine is treated like a
+hung worker. A paused virtual machine acknowledges nothing, and counts as dead.
 
-Where whole machines pause more often than the last column says, a `--failure-timeout` above the
-pause has that effect.
+Two hazards were found by reading. Repeated directives could fill the stopped agent's receive buffer,
+after which acknowledgements become rare, so they are not repeated to it. And an agent that wakes before
+its worker reports that all ranks have been blocked for 40 s, which looks like a failed link, so its
+stall counts from the wake.
+
+Measured as above with the 46 s interval, one run each, at a load average of about 70 on 32 cores:
+
+| Stall of 40 s | Checkpoint age | Delay |
+|---|---|---|
+| Group stopped | 2, 24, 34, 43 s | 7.5, 29.5, 39.1, 40.1 s; the last was waited for |
+| Worker stopped | 34 s, just below its threshold | 39.2 s |
+| Hung in user code | 29 s, just below its threshold | 39.6 s |
+
+An agent whose packets a routing rule dropped, at an age of 41 s, was declared lost after 5.0 s.
+
+## A rank that computes
+
+Rank 0 evaluated for 45 s while the others waited. It was evicted after 10 s and again after 40 s.
+
+A larger default timeout would slow the recovery from every hang, and a call that announces a long step
+would leave the default wrong. So the agent samples the CPU time of its worker's process tree once a
+second. While that grows by 5% of a core, the delay counts as work: the timeout starts when it ends, and R
+includes it. Two evaluations of 45 s, one of them in a child process, now cause no eviction.
+
+An endless loop gives the same evidence, so the evidence expires after 10 minutes. That is the price: a
+spinning worker was replaced after 10 to 45 s before. A longer evaluation is evicted once if it ends
+within 40 minutes, and its duration is then remembered. One that only waits for I/O is still evicted until
+its duration is learned.
 
 ## What went wrong on the way
 

@@ -19,7 +19,7 @@ from tests.cluster.faults.scenario import Scenario, get_worker_pid
 STALL_SECONDS = 40
 CASES = [
     (mode, interval, age)
-    for interval, age in [(None, 0.5), (46, 2), (46, 24), (46, 43)]
+    for interval, age in [(None, 0.5), (46, 2), (46, 24), (46, 29), (46, 34), (46, 43)]
     for mode in ("process_group", "worker_process", "user_code")
 ]
 """46 s is the automatic interval of a job whose checkpoint costs 0.1 s."""
@@ -48,7 +48,13 @@ def measure_delay(index):
     with tempfile.TemporaryDirectory() as directory:
         scenario = Scenario(Path(directory))
         scenario.configure_job(step_seconds=0.1)
-        scenario.launch(workers=4, spares=1, checkpoint_steps=None, checkpoint_seconds=interval)
+        scenario.launch(
+            workers=4,
+            spares=1,
+            checkpoint_steps=None,
+            checkpoint_seconds=interval,
+            no_trial_restore=True,
+        )
         try:
             if interval is None:
                 scenario.wait_for_commits(3)
