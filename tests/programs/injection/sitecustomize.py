@@ -21,13 +21,14 @@ def read_control():
 
 
 def apply_control(worker, batch):
-    if batch.step >= read_control()["breakpoint_step"]:
-        position = {"pid": os.getpid(), "step": batch.step, "epoch": batch.epoch}
+    step, epoch = (batch, 0) if isinstance(batch, int) else (batch.step, batch.epoch)
+    if step >= read_control()["breakpoint_step"]:
+        position = {"pid": os.getpid(), "step": step, "epoch": epoch}
         (DIRECTORY / "position.tmp").write_text(json.dumps(position))
         (DIRECTORY / "position.tmp").replace(DIRECTORY / "position.json")
-        while batch.step >= read_control()["breakpoint_step"]:
+        while step >= read_control()["breakpoint_step"]:
             time.sleep(POLL_SECONDS)
-    if batch.step + 1 == read_control()["checkpoint_step"]:
+    if step + 1 == read_control()["checkpoint_step"]:
         worker.request_checkpoint()
 
 
@@ -36,7 +37,9 @@ def wrap_fetch_batch(fetch_batch):
     def fetch_controlled_batch(*args, **kwargs):
         batch = fetch_batch(*args, **kwargs)
         worker = sys.controlled_worker
-        if worker.rank == worker.world_size - 1:
+        # A program may iterate over another Loader itself, for evaluation.
+        is_step = sys._getframe(1).f_globals["__name__"].startswith("stepmark.worker.")
+        if is_step and worker.rank == worker.world_size - 1:
             apply_control(worker, batch)
         return batch
 
