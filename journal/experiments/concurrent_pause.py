@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from stepmark.parts.shared_buffer import SharedBuffer
+from stepmark.protocol.system_calls import create_memory_file
 
 SIZE = 400_000_000
 ROUND_COUNT = 7
@@ -23,7 +24,7 @@ ROUND_COUNT = 7
 def measure_rank(rank, barrier, results):
     os.sched_setaffinity(0, {2 * rank, 2 * rank + 1})
     source = np.ones(SIZE, np.uint8)
-    buffer = SharedBuffer(os.memfd_create("snapshot"))
+    buffer = SharedBuffer(create_memory_file("snapshot"))
     buffer.prefault(SIZE)
     huge = mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE)
     huge.madvise(mmap.MADV_HUGEPAGE)

@@ -16,6 +16,7 @@ from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.upload import Transfer
 from stepmark.protocol.agent import Placement, Restore, Rewrite
 from stepmark.protocol.config import JobConfig, NodeConfig
+from stepmark.protocol.system_calls import create_memory_file
 from stepmark.quorum.record import Part
 from tests.unit.storage.fragment_cluster import (
     CREDENTIALS,
@@ -59,7 +60,7 @@ def damaged(storage):
 
 @pytest.fixture
 def buffers():
-    buffers = [SharedBuffer(os.memfd_create("test")) for _ in range(2)]
+    buffers = [SharedBuffer(create_memory_file("test")) for _ in range(2)]
     yield buffers
     for buffer in buffers:
         os.close(buffer.descriptor)
