@@ -142,8 +142,13 @@ def define_packed(file_count, row_count):
     return suffix, file_count, write, read, create_dataset
 
 
+def iterate_arrow_file(source):
+    file = pa.ipc.open_file(source)
+    return map(file.get_batch, range(file.num_record_batches))
+
+
 ARROW_STREAM = pa.ipc.new_stream, pa.ipc.open_stream
-ARROW_FILE = pa.ipc.new_file, pa.ipc.open_file
+ARROW_FILE = pa.ipc.new_file, iterate_arrow_file
 CASES = {
     "gzip small": define_jsonl("gz", 4, 2000, 150),
     "gzip large": define_jsonl("gz", 16, 20_000, 500),
@@ -161,9 +166,12 @@ CASES = {
     "mix large": define_jsonl("gz", 16, 20_000, 500, create_mix),
     "packed small": define_packed(4, 2000),
     "packed large": define_packed(8, 30_000),
-    "parquet 100 files x 50 groups x 100 rows": define_parquet(100, 50, 100, mean_words=15),
-    "parquet 100 files x 500 groups x 100 rows": define_parquet(100, 500, 100, mean_words=15),
-    "parquet 100 files x 2000 groups x 20 rows": define_parquet(100, 2000, 20, mean_words=15),
+    "parquet 100 files x 50 groups x 20 rows": define_parquet(100, 50, 20, mean_words=150),
+    "parquet 100 files x 500 groups x 20 rows": define_parquet(100, 500, 20, mean_words=150),
+    "parquet 100 files x 2000 groups x 20 rows": define_parquet(100, 2000, 20, mean_words=150),
+    "parquet 20 files x 20 groups x 1000 rows": define_parquet(20, 20, 1000, mean_words=150),
+    "parquet short records x 1000 rows": define_parquet(20, 50, 1000, mean_words=15),
+    "parquet short records x 100 rows": define_parquet(100, 50, 100, mean_words=15),
     "parquet 2000 files x 1 group x 200 rows": define_parquet(2000, 1, 200, mean_words=150),
     "parquet 8 files x 1 group x 50000 rows": define_parquet(8, 1, 50_000, mean_words=150),
     "parquet 2 of 500 columns": define_parquet(20, 10, 1000, ["c0", "c499"], width=500),

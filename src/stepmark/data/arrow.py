@@ -157,7 +157,10 @@ def _decode_block(block: LoadedBlock) -> Any:
         )
         headers = headers[:1] + headers[first:stop]
     parts = {header[0]: block.reader.read_block(header) for header in headers}
-    source = _SparseStream(block, parts | {block.offset: block.data})
+    # Arrow's pool reuses the pages of earlier windows, which malloc would return to the system.
+    parts[block.offset] = pyarrow.allocate_buffer(len(block.data))
+    memoryview(parts[block.offset]).cast("B")[:] = block.data
+    source = _SparseStream(block, parts)
     with tables.report_arrow_errors(block.reader.path, "Arrow", block.offset):
         file = _open_ipc(source, details)
         table = pyarrow.Table.from_batches(

@@ -1,7 +1,7 @@
 """A started Loader: prefetches batches, and tracks the position of those that were handed out."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,10 +12,11 @@ from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.data.layout import IntArray
 from stepmark.data.prefetch import Prefetcher
 from stepmark.data.streams import ReadSettings, RecordSource, RecordStream
-from stepmark.data.transforms import Transform, transform_records
+from stepmark.data.transforms import Transform, transform_chunk
 from stepmark.errors import MismatchError, UsageError
 
 _SYNCHRONOUS = "synchronous"
+_NO_NAMES: Set[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,7 @@ class _Item:
     records: Any
     stream_cursor: object
     is_last: bool
-    drawn_names: set[str]
+    drawn_names: Set[str]
 
 
 class BatchReader:
@@ -142,13 +143,15 @@ class BatchReader:
 
     def _read_item(self, stream: RecordStream, cancelled: threading.Event) -> _Item:
         schedule, epoch = self._schedule, stream.get_epoch()
-        count = schedule.settings.batch_size
+        count, drawn_names = schedule.settings.batch_size, _NO_NAMES
         # The retries of a file system's client may draw from `random`.
         chunk = None if schedule.source.has_user_code else stream.read_chunk(count)
-        with record_draws(() if self._is_synchronous else self._watched_names) as drawn_names:
-            ids, _, records = chunk = chunk or stream.read_chunk(count)
-            if schedule.transform is not None:
-                records = transform_records(
-                    schedule.transform, chunk, schedule.transform_seed, cancelled
-                )
+        if chunk is None or schedule.transform is not None:
+            with record_draws(() if self._is_synchronous else self._watched_names) as drawn_names:
+                chunk = chunk or stream.read_chunk(count)
+                if schedule.transform is not None:
+                    chunk = transform_chunk(
+                        schedule.transform, chunk, schedule.transform_seed, cancelled
+                    )
+        ids, _, records = chunk
         return _Item(epoch, ids, records, stream.get_cursor(), stream.is_exhausted(), drawn_names)

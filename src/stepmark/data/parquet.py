@@ -142,8 +142,8 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             files.append((reader.path, fields))
         return tables.merge_fields(files)
 
-    def get_block_ranges(self, shard: Shard, index: int) -> Ranges:
-        return self._merge_ranges(_get_chunks(shard, index))
+    def get_block_ranges(self, shard: Shard, index: int) -> Ranges | None:
+        return self._merge_ranges(_get_chunks(shard, index)) if self._columns else None
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
         parts = []

@@ -123,12 +123,11 @@ def parse_footer(footer: bytes) -> Any:
 
 
 def _encode_varint(value: int) -> bytes:
-    encoded = bytearray()
+    encoded = []
     while value > 0x7F:
         encoded.append(value & 0x7F | 0x80)
         value >>= 7
-    encoded.append(value)
-    return bytes(encoded)
+    return bytes([*encoded, value])
 
 
 @functools.lru_cache(1024)

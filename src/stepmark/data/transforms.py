@@ -14,9 +14,9 @@ from stepmark.errors import DataError
 Transform = Callable[[Any, np.random.Generator], Any]
 
 
-def transform_records(
+def transform_chunk(
     transform: Transform, chunk: Chunk, seed: int, cancelled: threading.Event
-) -> list[Any]:
+) -> Chunk:
     ids, epochs, records = chunk
     if len(records) != len(ids):
         raise DataError(f"the dataset returned {len(records)} records for {len(ids)} ids")
@@ -30,4 +30,4 @@ def transform_records(
             index = len(results)
             error.add_note(f"in transform of record id {ids[index]}, epoch {epochs[index]}")
             raise
-    return results
+    return ids, epochs, results
