@@ -28,7 +28,6 @@ _CODEC_NUMBERS = {name: number for number, name in enumerate(_CODECS)} | {"LZ4_R
 # 4: codec, 5: num_values, 6: total_uncompressed_size, 7: total_compressed_size,
 # 9: data_page_offset}}
 _COLUMN_CHUNK = b"\x26\0\x1c\x15%b\x19\x05\x19\x08\x15%b\x16%b\x16\0\x16%b\x26%b\0\0"
-_OMITTED_COLUMN_CHUNK = b"\x26\0\0"
 # RowGroup {1: columns, 2: total_byte_size, 3: num_rows}
 _ROW_GROUP = b"\x19%b\x16\0\x16%b\0"
 # FileMetaData {1: version and 2: schema, 3: num_rows, 4: row_groups, 5: key_value_metadata,
@@ -56,13 +55,13 @@ class FooterTemplate:
     def build_metadata(self, row_groups: list[tuple[int, list[Chunk]]]) -> Any:
         """Return the FileMetaData for `row_groups`, which are (row count, chunks)."""
         encoded_groups = []
-        columns = [_OMITTED_COLUMN_CHUNK] * self.column_count
         for row_count, chunks in row_groups:
+            # pyarrow 21 takes the number of rows to read from a column that may be unselected.
+            columns = [_encode_chunk(0, 0, row_count, 0, 0)] * self.column_count
             for (index, column_type), (offset, length, value_count, codec) in zip(
                 self.column_types.items(), chunks, strict=True
             ):
-                fields = column_type, codec, value_count, length, offset
-                columns[index] = _COLUMN_CHUNK % tuple(map(_encode_integer, fields))
+                columns[index] = _encode_chunk(column_type, codec, value_count, length, offset)
             encoded_groups.append(_ROW_GROUP % (_encode_list(columns), _encode_integer(row_count)))
         entries = [_ARROW_SCHEMA_ENTRY % _encode_bytes(self.arrow_schema)]
         encoded = _FILE_METADATA % (
@@ -120,6 +119,11 @@ def parse_footer(footer: bytes) -> Any:
     import pyarrow.parquet
 
     return pyarrow.parquet.read_metadata(pyarrow.BufferReader(_MAGIC + footer))
+
+
+@functools.lru_cache(1024)
+def _encode_chunk(*fields: int) -> bytes:
+    return _COLUMN_CHUNK % tuple(map(_encode_integer, fields))
 
 
 def _encode_varint(value: int) -> bytes:
