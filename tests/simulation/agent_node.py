@@ -3,7 +3,15 @@
 import signal
 from collections.abc import Callable, Iterator
 
-from stepmark.agent.actions import Cancel, KillWorker, StartRestore, StartRewrite, StartUpload
+from stepmark.agent.actions import (
+    Cancel,
+    KillWorker,
+    StartRestore,
+    StartRewrite,
+    StartSeal,
+    StartUpload,
+)
+from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.machine import AgentMachine
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.worker import Notice, WorkerDirective
@@ -15,8 +23,13 @@ from tests.simulation.worker_model import LOADED, WorkerProcess
 class AgentNode(Node):
     def __init__(self, cluster, host) -> None:
         super().__init__(cluster, host, "agent")
-        self.machine = AgentMachine(self.info, cluster.config.failure_timeout)
-        self.buffers = [(b"", b""), (b"", b"")]
+        config = cluster.config
+        if host.buffer_index is None:
+            count = config.snapshot_buffers if config.uses_local_snapshots else 2
+            host.buffers = [(b"", b"")] * count
+        index = host.buffer_index or BufferIndex(contents=(BufferContent(),) * len(host.buffers))
+        self.machine = AgentMachine(self.info, config.failure_timeout, index)
+        self.buffers = host.buffers
         """Each holds a part and the output that is sealed with it."""
         self.transfers = Transfers(self)
         self.worker = WorkerProcess(self)
@@ -76,7 +89,15 @@ class AgentNode(Node):
                     if machine.directive.is_last and action.task not in transfers.cancelled:
                         self._log_event("early_cancel", task=action.task)
                     transfers.cancelled.add(action.task)
+                case BufferIndex() if self.cluster.config.uses_local_snapshots:
+                    self.host.buffer_index = action
+                case StartSeal():
+                    self._start("upload", transfers.seal(action), machine.handle_upload_done)
                 case StartUpload():
+                    if local := machine.directive.local_snapshot:
+                        self.cluster.checker.observe_set_upload(
+                            local.generation, action.snapshot.generation
+                        )
                     self._start("upload", transfers.upload(action), machine.handle_upload_done)
                 case StartRewrite():
                     self._start("rewrite", transfers.rewrite(action), machine.handle_rewrite_done)

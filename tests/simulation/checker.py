@@ -146,14 +146,19 @@ class Checker:
     def observe_start(self, generation: int, rank: int, step: int, state: int) -> None:
         self.start_steps[generation] = step
         earlier = [get_step(r) for g, r in self._last_commits.items() if g < generation]
-        expected = get_step(self._first_commits.get(generation))
+        # Between the two, the generation may have committed its predecessor's local snapshots.
+        first, last = self._first_commits.get(generation), self._last_commits.get(generation)
         require(
-            step == expected >= max(earlier, default=0),
+            step == get_step(last) >= get_step(first) >= max(earlier, default=0),
             "newest",
             f"generation {generation} starts at step {step}, after commits of {earlier}",
         )
         is_equal = state == self._reference.states[step][rank]
         require(is_equal, "exactly_once", f"rank {rank} restored a wrong state at step {step}")
+
+    def observe_set_upload(self, set_generation: int, generation: int) -> None:
+        later = [other for other in self.start_steps if set_generation < other < generation]
+        require(not later, "fencing", f"a set of generation {set_generation} outlived {later}")
 
     def observe_return(self, rank: int, state: int) -> None:
         is_equal = state == self._reference.states[-1][rank]

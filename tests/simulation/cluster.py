@@ -152,6 +152,7 @@ class Cluster:
 
     def cut_power(self, *hosts: Host) -> None:
         for host in hosts:
+            host.buffer_index = None
             for node in list(host.processes.values()):
                 node.kill()
 

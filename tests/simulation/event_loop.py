@@ -38,6 +38,9 @@ class Host:
     clock_rate: float
     disk: Disk | None = None
     processes: dict[str, Any] = field(default_factory=dict)
+    buffers: list[tuple[bytes, bytes]] = field(default_factory=list)
+    buffer_index: Any = None
+    """With the buffers, it outlives an agent, but not a power loss."""
 
     def find_acceptor(self) -> Any:
         """Return the live process that uses the disk, if there is one."""

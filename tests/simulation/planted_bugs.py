@@ -6,6 +6,8 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from stepmark.coordinator import attempt as attempts
+from stepmark.coordinator import local_sets
 from stepmark.coordinator.attempt import CheckpointAttempt
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.confirmation import HolderConfirmation
@@ -17,6 +19,7 @@ from stepmark.storage.machine import StorageMachine
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
 from tests.simulation.job import PrefetchingLoader
+from tests.simulation.transfer_model import Transfers
 
 
 def _wrap_method(owner: type, name: str, wrapper: Callable) -> AbstractContextManager:
@@ -161,6 +164,44 @@ def plant_absent_as_wiped() -> AbstractContextManager:
     )
 
 
+def plant_incomplete_set() -> AbstractContextManager:
+    def search(original, commit, now, record, can_store, may_wait) -> None:
+        original(
+            commit, now, replace(record, world_size=record.world_size - 1), can_store, may_wait
+        )
+
+    return _wrap_method(local_sets.SetCommit, "_search", search)
+
+
+@contextmanager
+def plant_mixed_steps() -> Iterator[None]:
+    def list_newest_snapshots(_record, reports) -> list[dict]:
+        newest = [
+            (report.info.process_id, max(report.local_snapshots, key=lambda local: local.step))
+            for report in reports
+            if report.local_snapshots
+        ]
+        return [dict(sorted(newest, key=lambda item: item[1].rank))]
+
+    with (
+        patch.object(local_sets, "list_local_sets", list_newest_snapshots),
+        patch.object(attempts, "_check_same_boundary", lambda *_: None),
+    ):
+        yield
+
+
+def plant_any_generation() -> AbstractContextManager:
+    def list_sets(original, record, reports) -> list[dict]:
+        records = (replace(record, running_generation=g) for g in range(record.version.generation))
+        return [snapshots for other in records for snapshots in original(other, reports)]
+
+    return _wrap_method(local_sets, "list_local_sets", list_sets)
+
+
+def plant_unchecked_seal() -> AbstractContextManager:
+    return patch.object(Transfers, "_matches_seal", lambda *_: True)
+
+
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
     def initialize(original, acceptor, state, process_id) -> None:
         original(acceptor, state, process_id)
@@ -186,5 +227,9 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "unsynced_witness": plant_unsynced_witness,
     "any_witness": plant_any_witness,
     "unconfirmed_shutdown": plant_unconfirmed_shutdown,
+    "incomplete_set": plant_incomplete_set,
+    "mixed_steps": plant_mixed_steps,
+    "any_generation": plant_any_generation,
+    "unchecked_seal": plant_unchecked_seal,
     "absent_as_wiped": plant_absent_as_wiped,
 }

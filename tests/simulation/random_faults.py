@@ -13,6 +13,8 @@ from tests.simulation.event_loop import Disk, Host
 from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
 
 FAULT_SECONDS = 10.0
+FIRST_TWO_LEVEL_SEED = 1_000_000
+"""From this seed on, jobs take local snapshots, and some make a trial restore."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -42,7 +44,15 @@ def draw_settings(rng: random.Random) -> Settings:
 
 def create_faulty_cluster(seed: int) -> Cluster:
     rng = random.Random(seed)
-    cluster = Cluster(draw_settings(rng), seed)
+    settings = draw_settings(rng)
+    if seed >= FIRST_TWO_LEVEL_SEED:
+        settings.options.update(
+            checkpoint_steps=rng.choice((5, 12, 100, None)),
+            snapshot_seconds=rng.choice((0.1, 0.5, 1.5)),
+            snapshot_buffers=rng.choice((2, 3)),
+            trial_restore_seconds=rng.choice((None, 1.0)),
+        )
+    cluster = Cluster(settings, seed)
     RandomFaults(cluster, rng)
     return cluster
 

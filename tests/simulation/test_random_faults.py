@@ -11,10 +11,11 @@ import pytest
 from tests.simulation import test_checkpoint_scenarios as checkpoints
 from tests.simulation import test_damage_scenarios as damage
 from tests.simulation import test_election_scenarios as elections
+from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation.checker import Violation
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.random_faults import FAULT_KINDS
+from tests.simulation.random_faults import FAULT_KINDS, FIRST_TWO_LEVEL_SEED
 from tests.simulation.sweep import run_seed
 
 SEEDS_PER_TEST = 60
@@ -71,6 +72,16 @@ CATCHING_SCENARIOS = {
         ),
         "newest",
     ),
+    "incomplete_set": (
+        lambda: local_sets.test_set_with_one_rank_missing_is_not_committed(3, 1),
+        "complete",
+    ),
+    "mixed_steps": (local_sets.test_snapshots_of_different_steps_are_not_mixed, "complete"),
+    "any_generation": (local_sets.test_abandoned_set_is_not_eligible_after_a_fallback, "fencing"),
+    "unchecked_seal": (
+        local_sets.test_fenced_worker_that_writes_to_a_buffer_voids_the_set,
+        "complete",
+    ),
     "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "fencing"),
 }
 
@@ -83,6 +94,15 @@ def test_job_keeps_every_promise_and_finishes_under_random_faults(first_seed):
     effects = ("disk_wiped", "disk_rolled_back", "host_destroyed", "abort", "rewrite", "membership")
     effects += ("early_cancel", "early_download")
     assert [name for name in (*FAULT_KINDS, *effects) if not counts[name]] == []
+
+
+@pytest.mark.parametrize("offset", range(0, 3 * SEEDS_PER_TEST, SEEDS_PER_TEST))
+def test_job_with_local_snapshots_keeps_every_promise_under_random_faults(offset):
+    results = [run_seed(FIRST_TWO_LEVEL_SEED + offset + index) for index in range(SEEDS_PER_TEST)]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    events = [event for result in results for event in result.events]
+    assert any(event.fields.get("on_demand") for event in events)
+    assert any(event.name == "trial" for event in events)
 
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable, Iterator
 
-from stepmark.agent.actions import StartRestore, StartRewrite, StartUpload
-from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResult, Upload
+from stepmark.agent.actions import StartRestore, StartRewrite, StartSeal, StartUpload
+from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResult, Seal, Upload
 from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, StoredObject
 from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest
 
@@ -29,11 +29,18 @@ class Transfers:
     def update_holders(self, holders: Iterable[Holder]) -> None:
         self._holders.update((holder.node_id, holder) for holder in holders)
 
+    def seal(self, action: StartSeal) -> Iterator[float]:
+        yield self._draw_seconds(0.002)
+        return Upload(action.snapshot, seal=self._compute_seal(action.buffer_index))
+
     def upload(self, action: StartUpload) -> Iterator[float]:
         buffers = self._agent.buffers
         content = buffers[action.buffer_index]
+        if not self._matches_seal(action):
+            return Upload(action.snapshot, error="the local snapshot changed after it was sealed")
         try:
-            upload = Upload(action.snapshot, (yield from self._prepare_part(action, *content)))
+            prepared = yield from self._prepare_part(action, *content)
+            upload = Upload(action.snapshot, prepared, seal=action.seal)
         except TransferFailed as error:
             upload = Upload(action.snapshot, error=str(error))
         self._cluster.checker.observe_upload_end(content, buffers[action.buffer_index])
@@ -70,6 +77,12 @@ class Transfers:
         except TransferFailed as error:
             return RewriteResult(rewrite.key, None, str(error))
         return RewriteResult(rewrite.key, stored)
+
+    def _compute_seal(self, buffer_index: int) -> Seal:
+        return Seal(*map(compute_digest, self._agent.buffers[buffer_index]))
+
+    def _matches_seal(self, action: StartUpload) -> bool:
+        return self._compute_seal(action.buffer_index) == action.seal
 
     def _draw_seconds(self, mean: float) -> float:
         return 2 * mean * self._cluster.rng.random()

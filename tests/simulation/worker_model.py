@@ -219,5 +219,7 @@ class Session:
             held=action.held,
             final=action.final,
             input_fingerprint={},
+            local=action.local,
+            has_reference_step=not action.final,
         )
         self._send(snapshot)

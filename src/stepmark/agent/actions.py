@@ -3,17 +3,30 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from stepmark.agent.buffer_content import BufferIndex
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.agent import Placement, Restore, Rewrite, Snapshot
+from stepmark.protocol.agent import Placement, Restore, Rewrite, Seal, Snapshot
 from stepmark.protocol.worker import WorkerDirective
 from stepmark.quorum.record import StoredObject
 
 
 @dataclass(frozen=True)
-class StartUpload:
-    """Answered by handle_upload_done, also after a Cancel, once its I/O has ended."""
+class StartSeal:
+    """Digest the buffer. It runs as the "upload" task, and is answered by handle_upload_done."""
 
     snapshot: Snapshot
+    buffer_index: int
+
+
+@dataclass(frozen=True)
+class StartUpload:
+    """Answered by handle_upload_done, also after a Cancel, once its I/O has ended.
+
+    It fails if the buffer of an earlier generation's snapshot no longer matches seal.
+    """
+
+    snapshot: Snapshot
+    seal: Seal
     rank: int
     buffer_index: int
     placement: Placement
@@ -24,7 +37,7 @@ class StartUpload:
 class StartRestore:
     """Verify the buffer, after filling it if `download`. Answered by handle_restore_done.
 
-    A download may overwrite the other buffer too.
+    A download fills buffer 0 or 1, and may overwrite the other too.
     """
 
     restore: Restore
@@ -51,5 +64,13 @@ class KillWorker:
 
 
 AgentAction = (
-    Publish | WorkerDirective | StartUpload | StartRestore | StartRewrite | Cancel | KillWorker
+    Publish
+    | WorkerDirective
+    | BufferIndex
+    | StartSeal
+    | StartUpload
+    | StartRestore
+    | StartRewrite
+    | Cancel
+    | KillWorker
 )

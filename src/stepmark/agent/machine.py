@@ -4,6 +4,7 @@ import math
 import signal
 
 from stepmark.agent.actions import AgentAction, Cancel, KillWorker, StartRewrite
+from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.buffer_state import BufferState, is_permitted
 from stepmark.agent.worker_state import WorkerState, describe_exit
 from stepmark.protocol.actions import Publish
@@ -34,9 +35,12 @@ KILLED_IMPORT_LIMIT = 5
 
 
 class AgentMachine:
-    def __init__(self, info: NodeInfo, failure_timeout: float) -> None:
+    def __init__(
+        self, info: NodeInfo, failure_timeout: float, index: BufferIndex | None = None
+    ) -> None:
+        self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0)
-        self.buffers = BufferState()
+        self.buffers = BufferState(list(self._index.contents))
         self.transferred_bytes = self.part_size = 0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
@@ -46,16 +50,15 @@ class AgentMachine:
         self._environment: dict[str, str] | None = None
         self._load_error: str | None = None
         self._load_seconds = math.inf
-        self._last_rank: int | None = None
+        self._last_rank = self._index.rank
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
-        self._reference = b""
         self._first_generation = self._killed_import_count = 0
         self._cost_seconds = 0.0
         self._failure: Failure | None = None
         self._notice = ""
         self._progress = Progress()
-        self._progress_time = self._generation_time = self._snapshot_time = 0.0
+        self._progress_time = self._snapshot_time = 0.0
         self._report_count = 0
         self._published: tuple[object, ...] = ()
 
@@ -65,12 +68,14 @@ class AgentMachine:
             return []
         if current.job_id not in (0, directive.job_id):
             return []
+        if self._index.job_id not in (0, directive.job_id):
+            self.buffers = BufferState([BufferContent()] * len(self._index.contents))
         self.directive = directive
         self._first_generation = self._first_generation or directive.generation
         if directive.restore:
             self.part_size = directive.restore.part.size
         if directive.generation > current.generation:
-            self._generation_time = self._progress_time = now
+            self._progress_time = now
             self.buffers.enter_generation()
             self._notice = ""
             if self._failure and self._failure.cause != "replay":
@@ -97,11 +102,11 @@ class AgentMachine:
             case Failure():
                 self._failure = self._failure or message
             case ReferenceDigests() if upload and upload.snapshot.attempt == message.attempt:
-                self._reference = message.encoded
-            case Snapshot() if is_permitted(directive, message):
-                self._reference, self._snapshot_time = b"", now - message.background_seconds
+                self.buffers.set_reference(message.encoded)
+            case Snapshot() if directive.assignment and is_permitted(directive, message):
+                self._snapshot_time = now - message.background_seconds
                 self._cost_seconds, self.part_size = message.cost_seconds, message.part_size
-                actions.append(self.buffers.start_upload(directive, message))
+                actions.append(self.buffers.start_seal(directive.assignment, message))
         return actions + self._reconcile(now)
 
     def handle_worker_exit(
@@ -150,14 +155,17 @@ class AgentMachine:
 
     def _reconcile(self, now: float) -> list[AgentAction]:
         directive = self.directive
-        may_download = not self._worker.is_fenced(directive)
-        return [
-            *self.buffers.reconcile_upload(directive),
-            *self.buffers.reconcile_restore(directive, may_download),
+        has_no_writer = not self._worker.is_fenced(directive)
+        actions = [
+            *self.buffers.reconcile_upload(directive, has_no_writer),
+            *self.buffers.reconcile_restore(directive, has_no_writer),
             *self._reconcile_rewrite(),
             *self._reconcile_worker(now),
             *self._publish_report(now),
         ]
+        previous, job_id = self._index, directive.job_id or self._index.job_id
+        self._index = BufferIndex(job_id, self._last_rank, tuple(self.buffers.contents))
+        return actions if self._index == previous else [self._index, *actions]
 
     def _reconcile_rewrite(self) -> list[AgentAction]:
         rewrite, placement = self.directive.rewrite, self.directive.placement
@@ -192,6 +200,7 @@ class AgentMachine:
             directive.spare_buffer_size,
             self._first_generation,
             self._cost_seconds,
+            directive.local_attempt,
         )
         return [] if worker.directive == previous else [worker.directive]
 
@@ -211,7 +220,7 @@ class AgentMachine:
         directive, buffers = self.directive, self.buffers
         ready = self.standby_is_ready or (self._worker.ready and not self._worker.killed)
         preload = None if directive.assignment else buffers.running_restore
-        results = (buffers.upload, bool(self._reference), self._rewrite_result)
+        results = (buffers.upload, bool(buffers.get_reference()), self._rewrite_result)
         changes = (ready, self._load_error, self._failure, preload, *results)
         if changes == self._published:
             return []
@@ -238,7 +247,8 @@ class AgentMachine:
             upload=buffers.upload,
             transferred_bytes=self.transferred_bytes,
             snapshot_age_seconds=now - self._snapshot_time,
-            reference=self._reference if buffers.upload else b"",
+            reference=buffers.get_reference(),
+            local_snapshots=buffers.list_local_snapshots(),
             rewrite=self._rewrite_result,
             idle_seconds=self.idle_seconds,
         )

@@ -1,10 +1,12 @@
 """The I/O layer of an agent."""
 
 import asyncio
+import os
 import socket
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -17,22 +19,25 @@ from stepmark.agent.actions import (
     KillWorker,
     StartRestore,
     StartRewrite,
+    StartSeal,
     StartUpload,
 )
+from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.cpu_activity import CpuActivity
 from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_reserve import MemoryReserve
 from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_supervisor import WorkerSupervisor
+from stepmark.errors import CorruptionError
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
 from stepmark.parts.upload import Transfer
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective, Progress
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
-from stepmark.protocol.system_calls import create_memory_file
 from stepmark.protocol.worker import Notice, WorkerDirective, WorkerMessage
+from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
 
@@ -46,11 +51,12 @@ class AgentNode:
         self._tasks = tasks
         self._loop = asyncio.get_running_loop()
         Path(config.data_dir).mkdir(parents=True, exist_ok=True)
-        self._buffers = [SharedBuffer(create_memory_file("stepmark-snapshot")) for _ in range(2)]
-        self._machine = AgentMachine(info, config.job.failure_timeout)
+        assert config.memory
+        self._index_descriptor = config.memory.index
+        self._buffers = list(map(SharedBuffer, config.memory.buffers))
+        self._machine = AgentMachine(info, config.job.failure_timeout, self._load_index())
         self._transfers = Transfers(config, self._buffers)
-        descriptors = tuple(buffer.descriptor for buffer in self._buffers)
-        self._workers = WorkerSupervisor(config, descriptors, tasks, self._handle_worker_message)
+        self._workers = WorkerSupervisor(config, tasks, self._handle_worker_message)
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
         self._running: dict[str, Transfer] = {}
@@ -77,6 +83,13 @@ class AgentNode:
     def close(self) -> None:
         self._workers.wait_for_exit()
 
+    def _load_index(self) -> BufferIndex:
+        """The file is empty for the launch's first agent, and a kill may have torn it."""
+        size = os.fstat(self._index_descriptor).st_size
+        with suppress(CorruptionError):
+            return decode_envelope(os.pread(self._index_descriptor, size, 0), BufferIndex)
+        return BufferIndex(contents=(BufferContent(),) * len(self._buffers))
+
     def _tick(self) -> None:
         progress, permit = self._workers.read_progress(), self._machine.directive.permit
         self._machine.standby_is_ready = self._workers.prepare_standby(self._machine.part_size)
@@ -102,7 +115,7 @@ class AgentNode:
         self._execute(actions)
         self._links.update_addresses(directive.coordinators)
         if directive.spare_buffer_size:
-            prefault_in_background(self._buffers, directive.spare_buffer_size)
+            prefault_in_background(self._buffers[:2], directive.spare_buffer_size)
 
     def _handle_worker_message(self, message: WorkerMessage) -> None:
         self._execute(self._machine.handle_worker_message(time.monotonic(), message))
@@ -126,6 +139,13 @@ class AgentNode:
                     self._workers.worker.process.kill()
                 case Cancel():
                     self._running[action.task].cancelled.set()
+                case BufferIndex() if self._config.job.uses_local_snapshots:
+                    size = os.pwrite(self._index_descriptor, encode_envelope(action), 0)
+                    os.ftruncate(self._index_descriptor, size)
+                case StartSeal():
+                    self._start(
+                        "upload", partial(transfers.seal, action), machine.handle_upload_done
+                    )
                 case StartUpload():
                     work = partial(transfers.upload, action)
                     rate = self._pacer.choose_rate(time.monotonic(), action.snapshot)

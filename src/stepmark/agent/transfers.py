@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from stepmark.agent.actions import StartRestore, StartRewrite, StartUpload
+from stepmark.agent.actions import StartRestore, StartRewrite, StartSeal, StartUpload
 from stepmark.agent.workspaces import BufferWorkspace, Spool, SpoolView
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
@@ -13,7 +13,7 @@ from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.upload import Transfer, TransferError, Uploader
-from stepmark.protocol.agent import PreparedPart, Rewrite, RewriteResult, Upload
+from stepmark.protocol.agent import PreparedPart, Rewrite, RewriteResult, Seal, Snapshot, Upload
 from stepmark.protocol.config import NodeConfig
 from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject
 
@@ -32,13 +32,33 @@ class Transfers:
         self._rewrite_uploader = Uploader(config.credentials, config.job)
         self._base_digests: dict[bytes, list[bytes]] = {}
         """Block digests by the digest of their object, least recently used first."""
+        self._sealed: tuple[Snapshot, list[bytes]] | None = None
+        """The last snapshot that was sealed, and the digests of its part's blocks."""
+
+    def seal(self, action: StartSeal, _transfer: Transfer) -> Upload:
+        lower_thread_priority(self._job.background_niceness)
+        if action.snapshot.error:
+            return Upload(action.snapshot, error=action.snapshot.error)
+        part, output = self._split_buffer(action.snapshot, action.buffer_index)
+        self._sealed = (action.snapshot, BlockView(part).compute_block_digests())
+        digests = (self._sealed[1], BlockView(output).compute_block_digests())
+        return Upload(action.snapshot, seal=Seal(*map(combine_digests, digests)))
 
     def upload(self, action: StartUpload, transfer: Transfer) -> Upload:
-        lower_thread_priority(self._job.background_niceness)
+        snapshot, seal = action.snapshot, action.seal
+        is_sealed = self._sealed and self._sealed[0] == snapshot
+        if (
+            not is_sealed
+            and self.seal(StartSeal(snapshot, action.buffer_index), transfer).seal != seal
+        ):
+            return Upload(snapshot, error="the local snapshot changed after it was sealed")
+        assert self._sealed
         try:
-            return Upload(action.snapshot, self._prepare_part(action, transfer))
+            return Upload(
+                snapshot, self._prepare_part(action, self._sealed[1], transfer), seal=seal
+            )
         except TransferError as error:
-            return Upload(action.snapshot, error=str(error))
+            return Upload(snapshot, error=str(error))
 
     def restore(
         self, action: StartRestore, transfer: Transfer, report_wait: Callable[[str], object]
@@ -77,16 +97,18 @@ class Transfers:
             return RewriteResult(key, None, str(error))
         return RewriteResult(key, stored)
 
-    def _prepare_part(self, action: StartUpload, transfer: Transfer) -> PreparedPart:
-        snapshot, placement = action.snapshot, action.placement
-        if snapshot.error:
-            raise TransferError(snapshot.error)
+    def _split_buffer(self, snapshot: Snapshot, buffer_index: int) -> tuple[memoryview, memoryview]:
+        """Return the part and the output."""
         output_end = snapshot.output_start + snapshot.output_size - snapshot.output_offset
-        buffer = self._buffers[action.buffer_index].get_view(max(snapshot.part_size, output_end))
+        buffer = self._buffers[buffer_index].get_view(max(snapshot.part_size, output_end))
+        return buffer[: snapshot.part_size], buffer[snapshot.output_start : output_end]
+
+    def _prepare_part(
+        self, action: StartUpload, digests: list[bytes], transfer: Transfer
+    ) -> PreparedPart:
+        snapshot, placement, digest = action.snapshot, action.placement, action.seal.part_digest
+        part, output_bytes = self._split_buffer(snapshot, action.buffer_index)
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
-        part = buffer[: snapshot.part_size]
-        digests = BlockView(part).compute_block_digests()
-        digest = combine_digests(digests)
         base, delta, output = action.delta_base, None, None
         base_digests = self._base_digests.get(base.digest, []) if base else []
         changed = find_changed_blocks(base_digests, digests)
@@ -99,9 +121,8 @@ class Transfers:
             base = self._uploader.upload(BlockView(part), key, digest, placement, transfer)
             base_digests = digests
         self._remember_base(base, base_digests)
-        if output_end > snapshot.output_start:
-            view = BlockView(buffer[snapshot.output_start : output_end])
-            output_digest = combine_digests(view.compute_block_digests())
+        if output_bytes:
+            view, output_digest = BlockView(output_bytes), action.seal.output_digest
             output_key = key._replace(kind="output")
             stored = self._uploader.upload(view, output_key, output_digest, placement, transfer)
             output = OutputSegment(snapshot.output_offset, view.size, stored)

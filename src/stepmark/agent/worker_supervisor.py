@@ -23,7 +23,6 @@ class WorkerSupervisor:
     def __init__(
         self,
         config: NodeConfig,
-        buffer_descriptors: tuple[int, ...],
         tasks: asyncio.TaskGroup,
         handle_message: Callable[[WorkerMessage], None],
     ) -> None:
@@ -32,12 +31,7 @@ class WorkerSupervisor:
         self._handle_message = handle_message
         self._page = ProgressPage(create_memory_file("stepmark-progress"))
         self._page.set_activity(0, "idle")
-        self._setup = WorkerSetup(
-            config,
-            buffer_descriptors,
-            self._page.descriptor,
-            create_memory_file("stepmark-digests"),
-        )
+        self._setup = WorkerSetup(config, self._page.descriptor)
         self._standby: WorkerProcess | None = None
         self._standby_time: float | None = None
         self._standby_buffer_size = 0

@@ -103,6 +103,16 @@ def create_job_config(
     from_archive: Annotated[
         str | None, Option(help="Create the job from this archive (a directory or URL).")
     ] = None,
+    local_snapshots: Annotated[
+        bool, Option(help="Also take snapshots into memory.", rich_help_panel="Tuning")
+    ] = True,
+    snapshot_seconds: Annotated[
+        float | None,
+        create_positive_option("Their interval. Default: from measured cost.", "Tuning"),
+    ] = None,
+    snapshot_buffers: Annotated[
+        int, Option(min=2, max=3, help="Copies of the state in memory.", rich_help_panel="Tuning")
+    ] = DEFAULTS.snapshot_buffers,
     seconds_between_failures: Annotated[
         float, create_positive_option("M in the automatic interval sqrt(2CM).", "Tuning")
     ] = DEFAULTS.seconds_between_failures,
@@ -145,6 +155,9 @@ def create_job_config(
         archive_url=from_archive,
         checkpoint_steps=checkpoint_steps,
         checkpoint_seconds=checkpoint_seconds,
+        local_snapshots=local_snapshots,
+        snapshot_seconds=snapshot_seconds,
+        snapshot_buffers=snapshot_buffers,
         seconds_between_failures=seconds_between_failures,
         keep_checkpoints=keep_checkpoints,
         failure_timeout=failure_timeout,

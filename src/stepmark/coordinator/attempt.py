@@ -1,5 +1,7 @@
 """The prepare phase of one checkpoint, and the manifest that results from it."""
 
+import statistics
+
 from msgspec.structs import replace
 
 from stepmark.coordinator.confirmation import HolderConfirmation
@@ -27,6 +29,8 @@ class CheckpointAttempt:
         self.confirmation: HolderConfirmation | None = None
         self.needs_references = context.config.replay_check
         """Without it, the manifest may be committed as unverified."""
+        self.is_local = False
+        """Unless the job requested the snapshot, the attempt ends once every rank has sealed it."""
         self._context = context
         self._generation = generation
         self._timeout = timeout
@@ -37,7 +41,7 @@ class CheckpointAttempt:
         """Return whether the manifest may be committed now. reports is indexed by rank."""
         if self.confirmation is None:
             self._collect_uploads(now, reports)
-            if not self.uploads:
+            if not self.uploads or self.is_local:
                 return False
             self.confirmation = self._create_confirmation(record)
         is_confirmed = self.confirmation.advance(now)
@@ -83,8 +87,36 @@ class CheckpointAttempt:
             checkpoints=tuple(kept),
             outputs=outputs,
             finished=False,
+            running_generation=0 if snapshot.held else record.running_generation,
             input_fingerprint=snapshot.input_fingerprint,
         )
+
+    def compute_snapshot_figures(self) -> dict[str, float]:
+        snapshots = [upload.snapshot for upload in self.uploads]
+        return {
+            "pause_seconds": statistics.median(s.pause_seconds for s in snapshots),
+            "max_pause_seconds": max(s.pause_seconds for s in snapshots),
+            "checkpoint_cost_seconds": statistics.median(s.cost_seconds for s in snapshots),
+            "snapshot_cost_seconds": statistics.median(s.local_cost_seconds for s in snapshots),
+        }
+
+    def log_commit(self, now: float, **fields: float) -> dict[str, float]:
+        """Return the figures of the event."""
+        assert self.snapshot_time is not None
+        prepared = [upload.prepared for upload in self.uploads if upload.prepared]
+        figures = {
+            "commit_latency_seconds": now - self.snapshot_time,
+            **self.compute_snapshot_figures(),
+            "part_bytes": sum(upload.snapshot.part_size for upload in self.uploads),
+            "sent_bytes": sum(part.sent_bytes for part in prepared),
+            "stored_bytes": sum(part.stored_bytes for part in prepared),
+            **fields,
+        }
+        first = self.uploads[0].snapshot
+        self._context.log_event(
+            "commit", step=first.step, attempt=self.number, held=first.held, **figures
+        )
+        return figures
 
     def is_held(self, report: AgentReport) -> bool:
         """Whether the rank has taken a snapshot after which it runs only the reference step."""
@@ -135,13 +167,14 @@ class CheckpointAttempt:
             upload = report.upload
             if upload is None or not self._is_own(upload):
                 continue
+            self.is_local &= upload.snapshot.local
             if upload.error:
                 raise AttemptFailed(f"rank {rank}: {upload.error}")
             if self.snapshot_time is None:
                 self.snapshot_time = now - report.snapshot_age_seconds
             started_count += 1
             transferred_bytes += report.transferred_bytes
-            if upload.prepared:
+            if upload.seal if self.is_local else upload.prepared:
                 prepared[rank] = upload
         missing_ranks = [rank for rank in range(len(reports)) if rank not in prepared]
         if not missing_ranks:

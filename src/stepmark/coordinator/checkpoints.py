@@ -1,18 +1,18 @@
 """The sequence of checkpoint attempts in one generation: when each is due, and how it ended."""
 
-import statistics
+import math
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.context import Context
+from stepmark.coordinator.intervals import Intervals, choose_intervals
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.slow_machines import choose_slow_machines
 from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
 from stepmark.quorum.record import Record
 
-MINIMUM_INTERVAL_SECONDS = 1.0
-LATENCY_FACTOR = 3
-"""Workers measure the cost against steps that overlap no checkpoint, so there must be some."""
 PROGRESS_TIMEOUTS = 4
 STOP_TIMEOUTS = 4
 """A stop or a move waits this many failure timeouts for the step after a snapshot."""
@@ -32,30 +32,33 @@ class Checkpoints:
         """An aborted attempt has left fragments that the next record write retires."""
         self.boundary_time = now
         """When the job was at the step that it would roll back to."""
+        self.local_time = now
+        """The same, if no machine is lost."""
+        self.local_attempt = 0
         self._context = context
         self._generation = record.version.generation
         self._allocate_attempt = allocate_attempt
-        self._has_checkpoint = bool(record.checkpoints)
         self._is_ready = self._is_proposed = False
         self._abort_count = 0
+        self._is_retry_due = False
         self._retry_time = now
         self._hold_time: float | None = None
 
-    def get_interval_seconds(self) -> float | None:
+    def get_intervals(self, record: Record) -> Intervals:
         config = self._context.config
-        if config.checkpoint_steps or config.checkpoint_seconds:
-            return config.checkpoint_seconds
-        cost = self._context.gauges.get("checkpoint_cost_seconds", 0.0)
-        latency = self._context.gauges.get("commit_latency_seconds", 0.0)
-        if not self._has_checkpoint:
-            return 0.0  # The first checkpoint measures the cost.
-        return max(
-            MINIMUM_INTERVAL_SECONDS, LATENCY_FACTOR * latency, config.get_best_interval(cost)
-        )
+        if record.running_generation != self._generation:  # No local snapshot would be eligible.
+            config = replace(config, local_snapshots=False, snapshot_seconds=None)
+        return choose_intervals(config, record, self._context.gauges)
 
-    def is_interval_over(self, now: float) -> bool:
-        interval = self.get_interval_seconds()
-        return interval is not None and now - self.boundary_time >= interval
+    def find_due_levels(self, now: float, record: Record) -> tuple[bool, bool]:
+        """Return whether a checkpoint is due, and whether a local snapshot is."""
+        seconds, local_seconds = self.get_intervals(record)
+        due_time = math.inf if seconds is None else self.boundary_time + seconds
+        local_seconds = local_seconds or math.inf
+        return (
+            now >= due_time,
+            self.local_time + local_seconds <= now < due_time - local_seconds / 4,
+        )
 
     def has_snapshot(self) -> bool:
         return self.attempt is not None and self.attempt.snapshot_time is not None
@@ -75,6 +78,7 @@ class Checkpoints:
         due: bool,
         hold: bool,
         may_commit: bool = True,
+        is_local_due: bool = False,
     ) -> None:
         if self._is_proposed or (self.committed and self.committed.held):
             return
@@ -88,15 +92,22 @@ class Checkpoints:
         self._hold_time = (self._hold_time or now) if hold and self.has_snapshot() else None
         if now - (self._hold_time or now) >= STOP_TIMEOUTS * self._context.config.failure_timeout:
             self.attempt.needs_references = False
+        attempt, permit = self.attempt, self.permit
+        due = due or hold or self._is_retry_due
+        # An agent starts its upload as soon as the permit is not local, so that is never undone.
+        is_open = not (permit and permit.due) and attempt.snapshot_time is None
+        attempt.is_local = not due and (attempt.is_local or (is_open and is_local_due))
         try:
-            self._is_ready = self.attempt.advance(now, record, reports) and may_commit
+            self._is_ready = attempt.advance(now, record, reports) and may_commit
         except AttemptFailed as error:
             self._abort(now, error)
             return
-        if self.attempt.snapshot_time is None or self.permit is None:
-            self.permit = Permit(self.attempt.number, due or hold or self._abort_count > 0, hold)
-        elif hold:  # Too late for this snapshot, but it ends the pacing of the uploads.
-            self.permit = Permit(self.attempt.number, self.permit.due, hold)
+        if attempt.is_local and attempt.uploads:
+            self._complete_local_attempt(attempt)
+        elif attempt.snapshot_time is None or permit is None:
+            self.permit = Permit(attempt.number, due or attempt.is_local, hold, attempt.is_local)
+        else:  # A hold is too late for this snapshot, but it ends the pacing of the uploads.
+            self.permit = Permit(attempt.number, permit.due, permit.hold or hold, attempt.is_local)
 
     def update_record(
         self, now: float, record: Record, reports: list[AgentReport], storage: StorageMap
@@ -122,25 +133,19 @@ class Checkpoints:
         attempt = self.attempt
         if attempt is None or attempt.snapshot_time is None or not self._is_proposed:
             return
-        snapshots = [upload.snapshot for upload in attempt.uploads]
-        prepared = [upload.prepared for upload in attempt.uploads if upload.prepared]
-        figures = {
-            "commit_latency_seconds": now - attempt.snapshot_time,
-            "pause_seconds": statistics.median(s.pause_seconds for s in snapshots),
-            "max_pause_seconds": max(s.pause_seconds for s in snapshots),
-            "checkpoint_cost_seconds": statistics.median(s.cost_seconds for s in snapshots),
-            "slow_machine_count": len(self.slow_machines),
-            "part_bytes": sum(s.part_size for s in snapshots),
-            "sent_bytes": sum(part.sent_bytes for part in prepared),
-            "stored_bytes": sum(part.stored_bytes for part in prepared),
-        }
-        self.committed = snapshot = snapshots[0]
+        figures = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
         self._context.gauges.update(figures)
-        self._context.log_event(
-            "commit", step=snapshot.step, attempt=attempt.number, held=snapshot.held, **figures
-        )
-        self.boundary_time = attempt.snapshot_time
-        self._has_checkpoint, self._abort_count, self.last_error = True, 0, ""
+        self.committed = attempt.uploads[0].snapshot
+        self.boundary_time = self.local_time = attempt.snapshot_time
+        self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
+        self._close_attempt()
+
+    def _complete_local_attempt(self, attempt: CheckpointAttempt) -> None:
+        assert attempt.snapshot_time is not None
+        self.local_attempt, self.local_time = attempt.number, attempt.snapshot_time
+        figures, step = attempt.compute_snapshot_figures(), attempt.uploads[0].snapshot.step
+        self._context.gauges.update(figures)
+        self._context.log_event("snapshot", step=step, attempt=attempt.number, **figures)
         self._close_attempt()
 
     def _update_slow_machines(self, reports: list[AgentReport], uploads: list[Upload]) -> None:
@@ -160,6 +165,7 @@ class Checkpoints:
         self.has_garbage = True
         self._retry_time = now + min(0.1 * 2 ** min(self._abort_count, 10), 10.0)
         self._abort_count += 1
+        self._is_retry_due |= not self.attempt.is_local
         self._close_attempt()
 
     def _close_attempt(self) -> None:

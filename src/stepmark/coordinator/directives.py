@@ -11,6 +11,7 @@ from stepmark.protocol.agent import (
     AgentDirective,
     AgentReport,
     Assignment,
+    LocalSnapshot,
     Permit,
     Restore,
     Rewrite,
@@ -33,6 +34,9 @@ class DirectiveInputs:
     committed_attempt: int
     coordinators: tuple[Address, ...]
     is_last: bool
+    local_attempt: int
+    local_snapshots: Mapping[int, LocalSnapshot]
+    """The snapshot of an earlier generation that each agent must upload."""
 
 
 class Directives:
@@ -107,8 +111,9 @@ def _build_directive(
         part = checkpoint.parts[rank]
         holders = (node for stored in part.list_objects() for node in stored.holders)
         restore = Restore(rank, checkpoint.step, part, storage.resolve_holders(record, holders))
-    if assignment:
-        placement = storage.get_placement(machine, assignment.rank / record.world_size)
+    local_snapshot = inputs.local_snapshots.get(process_id)
+    if uploader := assignment or local_snapshot:
+        placement = storage.get_placement(machine, uploader.rank / record.world_size)
     elif rewrite:
         placement = storage.get_placement(machine, rewrite.key.rank / record.world_size)
     is_spare = inputs.assignments and not assignment
@@ -118,10 +123,12 @@ def _build_directive(
         job_id=record.job_id,
         assignment=assignment,
         restore=restore,
-        permit=inputs.permit if assignment else None,
+        permit=inputs.permit if uploader else None,
+        local_attempt=inputs.local_attempt if assignment else 0,
+        local_snapshot=local_snapshot,
         committed_attempt=inputs.committed_attempt,
         placement=placement,
-        delta_base=delta_bases.get(assignment.rank) if assignment else None,
+        delta_base=delta_bases.get(uploader.rank) if uploader else None,
         rewrite=rewrite,
         spare_buffer_size=buffer_size if is_spare else None,
         coordinators=inputs.coordinators,

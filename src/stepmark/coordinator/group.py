@@ -66,7 +66,10 @@ class Group:
         if self._is_ending():
             return None
         reports = self.stopped_agents.discount_pauses(now, self.reports)
-        verdict = self.detector.check(now, reports, now - self.checkpoints.boundary_time)
+        # An eviction loses no memory, so it costs the commit of the local snapshots instead.
+        latency = self._context.gauges.get("commit_latency_seconds", 0.0)
+        rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
+        verdict = self.detector.check(now, reports, now - rollback_time)
         return verdict and self._limit_restarts(verdict)
 
     def choose_awaited_agents(self, now: float) -> list[int]:
@@ -100,17 +103,19 @@ class Group:
                 TrialPhase.COMPLETE,
                 _get_snapshot_step(reports),
             )
+        is_due = is_local_due = False
         if self.step > self._history.trial_end_step:
-            due = due or checkpoints.is_interval_over(now)
+            is_due, is_local_due = checkpoints.find_due_levels(now, record)
         is_trial = trial.phase in (TrialPhase.HOLDING, TrialPhase.COMPLETE)
         checkpoints.advance(
             now,
             record,
             reports,
             may_start=can_store and trial.phase is not TrialPhase.STEPPING,
-            due=due or trial.phase is TrialPhase.CHECKPOINT,
+            due=due or is_due or trial.phase is TrialPhase.CHECKPOINT,
             hold=hold or is_trial,
             may_commit=not is_trial,
+            is_local_due=is_local_due,
         )
 
     def _limit_restarts(self, verdict: Verdict) -> Verdict:

@@ -10,6 +10,7 @@ from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.formation import GroupFormation
 from stepmark.coordinator.group import Group
+from stepmark.coordinator.local_sets import SetCommit
 from stepmark.coordinator.membership import Membership, update_node_names
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.placement import StorageMap
@@ -42,6 +43,7 @@ class Leader:
         self.generation = proposer.generation
         self.group: Group | None = None
         self.formation = GroupFormation(context, history)
+        self.set_commit = SetCommit(context, self.record, self._allocate_attempt)
         self.rewrites = Rewrites(context, self.generation, self._allocate_attempt)
         self.draining: set[int] = set()
         self.storage = StorageMap({}, (), 1, 1)
@@ -64,12 +66,11 @@ class Leader:
             return outcome
         if context.config.target is None:
             return outcome
-        return (
-            outcome if outcome.blocking and "replay" not in context.config.allowed_changes else None
-        )
+        is_accepted = not {"replay", "dataset"}.isdisjoint(context.config.allowed_changes)
+        return outcome if outcome.blocking and not is_accepted else None
 
     def handle_confirmation(self, reply: FragmentsConfirmed) -> None:
-        attempt = self.group and self.group.checkpoints.attempt
+        attempt = self.group.checkpoints.attempt if self.group else self.set_commit.attempt
         tasks = self.rewrites.tasks.values()
         for confirmation in (attempt and attempt.confirmation, *(t.confirmation for t in tasks)):
             if confirmation:
@@ -100,6 +101,7 @@ class Leader:
         if committed is None or committed is self.record:
             return
         previous, self.record = self.record, committed
+        self.set_commit.handle_write_committed(now)
         if self.group:
             self.group.checkpoints.handle_write_committed(now)
         if committed.voters != previous.voters:
@@ -154,7 +156,7 @@ class Leader:
             context.log_event("drain", step=group.step)
             is_leaving = context.info.process_id in self.draining
             return Decision.HAND_OVER if is_leaving else Decision.START_GENERATION
-        elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step is not None:
+        elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step and not self._must_stop:
             context.log_event(
                 "trial", step=self._history.trial_end_step, restored_step=record.trial_step
             )
@@ -168,6 +170,11 @@ class Leader:
 
     def _form_group(self, now: float) -> None:
         context, record = self._context, self.record
+        has_agents = len(context.registry.agents) >= record.world_size
+        if context.config.target is not None and not self.set_commit.is_complete(record):
+            self.set_commit.advance(now, record, self.storage.can_store(), not self._must_stop)
+            if has_agents or self._must_stop:  # Otherwise the formation only explains the wait.
+                return
         if context.config.target is None or self._must_stop:
             self._end_job("stopped")
             return
@@ -203,7 +210,7 @@ class Leader:
         return [key for key in self._context.registry.agents if key not in busy]
 
     def _is_restoring(self) -> bool:
-        return self.group is not None and not self.group.is_running
+        return not self.group.is_running if self.group else self.set_commit.attempt is not None
 
     def _advance_rewrites(self, now: float) -> None:
         agents = []
@@ -220,7 +227,7 @@ class Leader:
         outcome = self.get_outcome() or self._outcome
         if outcome != record.outcome:
             finished = record.finished or (outcome is not None and outcome.state == "finished")
-            record = replace(record, outcome=outcome, finished=finished)
+            record = replace(record, outcome=outcome, finished=finished, running_generation=0)
         if not record.checkpoints and self._context.config.workers not in (0, record.world_size):
             record = replace(record, world_size=self._context.config.workers)
         if group and outcome is None:
@@ -228,7 +235,11 @@ class Leader:
             if updated is not record:
                 record = replace(updated, environment=group.environment)
             if group.trial.phase is TrialPhase.COMPLETE and record.trial_step is None:
-                record = replace(record, trial_step=record.checkpoints[-1].step)
+                record = replace(
+                    record, trial_step=record.checkpoints[-1].step, running_generation=0
+                )
+        elif outcome is None:
+            record = self.set_commit.update_record(now, record, self.storage)
         if not self._is_restoring():
             record = self.rewrites.update_record(record)
         record = self._operations.update_record(record)
@@ -237,6 +248,7 @@ class Leader:
             return
         self.rewrites.has_garbage = False
         open_attempts = self.rewrites.list_open_attempts()
+        open_attempts += self.set_commit.list_open_attempts() if outcome is None else []
         if group:
             group.checkpoints.has_garbage = False
             open_attempts += group.checkpoints.list_open_attempts() if outcome is None else []
@@ -249,7 +261,7 @@ class Leader:
         group = self.group
         if group and not is_last:
             return group.list_restores(now, self._list_spares())
-        if self._outcome or self.record.outcome:
+        if self._outcome or self.record.outcome or self.set_commit.attempt:
             return {}
         preloads = self.formation.list_preloads(now, self.record, self.draining)
         return preloads | (group.list_restores(now, []) if group else {})
@@ -258,15 +270,18 @@ class Leader:
         """The last ones cancel uploads and start downloads, which need no election."""
         group, tasks = self.group, {} if is_last else self.rewrites.tasks
         committed = group and group.checkpoints.committed
+        permit = group.checkpoints.permit if group else self.set_commit.get_permit()
         inputs = DirectiveInputs(
             self.record,
             self.storage,
             group.assignments if group else {},
             self._list_restores(now, is_last),
             {process_id: task.rewrite for process_id, task in tasks.items()},
-            group.checkpoints.permit if group and not is_last else None,
+            None if is_last else permit,
             committed.attempt if committed else 0,
             self._proposer.coordinators,
             is_last,
+            group.checkpoints.local_attempt if group else 0,
+            self.set_commit.snapshots,
         )
         self._directives.send(now, inputs)

@@ -94,5 +94,6 @@ def _roll_back(record: Record, index: int, outcome: Outcome) -> Record:
         checkpoints=record.checkpoints[: index + 1],
         outputs=outputs,
         finished=False,
+        running_generation=0,
         outcome=Outcome("stopped", f"rolled back to step {target.step}", False, outcome.launch_ids),
     )

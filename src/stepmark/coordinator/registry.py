@@ -29,6 +29,8 @@ class Registry:
         """Of every process that has reported, also if it is down now."""
         self.timed_out: dict[int, float] = {}
         """Seconds of silence of the processes that the last check removed."""
+        self.agent_exit_time = float("-inf")
+        """The time of the last report of the agents that are gone."""
         self.unreliable_nodes: dict[int, float] = {}
         """Until when fragments avoid each node that has failed consecutive verifications."""
         self._verification_failures: Counter[int] = Counter()
@@ -55,8 +57,9 @@ class Registry:
 
     def remove_process(self, process_id: int) -> None:
         report = self._reports.pop(process_id, None)
-        self._report_times.pop(process_id, None)
-        self.agents.pop(process_id, None)
+        report_time = self._report_times.pop(process_id, 0.0)
+        if self.agents.pop(process_id, None):
+            self.agent_exit_time = max(self.agent_exit_time, report_time)
         self.coordinators.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
             del self.storage[report.node_id]
@@ -146,7 +149,7 @@ def _summarize(report: AgentReport) -> tuple[object, ...]:
         report.progress.generation,
         report.progress.activity,
         report.failure,
-        report.upload and (report.upload.prepared is None, report.upload.error),
+        report.upload and (report.upload.prepared is None, report.upload.error, report.upload.seal),
         bool(report.reference),
         report.rewrite is None,
     )

@@ -19,6 +19,7 @@ def add_leader_status(status: JobStatus, now: float, context: Context, leader: L
     busy = _list_busy_processes(context, leader) if draining else set()
     machines = {info.machine for info in draining}
     busy_machines = {info.machine for info in draining if info.process_id in busy}
+    intervals = group.checkpoints.get_intervals(leader.record) if group else None
     return replace(
         status,
         state=state,
@@ -28,7 +29,8 @@ def add_leader_status(status: JobStatus, now: float, context: Context, leader: L
         committed_step=0 if leader.rewrites.import_count else status.committed_step,
         step_count=group.step_count if group else None,
         seconds_left=group.get_seconds_left(now) if group else None,
-        checkpoint_interval_seconds=group.checkpoints.get_interval_seconds() if group else None,
+        checkpoint_interval_seconds=intervals.checkpoint_seconds if intervals else None,
+        snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
         redundancy=None if leader.rewrites.import_count else leader.rewrites.redundancy,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         draining=tuple(sorted(busy_machines)),
@@ -69,6 +71,8 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
     preparing: JobState = "recovering" if leader.record.checkpoints else "starting"
     if leader.rewrites.import_count:
         return "starting", f"importing the archive: {leader.rewrites.import_count} objects are left"
+    if leader.set_commit.attempt:
+        return "recovering", "committing the local snapshots"
     if group is None:
         return (
             ("waiting", leader.formation.message) if leader.formation.message else (preparing, "")

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import PERMANENT_FAILURE_EXIT_CODE
-from stepmark.protocol.config import NodeConfig, Role
+from stepmark.protocol.config import AgentMemory, NodeConfig, Role
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
-from stepmark.protocol.system_calls import open_pidfd
+from stepmark.protocol.system_calls import create_memory_file, open_pidfd
 from stepmark.reader.lease import RENEWAL_SECONDS, DirectoryLease
 from stepmark.transport.sockets import send_message
 
@@ -40,13 +40,27 @@ class _Slot:
     sigterm_time: float | None = None
 
 
+def _add_memory(config: NodeConfig) -> NodeConfig:
+    if config.role != "agent":
+        return config
+    count = config.job.snapshot_buffers if config.job.uses_local_snapshots else 2
+    buffers = tuple(create_memory_file("stepmark-snapshot") for _ in range(count))
+    files = map(create_memory_file, ("stepmark-buffer-index", "stepmark-digests"))
+    return replace(config, memory=AgentMemory(buffers, *files))
+
+
+def _list_memory_descriptors(config: NodeConfig) -> tuple[int, ...]:
+    memory = config.memory
+    return (*memory.buffers, memory.index, memory.digests) if memory else ()
+
+
 class Supervisor:
     """Use it from the main thread: the kernel ends a child when the starting thread ends."""
 
     def __init__(
         self, configs: Sequence[NodeConfig], log_descriptor: int, lease: DirectoryLease
     ) -> None:
-        self._slots = [_Slot(config) for config in configs]
+        self._slots = [_Slot(_add_memory(config)) for config in configs]
         self._log_descriptor = log_descriptor
         self._selector = selectors.DefaultSelector()
         self._lease = lease
@@ -92,6 +106,9 @@ class Supervisor:
                     selector.register(slot.exit_descriptor, selectors.EVENT_READ)
                     selector.select(max(0.0, deadline - time.monotonic()))
             self._reap(slot)
+        for slot in self._slots:
+            for descriptor in _list_memory_descriptors(slot.config) * (slot.config.role in roles):
+                os.close(descriptor)
         self._slots = [slot for slot in self._slots if slot.config.role not in roles]
 
     def _start(self, slot: _Slot) -> None:
@@ -104,7 +121,7 @@ class Supervisor:
                 stdin=theirs.fileno(),
                 stdout=self._log_descriptor,
                 stderr=self._log_descriptor,
-                pass_fds=(config.listener_descriptor,),
+                pass_fds=(config.listener_descriptor, *_list_memory_descriptors(config)),
                 process_group=0,
             )
         slot.start_time = slot.running_time = time.monotonic()

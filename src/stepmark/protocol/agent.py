@@ -60,6 +60,18 @@ class Permit(Struct, frozen=True, array_like=True):
     due: bool = False
     hold: bool = False
     """Stay at the boundary after the snapshot."""
+    local: bool = False
+    """Keep a snapshot that the job has not requested in memory, and upload nothing."""
+
+
+class LocalSnapshot(Struct, frozen=True, array_like=True):
+    """A sealed snapshot in an agent's memory, with its reference digests and uncommitted output."""
+
+    rank: int
+    generation: int
+    attempt: int
+    step: int
+    work_seconds: float
 
 
 class Rewrite(Struct, frozen=True, array_like=True):
@@ -82,6 +94,10 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """Without an assignment, a request to preload the part."""
     permit: Permit | None = None
     committed_attempt: int = 0
+    local_attempt: int = 0
+    """The last attempt whose local snapshot every rank holds."""
+    local_snapshot: LocalSnapshot | None = None
+    """An earlier generation's snapshot, to upload for the permit's attempt."""
     placement: Placement | None = None
     delta_base: StoredObject | None = None
     """A fully redundant base that the next part may refer to."""
@@ -127,6 +143,16 @@ class Snapshot(Struct, frozen=True, tag=True):
     """How long the copy went on after the pause."""
     error: str | None = None
     """Why the buffer does not hold the state of the boundary. The attempt is then aborted."""
+    local: bool = False
+    local_cost_seconds: float = 0.0
+    has_reference_step: bool = True
+    environment: dict[str, str] = {}
+    """Set only when a later generation uploads the snapshot."""
+
+
+class Seal(Struct, frozen=True, array_like=True):
+    part_digest: bytes
+    output_digest: bytes = b""
 
 
 class PreparedPart(Struct, frozen=True, array_like=True):
@@ -149,6 +175,7 @@ class Upload(Struct, frozen=True, array_like=True):
     snapshot: Snapshot
     prepared: PreparedPart | None = None
     error: str | None = None
+    seal: Seal | None = None
 
 
 class RewriteResult(Struct, frozen=True, array_like=True):
@@ -204,6 +231,7 @@ class AgentReport(Struct, frozen=True, tag=True):
     snapshot_age_seconds: float = 0.0
     reference: bytes = b""
     """The digests of the steps that followed the upload's snapshot."""
+    local_snapshots: tuple[LocalSnapshot, ...] = ()
     rewrite: RewriteResult | None = None
     idle_seconds: float = math.inf
     """The time since the worker or its descendants last used a CPU."""

@@ -28,6 +28,12 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     archive_url: str | None = None
     checkpoint_steps: int | None = None
     checkpoint_seconds: float | None = None
+    local_snapshots: bool = True
+    snapshot_seconds: float | None = None
+    snapshot_buffers: int = 3
+    """2 saves one state of memory, but then every rank downloads its part after a machine is
+    lost. Choose it where memory is short. See journal/local-snapshots.md.
+    """
     seconds_between_failures: float = 10_800.0
     keep_checkpoints: int = 2
     failure_timeout: float = 5.0
@@ -64,6 +70,12 @@ class JobConfig(Struct, frozen=True, kw_only=True):
         return math.sqrt(2 * cost_seconds * self.seconds_between_failures)
 
     @property
+    def uses_local_snapshots(self) -> bool:
+        """With a fixed checkpoint interval, only if they have an interval too."""
+        is_automatic = not (self.checkpoint_steps or self.checkpoint_seconds)
+        return self.local_snapshots and (is_automatic or self.snapshot_seconds is not None)
+
+    @property
     def heartbeat_seconds(self) -> float:
         """Frequent in a small job for live progress; bounded in total in a large one."""
         return min(self.failure_timeout / 6, max(0.2, self.workers / 600))
@@ -71,6 +83,14 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     @property
     def retry_seconds(self) -> float:
         return self.failure_timeout / 6
+
+
+class AgentMemory(Struct, frozen=True):
+    """Descriptors of memory files. The launcher holds them, so they outlive the agent."""
+
+    buffers: tuple[int, ...]
+    index: int
+    digests: int
 
 
 class NodeConfig(Struct, frozen=True, kw_only=True):
@@ -87,6 +107,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     credentials: Credentials
     job: JobConfig
     copy_threads: int = 1
+    memory: AgentMemory | None = None
     witnesses: tuple[tuple[str, str], ...] = ()
     """The name and the data directory of each witness that this process also runs."""
 

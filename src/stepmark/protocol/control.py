@@ -50,6 +50,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     seconds_left: float | None = None
     last_commit_age_seconds: float | None = None
     checkpoint_interval_seconds: float | None = None
+    snapshot_interval_seconds: float | None = None
     redundancy: int | None = None
     storage_nodes_per_disk: int | None = None
     waiting_for_ranks: tuple[int, ...] = ()

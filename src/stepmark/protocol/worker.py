@@ -5,20 +5,23 @@ import math
 from msgspec import Struct
 
 from stepmark.protocol.agent import Assignment, Failure, Permit, Snapshot
-from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.config import AgentMemory, NodeConfig
 
 
 class WorkerSetup(Struct, frozen=True):
     """The first message to a worker. The descriptors are inherited."""
 
     config: NodeConfig
-    buffer_descriptors: tuple[int, ...]
     progress_descriptor: int
-    digest_descriptor: int
+
+    @property
+    def memory(self) -> AgentMemory:
+        assert self.config.memory
+        return self.config.memory
 
     def list_descriptors(self) -> tuple[int, ...]:
-        memory = (*self.buffer_descriptors, self.progress_descriptor, self.digest_descriptor)
-        return (self.config.listener_descriptor, *memory)
+        shared = (*self.memory.buffers, self.memory.digests, self.progress_descriptor)
+        return (self.config.listener_descriptor, *shared)
 
 
 class RestoredPart(Struct, frozen=True):
@@ -40,6 +43,7 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     """The first that the agent has heard of."""
     cost_seconds: float = 0.0
     """The last estimate of a checkpoint's cost on this machine."""
+    local_attempt: int = 0
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):

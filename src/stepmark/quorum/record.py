@@ -131,6 +131,11 @@ class Record(Struct, frozen=True):
     outcome: Outcome | None = None
     trial_step: int | None = None
     """The step from which the trial restore resumed, once there has been one."""
+    running_generation: int = 0
+    """The only generation whose local snapshots may be committed. 0 after a planned end."""
+    failure_count: int = 0
+    machine_loss_count: int = 0
+    """Of the failures that ended a running generation, those that lost a rank's memory."""
     witnesses: tuple[int, ...] = ()
     next_witnesses: tuple[int, ...] = ()
 

@@ -17,7 +17,8 @@ class CostEstimator:
         self._pauses: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._work_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self._busy_seconds = self._collective_seconds = 0.0
+        self._work_delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._busy_seconds = self._busy_work_seconds = self._collective_seconds = 0.0
         self._busy_step_count = 0
 
     def add_pause(self, seconds: float) -> None:
@@ -26,6 +27,9 @@ class CostEstimator:
     def add_background_copy(self, seconds: float) -> None:
         self._pauses[-1] += BACKGROUND_COPY_SHARE * seconds
 
+    def add_digests(self, seconds: float) -> None:
+        self._pauses[-1] += seconds
+
     def add_collective(self, seconds: float) -> None:
         self._collective_seconds += seconds
 
@@ -33,6 +37,7 @@ class CostEstimator:
         work_seconds, self._collective_seconds = seconds - self._collective_seconds, 0.0
         if overlaps_checkpoint:
             self._busy_seconds += seconds
+            self._busy_work_seconds += work_seconds
             self._busy_step_count += 1
             return
         self._quiet_durations.append(seconds)
@@ -41,17 +46,26 @@ class CostEstimator:
         if self._busy_step_count:
             quiet_seconds = self._busy_step_count * statistics.median(self._quiet_durations)
             self._delays.append(self._busy_seconds - quiet_seconds)
-            self._busy_seconds, self._busy_step_count = 0.0, 0
+            quiet_seconds = self._busy_step_count * self.estimate_work_seconds()
+            self._work_delays.append(self._busy_work_seconds - quiet_seconds)
+            self._busy_seconds, self._busy_work_seconds, self._busy_step_count = 0.0, 0.0, 0
 
     def estimate_work_seconds(self) -> float:
         """Return the time per step outside collectives, without a checkpoint; 0 if unknown."""
         return statistics.median(self._work_durations or [0.0])
 
+    def estimate_local_seconds(self) -> float:
+        """Return the cost without an upload; 0 if unknown. The first pause may have page faults."""
+        return statistics.median_low(self._pauses) if len(self._pauses) > 1 else 0.0
+
     def estimate_seconds(self) -> float:
-        """Medians keep one straggler or a cold buffer from stretching the interval."""
-        if len(self._pauses) < 2:
-            return self._earlier_seconds  # The first pause may have included page faults.
-        pause = statistics.median_low(self._pauses)
-        if len(self._delays) < MINIMUM_SAMPLE_COUNT:
-            return max(pause, self._earlier_seconds)
-        return max(pause, statistics.median(self._delays))
+        """Medians keep one straggler or a cold buffer from stretching the interval.
+
+        The delay of this rank's own work is a lower bound with less noise than the whole step's.
+        """
+        has_samples = len(self._delays) >= MINIMUM_SAMPLE_COUNT
+        return max(
+            self.estimate_local_seconds(),
+            statistics.median_low(self._work_delays) if len(self._work_delays) > 1 else 0.0,
+            statistics.median(self._delays) if has_samples else self._earlier_seconds,
+        )

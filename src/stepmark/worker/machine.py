@@ -13,7 +13,7 @@ from stepmark.protocol.config import JobConfig
 from stepmark.protocol.worker import WorkerDirective
 from stepmark.worker.output import OutputBuffer
 
-NOT_READY, DUE, HOLD, FINISH, NOT_FINISH, REQUESTED = (1 << bit for bit in range(6))
+NOT_READY, DUE, HOLD, FINISH, NOT_FINISH, REQUESTED, LOCAL = (1 << bit for bit in range(7))
 OUTPUT_CHECKPOINT_BYTES = 64 << 20
 """This much uncommitted output makes a checkpoint due."""
 PERMIT_WAIT_SECONDS = 1.0
@@ -28,7 +28,7 @@ class Phase(enum.Enum):
     VERIFYING = "The restored manifest's steps are being reproduced. No snapshot is allowed."
     READY = "A snapshot may be taken at the next boundary."
     REFERENCE = "The step after a snapshot runs. Its digests go into the manifest."
-    COMMITTING = "Steps go on until the attempt has committed or is aborted."
+    COMMITTING = "Steps go on until the attempt commits, completes as a local set, or is aborted."
     HOLDING = "The rank waits for that result, and goes on only after an abort."
     STOPPED = "A held snapshot has committed. The job stops, or a generation starts."
     FINISHED = "The final checkpoint has committed."
@@ -46,6 +46,7 @@ class TakeSnapshot:
     output_size: int
     held: bool
     final: bool
+    local: bool
 
 
 @dataclass(frozen=True)
@@ -112,7 +113,9 @@ class WorkerMachine:
         self._permit = directive.permit if self.has_unused_permit(directive) else None
         if self._permit is None or not may_snapshot:
             return control | NOT_READY
-        return control | DUE * self._permit.due | HOLD * self._permit.hold
+        return (
+            control | DUE * self._permit.due | HOLD * self._permit.hold | LOCAL * self._permit.local
+        )
 
     def observe_control(self, control: int) -> None:
         self._control = control
@@ -139,11 +142,12 @@ class WorkerMachine:
             is_late = self._read_clock() >= self._permit_deadline
             self._is_commit_late = is_late and self.phase is Phase.COMMITTING
         control = self._control or 0
-        is_due = control & DUE or self._is_checkpoint_requested()
+        is_requested = self._is_checkpoint_requested()
         self._control = None
-        if is_due and self._permit and not control & NOT_READY:
+        if (control & DUE or is_requested) and self._permit and not control & NOT_READY:
             self._observe_directive()
-            yield self._open_attempt(self._permit, held=bool(control & HOLD), final=False)
+            local = control & (LOCAL | HOLD) == LOCAL and not is_requested
+            yield self._open_attempt(self._permit, held=bool(control & HOLD), local=local)
             if not self._config.replay_check:
                 yield from self._end_reference()
 
@@ -166,11 +170,15 @@ class WorkerMachine:
         seconds = min(PERMIT_WAIT_SECONDS, self._config.failure_timeout / 2)
         self._permit_deadline = self._read_clock() + seconds
 
-    def _open_attempt(self, permit: Permit, held: bool, final: bool) -> TakeSnapshot:
+    def _open_attempt(
+        self, permit: Permit, held: bool, final: bool = False, local: bool = False
+    ) -> TakeSnapshot:
         self.phase = Phase.HOLDING if final else Phase.REFERENCE
-        self._last_attempt, self.is_requested = permit.attempt, False
+        self._last_attempt, self.is_requested = permit.attempt, self.is_requested and local
         self._was_commit_late, self._is_commit_late = self._is_commit_late, False
-        self.pending = TakeSnapshot(permit.attempt, self.step, self.output.get_size(), held, final)
+        self.pending = TakeSnapshot(
+            permit.attempt, self.step, self.output.get_size(), held, final, local
+        )
         return self.pending
 
     def _end_reference(self) -> Iterator[WorkerAction]:
@@ -190,9 +198,10 @@ class WorkerMachine:
         """Return whether the attempt has committed."""
         pending, self.pending, self.phase = self.pending, None, Phase.READY
         assert pending
-        is_committed = self._get_directive().committed_attempt == pending.attempt
+        directive = self._get_directive()
+        is_committed = directive.committed_attempt == pending.attempt
         if is_committed:
             self.output.commit(pending.output_size)
             self.committed_step = pending.step
-        self.abort_count += not is_committed
+        self.abort_count += not is_committed and directive.local_attempt != pending.attempt
         return is_committed

@@ -44,9 +44,11 @@ def main() -> None:
     setup = receive_message(connection, msgspec.msgpack.Decoder(WorkerSetup))
     for descriptor in (connection.fileno(), *setup.list_descriptors()):
         os.set_inheritable(descriptor, False)
-    buffers = [SharedBuffer(descriptor) for descriptor in setup.buffer_descriptors]
+    buffers = [SharedBuffer(descriptor) for descriptor in setup.memory.buffers]
     job, link = setup.config.job, AgentLink(connection)
-    link.start(lambda directive: prefault_in_background(buffers, directive.spare_buffer_size or 0))
+    link.start(
+        lambda directive: prefault_in_background(buffers[:2], directive.spare_buffer_size or 0)
+    )
     preload_encryption(setup.config.credentials)
     assert job.target
     try:

@@ -1,5 +1,6 @@
 """The replay check: a repeated step must reproduce its batch, collectives, output and state."""
 
+import time
 from collections.abc import Collection
 
 import msgspec
@@ -85,10 +86,13 @@ class ReplayCheck:
         expected_state = expected and expected.state
         if expected_state or machine.phase is Phase.REFERENCE:
             thread_count, world_size = session.config.copy_threads, session.assignment.world_size
+            start_time = time.perf_counter()
             state_digests = self._state.compute_digests(thread_count, self._unverified_keys)
             size = 1 + len(state_digests) * world_size // MANIFEST_KEY_GROUPS
             group_size = expected_state.group_size if expected_state else size
             actual.state = StateDigest.combine(state_digests, group_size)
+            if machine.phase is Phase.REFERENCE:
+                session.cost.add_digests(time.perf_counter() - start_time)
         if expected:
             self._compare_step(expected, actual, list(state_digests))
         self._record_step(actual)

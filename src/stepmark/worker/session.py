@@ -43,7 +43,7 @@ class Session:
         self.buffers = buffers
         self.generation = directive.generation
         self.assignment = assignment = directive.assignment
-        self.digest_descriptor = setup.digest_descriptor
+        self.digest_descriptor = setup.memory.digests
         self.page = ProgressPage(setup.progress_descriptor)
         self.hashers = StepHashers(config.job.replay_check)
         self.cost = CostEstimator(directive.cost_seconds)

@@ -38,7 +38,7 @@ class Snapshots:
         session, machine = self._session, self._session.machine
         if restored is None:
             # This also refuses an unsupported value before the first step.
-            prefault_in_background(session.buffers, self._state.capture(None).size_bytes)
+            prefault_in_background(session.buffers[:2], self._state.capture(None).size_bytes)
             return None
         buffer = session.buffers[restored.buffer_index].get_view(restored.size)
         state, tail, footer = split_part(buffer)
@@ -51,7 +51,7 @@ class Snapshots:
         machine.output = OutputBuffer(bytes(tail), footer.output_size)
         is_continued = session.config.job.continue_after == session.step
         machine.finish_called = bool(footer.finish_called) and not is_continued
-        prefault_in_background(session.buffers, restored.size)
+        prefault_in_background(session.buffers[:2], restored.size)
         return cursor
 
     def take(self, action: TakeSnapshot, cursor: object) -> None:
@@ -90,6 +90,9 @@ class Snapshots:
             pause_seconds=pause_seconds,
             cost_seconds=session.cost.estimate_seconds(),
             work_seconds=session.cost.estimate_work_seconds(),
+            local=action.local,
+            local_cost_seconds=session.cost.estimate_local_seconds(),
+            has_reference_step=session.config.job.replay_check and not action.final,
         )
         self._copier.call_when_copied(partial(self._report, snapshot, time.perf_counter()))
 
@@ -102,12 +105,11 @@ class Snapshots:
             self._copier.back_off()
         if self._part_size and machine.pending is None:
             # A state that grew has touched only the buffer of its snapshot.
-            prefault_in_background(self._session.buffers, self._part_size)
+            buffer_count = max(2, self._session.link.directive.free_buffer_index + 1)
+            prefault_in_background(self._session.buffers[:buffer_count], self._part_size)
             self._part_size = 0
 
     def _report(self, snapshot: Snapshot, pause_end_time: float, error: str | None) -> None:
-        if error:  # The coordinator retries only the checkpoints that it has asked for.
-            self._session.machine.is_requested = True
         seconds = time.perf_counter() - pause_end_time
         self._session.cost.add_background_copy(seconds)
         self._session.link.send(replace(snapshot, background_seconds=seconds, error=error))

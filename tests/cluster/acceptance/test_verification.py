@@ -51,7 +51,7 @@ def test_batches_are_still_checked_after_an_accepted_change(job):
     interrupt_after_commit(job, "state")
     log = job.run("batch", exit_code=1, allow_change="args", **OPTIONS)
     assert "a difference in the batch." in log
-    job.run("batch", allow_change=["args", "dataset", "replay"], **OPTIONS)
+    job.run("batch", allow_change=["args", "dataset"], **OPTIONS)
     assert job.cluster.read_output(1) == format_lines(12)
 
 

@@ -1,0 +1,153 @@
+"""Commits the newest complete set of local snapshots before a generation starts its ranks.
+
+Invariants:
+- No step runs until the committed record names the generation as the running one.
+- Only the running generation's sets are eligible. The write that commits a set, or gives up on it,
+  also replaces that name, so a set is committed before any later step or never.
+- A worker takes no snapshot before it has verified its resume, so a complete set shows that every
+  rank has.
+"""
+
+import enum
+import statistics
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.placement import StorageMap
+from stepmark.protocol.agent import AgentReport, LocalSnapshot, Permit
+from stepmark.quorum.record import Record
+
+DEADLINE_TIMEOUTS = 4
+"""The commit may take this many failure timeouts, or as long as the steps that it saves."""
+LocalSet = dict[int, LocalSnapshot]
+"""By the process id of the agent that holds each, in rank order."""
+
+
+class SetPhase(enum.Enum):
+    SEARCHING = "An agent that holds a missing snapshot may still report."
+    UPLOADING = "The set's agents upload it."
+    PREPARED = "Its manifest may be committed."
+    ABANDONED = "The generation restarts from the last commit."
+    PROPOSED = "The write that names the generation is in flight or committed."
+
+
+def list_local_sets(record: Record, reports: Iterable[AgentReport]) -> list[LocalSet]:
+    """Return the eligible sets, complete or not, that are newer than the last commit."""
+    newest = record.get_newest_checkpoint()
+    sets: dict[tuple[int, int], dict[int, tuple[int, LocalSnapshot]]] = defaultdict(dict)
+    for report in reports:
+        if report.failure and report.failure.cause == "replay":
+            return []
+        for local in report.local_snapshots:
+            is_newer = newest is None or local.step > newest.step
+            if is_newer and local.generation == record.running_generation:
+                sets[local.attempt, local.step][local.rank] = (report.info.process_id, local)
+    return [dict(sets[key][rank] for rank in sorted(sets[key])) for key in sorted(sets)]
+
+
+class SetCommit:
+    def __init__(
+        self, context: Context, record: Record, allocate_attempt: Callable[[], int]
+    ) -> None:
+        self._generation = record.version.generation
+        self._name = self._generation if context.config.uses_local_snapshots else 0
+        is_named = record.running_generation == self._name
+        self.phase = SetPhase.PROPOSED if is_named else SetPhase.SEARCHING
+        self.snapshots: LocalSet = {}
+        self.attempt: CheckpointAttempt | None = None
+        self._context = context
+        self._allocate_attempt = allocate_attempt
+        self._start_time = self._deadline = 0.0
+
+    def is_complete(self, record: Record) -> bool:
+        return record.running_generation == self._name
+
+    def get_permit(self) -> Permit | None:
+        return Permit(self.attempt.number, due=True, hold=True) if self.attempt else None
+
+    def list_open_attempts(self) -> list[int]:
+        return [self.attempt.number] if self.attempt and self.phase is not SetPhase.PROPOSED else []
+
+    def advance(self, now: float, record: Record, can_store: bool, may_wait: bool) -> None:
+        if self.phase is SetPhase.SEARCHING:
+            self._search(now, record, can_store, may_wait)
+        if self.attempt and self.phase is not SetPhase.PROPOSED:
+            try:
+                is_ready = self.attempt.advance(now, record, self._list_reports())
+                if not is_ready and now > self._deadline:
+                    raise AttemptFailed(f"timeout after {now - self._start_time:.0f} s")
+                self.phase = SetPhase.PREPARED if is_ready else SetPhase.UPLOADING
+            except AttemptFailed as error:
+                self._abandon(error)
+
+    def update_record(self, now: float, record: Record, storage: StorageMap) -> Record:
+        """Name the generation, with the manifest if there is one. The caller must propose it."""
+        if self.attempt and self.phase is SetPhase.PREPARED:
+            unix_time = now + self._context.unix_time_offset
+            try:
+                record = self.attempt.add_checkpoint(
+                    record, self._list_reports(), storage, unix_time
+                )
+                record = replace(record, environment=self.attempt.uploads[0].snapshot.environment)
+            except AttemptFailed as error:
+                self._abandon(error)
+        if self.phase not in (SetPhase.PREPARED, SetPhase.ABANDONED):
+            return record
+        is_failure = bool(self.attempt or record.running_generation)
+        self.phase = SetPhase.PROPOSED
+        return replace(
+            record,
+            running_generation=self._name,
+            failure_count=record.failure_count + is_failure,
+            machine_loss_count=record.machine_loss_count
+            + (is_failure and self._lacks_rank(record)),
+        )
+
+    def handle_write_committed(self, now: float) -> None:
+        if self.attempt and self.phase is SetPhase.PROPOSED:
+            self.attempt.snapshot_time = self._start_time
+            self.attempt.log_commit(now, on_demand=True)
+            self.attempt, self.snapshots = None, {}
+
+    def _search(self, now: float, record: Record, can_store: bool, may_wait: bool) -> None:
+        config, registry = self._context.config, self._context.registry
+        sets = list_local_sets(record, registry.agents.values())
+        complete = [snapshots for snapshots in sets if len(snapshots) == record.world_size]
+        if complete and can_store:
+            self.phase, self.snapshots, self._start_time = SetPhase.UPLOADING, complete[-1], now
+            newest, members = record.get_newest_checkpoint(), list(complete[-1].values())
+            step_count = members[0].step - (newest.step if newest else 0)
+            saved_seconds = step_count * statistics.median(local.work_seconds for local in members)
+            timeout = DEADLINE_TIMEOUTS * config.failure_timeout
+            self._deadline = now + max(timeout, saved_seconds)
+            number = self._allocate_attempt()
+            self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
+            return
+        # An agent that is gone before its timeout has exited, and its launcher restarts it.
+        is_restarting = now - registry.agent_exit_time < config.failure_timeout / 2
+        may_complete = len(registry.agents) < record.world_size or (
+            sets and is_restarting and self._lacks_rank(record)
+        )
+        if not (record.running_generation and may_complete and may_wait):
+            self.phase = SetPhase.ABANDONED
+
+    def _lacks_rank(self, record: Record) -> bool:
+        ranks = {report.last_rank for report in self._context.registry.agents.values()}
+        return not ranks.issuperset(range(record.world_size))
+
+    def _list_reports(self) -> list[AgentReport]:
+        agents = self._context.registry.agents
+        for process_id, local in self.snapshots.items():
+            if process_id not in agents or local not in agents[process_id].local_snapshots:
+                raise AttemptFailed(f"the snapshot of rank {local.rank} is lost")
+        return [agents[process_id] for process_id in self.snapshots]
+
+    def _abandon(self, error: AttemptFailed) -> None:
+        assert self.attempt
+        message = f"cannot commit the local snapshots: {error}"
+        self._context.log_event("abort", attempt=self.attempt.number, message=message)
+        self.phase, self.attempt, self.snapshots = SetPhase.ABANDONED, None, {}

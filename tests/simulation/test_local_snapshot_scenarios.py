@@ -1,0 +1,178 @@
+"""Local snapshots, their commit after a failure, and the races around it."""
+
+import pytest
+
+from stepmark.coordinator.local_sets import SetPhase
+from stepmark.protocol.agent import Failure
+from stepmark.protocol.control import Command
+from tests.simulation import job
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
+from tests.simulation.scenario_steps import drop_writes_to, find_agent, heal_network
+
+COMMITTED_STEP = 20
+
+
+def start_cluster(snapshot_buffers=3, **settings):
+    """Return a cluster that has just completed its second set since the commit of step 20."""
+    options = {
+        "checkpoint_steps": 20,
+        "snapshot_seconds": 1.5,
+        "snapshot_buffers": snapshot_buffers,
+    }
+    cluster = Cluster(Settings(workers=3, spares=1, step_count=45, options=options, **settings))
+    cluster.run_until_step(COMMITTED_STEP)
+    count = len(cluster.list_events("snapshot"))
+    cluster.run_until(lambda: len(cluster.list_events("snapshot")) == count + 2)
+    return cluster
+
+
+def get_set_step(cluster):
+    return cluster.list_events("snapshot")[-1]["step"]
+
+
+def run_until_upload(cluster):
+    def is_uploading():
+        node = cluster.find_leader()
+        return node and node.machine.leader.set_commit.phase is SetPhase.UPLOADING
+
+    cluster.run_until(is_uploading)
+
+
+def list_restart_steps(cluster):
+    cluster.run_to_end()
+    return list(cluster.checker.start_steps.values())[1:]
+
+
+@pytest.mark.parametrize("buffer_count", [2, 3])
+@pytest.mark.parametrize("victim", ["worker", "agent", "leader"])
+def test_failure_that_leaves_memory_intact_commits_the_newest_set_first(victim, buffer_count):
+    cluster = start_cluster(buffer_count)
+    step = get_set_step(cluster)
+    node = cluster.find_leader() if victim == "leader" else find_agent(cluster, 1)
+    if victim == "worker":
+        node.kill_worker()
+    else:
+        cluster.crash(node)
+        cluster.run_for(0.2)
+        cluster.start(node.host)
+    assert list_restart_steps(cluster) == [step]
+    assert step > COMMITTED_STEP
+    assert [e["step"] for e in cluster.list_events("commit") if e.get("on_demand")] == [step]
+    record = cluster.checker.newest
+    assert (record.failure_count, record.machine_loss_count) == (1, 0)
+
+
+@pytest.mark.parametrize(("buffer_count", "download_count"), [(2, 3), (3, 1)])
+def test_set_with_one_rank_missing_is_not_committed(buffer_count, download_count):
+    cluster = start_cluster(buffer_count)
+    cluster.destroy(find_agent(cluster, 2).host)
+    assert list_restart_steps(cluster) == [COMMITTED_STEP]
+    assert len({event["rank"] for event in cluster.list_events("download")}) == download_count
+    record = cluster.checker.newest
+    assert (record.failure_count, record.machine_loss_count) == (1, 1)
+
+
+def test_snapshots_of_different_steps_are_not_mixed():
+    cluster = start_cluster()
+    step, agents = get_set_step(cluster), [find_agent(cluster, rank) for rank in range(3)]
+    cluster.sessions[1][2]._send = lambda _: None  # Its next snapshot is never sealed.
+    cluster.run_until(
+        lambda: any(local.step > step for local in agents[0].machine.buffers.list_local_snapshots())
+    )
+    agents[2].kill_worker()
+    assert list_restart_steps(cluster) == [step]
+
+
+def test_machine_that_is_lost_during_the_commit_causes_a_fallback():
+    cluster = start_cluster(upload_seconds=0.2)
+    victim = find_agent(cluster, 2)
+    find_agent(cluster, 1).kill_worker()
+    run_until_upload(cluster)
+    cluster.run_for(0.05)
+    cluster.destroy(victim.host)
+    assert list_restart_steps(cluster) == [COMMITTED_STEP]
+    assert "the snapshot of rank 2 is lost" in cluster.list_events("abort")[0]["message"]
+
+
+def test_generation_that_diverged_has_no_eligible_set():
+    cluster = start_cluster()
+    find_agent(cluster, 1).send_from_worker(Failure(1, "replay", 30, "step 30 differs", 1))
+    cluster.crash(cluster.find_leader())
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert cluster.checker.newest.outcome.blocking
+    assert cluster.get_committed_step() == COMMITTED_STEP
+
+
+def test_abandoned_set_is_not_eligible_after_a_fallback():
+    """Every rank of the abandoned generation moves away, so its whole set stays in memory."""
+    cluster = start_cluster()
+    hosts = [find_agent(cluster, rank).host for rank in range(3)]
+    cluster.add_hosts([("agent",)] * 2)
+    cluster.partition(hosts)
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
+    heal_network(cluster)
+    cluster.run_for(0.5)
+    find_agent(cluster, 0).kill_worker()
+    assert list_restart_steps(cluster) == [COMMITTED_STEP] * 2
+
+
+def test_rollback_clears_the_running_generation():
+    cluster = start_cluster()
+    step = get_set_step(cluster)
+    find_agent(cluster, 1).send_from_worker(Failure(1, "fatal", step, "a bad record"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.send_command(Command("rollback", COMMITTED_STEP, COMMITTED_STEP))
+    cluster.run_until(lambda: cluster.checker.newest.outcome.state == "stopped")
+    cluster.launch_id += 1  # Only the coordinators start again, so every set is still in memory.
+    for node in cluster.list_nodes("coordinator"):
+        cluster.crash(node)
+        cluster.start(node.host)
+    assert list_restart_steps(cluster) == [COMMITTED_STEP]
+
+
+def test_fenced_worker_that_writes_to_a_buffer_voids_the_set():
+    cluster = start_cluster()
+    agent = find_agent(cluster, 1)
+    agent.kill_worker()
+    later_part = job.encode_part(job.PartContent(1, 44, 7, 44, b"", 0))
+    for index, content in enumerate(agent.machine.buffers.contents):
+        if content.snapshot and content.snapshot.step == get_set_step(cluster):
+            agent.buffers[index] = (later_part, agent.buffers[index][1])
+    assert list_restart_steps(cluster) == [COMMITTED_STEP]
+    assert "changed after it was sealed" in cluster.list_events("abort")[0]["message"]
+
+
+def test_paused_agent_blocks_the_commit_only_until_its_deadline():
+    cluster = start_cluster()
+    agent = find_agent(cluster, 2)
+    agent.transfers.upload_seconds = 1000.0
+
+    def transfer_one_byte():
+        agent.machine.transferred_bytes += 1
+
+    agent.call_periodically(FAILURE_TIMEOUT, transfer_one_byte)
+    find_agent(cluster, 1).kill_worker()
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2, 6 * FAILURE_TIMEOUT)
+    assert cluster.checker.start_steps[2] == COMMITTED_STEP
+
+
+def test_commit_that_timed_out_cannot_land_after_the_fallback():
+    cluster = start_cluster(storage_nodes=5)
+    step, victim = get_set_step(cluster), find_agent(cluster, 2).host
+    first, *others = cluster.list_hosts("storage")
+    find_agent(cluster, 1).kill_worker()
+    run_until_upload(cluster)
+    drop_writes_to(cluster, [host for host in cluster.hosts if host is not first])
+    synced = cluster.checker.synced
+    cluster.run_until(lambda: synced[first.disk.state.accepted].checkpoints[-1].step == step)
+    leader = cluster.find_leader()
+    cluster.cut_power(first, victim, leader.host)
+    heal_network(cluster)
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
+    cluster.start(first, leader.host)
+    cluster.run_for(0.3)
+    cluster.cut_power(others[0], cluster.find_leader().host, find_agent(cluster, 0).host)
+    cluster.start(victim)
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 3)
+    cluster.start(*cluster.hosts)
+    assert list_restart_steps(cluster) == [COMMITTED_STEP] * 2

@@ -1,0 +1,28 @@
+import pytest
+from msgspec.structs import replace
+
+from stepmark.coordinator.intervals import choose_intervals
+from stepmark.protocol.config import JobConfig
+from stepmark.quorum.record import Checkpoint, Record, Version
+
+RECORD = Record(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1, 1, 1, 0.0, ()),))
+
+
+@pytest.mark.parametrize(
+    ("options", "cost", "failures", "expected"),
+    [
+        ({}, 1.0, (0, 0), (207.8, 41.6)),
+        ({}, 1.0, (6, 1), (293.9, 33.9)),
+        ({}, 1.0, (98, 0), (600.0, 29.5)),
+        ({}, 1.0, (98, 98), (147.0, None)),
+        ({}, 0.05, (0, 0), (32.9, None)),
+        ({"local_snapshots": False}, 1.0, (0, 0), (147.0, None)),
+        ({"checkpoint_seconds": 90.0}, 1.0, (0, 0), (90.0, None)),
+        ({"checkpoint_steps": 9, "snapshot_seconds": 5.0}, 1.0, (0, 0), (None, 5.0)),
+    ],
+)
+def test_intervals(options, cost, failures, expected):
+    record = replace(RECORD, failure_count=failures[0], machine_loss_count=failures[1])
+    gauges = {"checkpoint_cost_seconds": cost, "snapshot_cost_seconds": 0.04}
+    intervals = choose_intervals(JobConfig(**options), record, gauges)
+    assert tuple(seconds and round(seconds, 1) for seconds in intervals) == expected
