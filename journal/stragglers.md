@@ -56,7 +56,8 @@ hung worker. A paused virtual machine acknowledges nothing, and counts as dead.
 Two hazards were found by reading. Repeated directives could fill the stopped agent's receive buffer,
 after which acknowledgements become rare, so they are not repeated to it. And an agent that wakes before
 its worker reports that all ranks have been blocked for 40 s, which looks like a failed link, so its
-stall counts from the wake.
+stall counts from the wake. A test found a third: the first version applied `--step-timeout`, so a job
+with long steps waited an hour for a stopped agent. That option now only shortens this wait.
 
 Measured as above with the 46 s interval, one run each, at a load average of about 70 on 32 cores:
 

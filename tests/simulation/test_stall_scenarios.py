@@ -6,9 +6,9 @@ from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import find_agent
 
 
-def start_cluster(age_timeouts, spares=1):
+def start_cluster(age_timeouts, spares=1, **options):
     """Return a cluster whose rollback point has this age, and the agent of rank 1."""
-    options = {"checkpoint_steps": 1000, "trial_restore_seconds": None}
+    options |= {"checkpoint_steps": 1000, "trial_restore_seconds": None}
     cluster = Cluster(Settings(spares=spares, step_count=900, options=options))
     cluster.run_until(lambda: cluster.list_events("running"))
     cluster.run_for(age_timeouts * FAILURE_TIMEOUT)
@@ -49,8 +49,9 @@ def test_silent_machine_is_replaced_after_one_timeout(fault, is_stopped_first):
 
 
 @pytest.mark.parametrize(("age_timeouts", "expected_timeouts"), [(3, 1), (8, 9), (20, 20)])
-def test_agent_that_never_resumes_is_replaced(age_timeouts, expected_timeouts):
-    cluster, agent = start_cluster(age_timeouts)
+@pytest.mark.parametrize("step_timeout", [None, 3600])
+def test_agent_that_never_resumes_is_replaced(age_timeouts, expected_timeouts, step_timeout):
+    cluster, agent = start_cluster(age_timeouts, step_timeout=step_timeout)
     agent.pause()
     start_time = cluster.loop.now
     cluster.run_until(lambda: cluster.list_events("failure"))

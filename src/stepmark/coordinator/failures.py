@@ -57,8 +57,8 @@ def choose_stall_timeout(config: JobConfig, shortest: float, rollback_seconds: f
     """
     transient_seconds = TRANSIENT_STALL_TIMEOUTS * config.failure_timeout
     if shortest + rollback_seconds < transient_seconds:
-        return config.step_timeout or shortest
-    return config.step_timeout or max(rollback_seconds, transient_seconds + config.failure_timeout)
+        return shortest
+    return max(rollback_seconds, transient_seconds + config.failure_timeout)
 
 
 class FailureDetector:
@@ -199,7 +199,7 @@ class FailureDetector:
     def _get_timeout(self, report: AgentReport, rollback_seconds: float) -> float:
         config, progress = self._config, report.progress
         shortest = config.failure_timeout * (1 if progress.suspended else 2)
-        timeout = choose_stall_timeout(config, shortest, rollback_seconds)
+        timeout = config.step_timeout or choose_stall_timeout(config, shortest, rollback_seconds)
         if progress.suspended:
             return timeout
         if progress.activity == "finishing":

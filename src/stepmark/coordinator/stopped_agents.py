@@ -36,7 +36,9 @@ class StoppedAgents:
                 # Without a spare, the job would wait for this agent and then roll back too.
                 has_spare = len(registry.agents) > len(self._assignments)
                 shortest = config.failure_timeout if has_spare else float("inf")
-                if silence < choose_stall_timeout(config, shortest, rollback_seconds - silence):
+                timeout = choose_stall_timeout(config, shortest, rollback_seconds - silence)
+                # A long step does not silence an agent, so step_timeout can only shorten the wait.
+                if silence < min(timeout, config.step_timeout or timeout):
                     awaited.append(key)
                     self._stopped_times[key] = now
         self.ranks = tuple(self._assignments[key].rank for key in awaited)
