@@ -120,10 +120,11 @@ class StepLoop(Generic[BatchT]):
 
     def _explain_resume(self) -> None:
         machine, step = self._session.machine, self._session.step
+        is_checked = self._session.config.job.replay_check
         if machine.finish_called and step < machine.step_count:
             advice = f"to run further steps, pass --continue-after {step}"
             print(f"worker.finish() ended the job at step {step}; {advice}", file=sys.stderr)
-        elif not machine.is_at_end() and not self._replay.reference_steps:
+        elif is_checked and not machine.is_at_end() and not self._replay.reference_steps:
             reason = "the checkpoint has no digests of its next step that apply to this run"
             print(f"the resume from step {step} is unverified: {reason}", file=sys.stderr)
 

@@ -126,13 +126,12 @@ def create_counting_loader(worker, step_count):
 
 
 def forget_state(worker):
-    """A collective's input depends on a library's object, which no snapshot holds."""
-    hasher = xxhash.xxh3_64()
+    """A collective's input depends on the process's environment, which no snapshot holds."""
     state = {"large": np.random.default_rng(0).integers(0, 256, 1 << 20, np.uint8)}
     for batch in worker.steps(state, create_counting_loader(worker, 8)):
         pass_gate(worker, f"step-{batch.step}")
-        hasher.update(bytes(worker.rank))
-        worker.all_gather(hasher.hexdigest())
+        os.environ["UNSAVED"] = os.environ.get("UNSAVED", "") + "x" * worker.rank
+        worker.all_reduce(len(os.environ["UNSAVED"]))
         worker.emit(b"%d\n" % batch.step)
 
 

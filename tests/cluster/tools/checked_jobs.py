@@ -6,17 +6,15 @@ import numpy as np
 
 import stepmark
 
-process_step_count = 0
-
 
 def train(worker):
-    global process_step_count
     step_count, defect = int(worker.args[0]), worker.args[1]
     state = {"model": {"weights": np.zeros(4), "bias": 0.0}, "rng": np.random.default_rng(1)}
     dataset = stepmark.GeneratedDataset(np.copy, record_count=step_count * worker.world_size)
     loader = stepmark.Loader(dataset, batch_size=1, seed=1)
-    for local_step_count, batch in enumerate(worker.steps(state, loader)):
-        process_step_count += 1
+    for batch in worker.steps(state, loader):
+        os.environ["UNSAVED"] = os.environ.get("UNSAVED", "") + "x"  # No snapshot holds it.
+        process_step_count = len(os.environ["UNSAVED"])
         state["model"]["weights"] += worker.all_reduce(state["rng"].random(4) * batch.records[0])
         if defect == "global" and worker.rank == 1:
             state["model"]["bias"] += process_step_count
@@ -24,4 +22,6 @@ def train(worker):
             state["model"]["bias"] = os.urandom(16)
         if defect == "exception" and batch.step == 2:
             raise ValueError("a defect in the job")
-        worker.emit(f"count {local_step_count if defect == 'output' else batch.step}\n".encode())
+        worker.emit(
+            f"count {process_step_count - 1 if defect == 'output' else batch.step}\n".encode()
+        )
