@@ -253,7 +253,7 @@ def measure_alternatives(directory):
             "default_rng([seed, epoch, id])": lambda: all(
                 np.random.default_rng([7, 0, record_id]) for record_id in ids
             ),
-            "precomputed seed words": lambda: all(create_record_generators(7, 0, ids)),
+            "precomputed seed words": lambda: all(create_record_generators(7, [0] * len(ids), ids)),
         },
         1e6 / len(ids),
         "us/record",

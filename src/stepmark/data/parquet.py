@@ -123,7 +123,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         )
 
     def merge_schemas(self, shards: list[Shard]) -> bytes:
-        import pyarrow
+        import pyarrow.parquet
 
         distinct: dict[object, Shard] = {}
         for shard in shards:
@@ -131,7 +131,11 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         files, types = [], None
         for shard in distinct.values():
             reader = FileReader(self._files, shard.file, threading.Event())
-            schema = parse_footer(read_footer(reader)).schema.to_arrow_schema()
+            # Unlike to_arrow_schema, this has the extension types of a read, such as UUID.
+            metadata = parse_footer(read_footer(reader))
+            schema = pyarrow.parquet.ParquetFile(
+                pyarrow.BufferReader(b""), metadata=metadata
+            ).schema_arrow
             if types is None:
                 partitions = [shard.partition for shard in shards]
                 types = choose_partition_types(partitions, schema, self._partition_types)

@@ -63,6 +63,10 @@ def merge_fields(files: Iterable[tuple[str, list[Any]]]) -> bytes:
                 "pass columns=[...] to select those that all files have"
             )
         for name, data_type in types.items():
+            if "run_end_encoded<" in str(data_type):
+                raise DataError(
+                    f"column {name!r} of {path!r} has unsupported type {_describe_type(data_type)}"
+                )
             other_path, other_type = merged[name]
             schemas = [pyarrow.schema({name: option}) for option in (other_type, data_type)]
             try:
@@ -116,7 +120,10 @@ def _normalize_type(data_type: Any, keeps_dictionaries: bool = False) -> Any:
         return pyarrow.map_(normalize(data_type.key_type), normalize(data_type.item_type))
     if isinstance(data_type, pyarrow.ListType | pyarrow.LargeListType | pyarrow.FixedSizeListType):
         return pyarrow.large_list(normalize(data_type.value_type))
-    if isinstance(data_type, pyarrow.ExtensionType):  # It exists only once its module is imported.
+    if isinstance(data_type, pyarrow.JsonType) or (
+        isinstance(data_type, pyarrow.ExtensionType)
+        and data_type.__arrow_ext_scalar_class__() is pyarrow.ExtensionScalar
+    ):  # Its values are those of its storage type.
         return normalize(data_type.storage_type)
     return data_type
 

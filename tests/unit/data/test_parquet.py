@@ -144,6 +144,13 @@ def test_codecs_and_types_give_the_values_of_pyarrow(tmp_path, compression, page
     assert read_values(ParquetDataset(path), tmp_path) == table.to_pylist()
 
 
+def test_logical_types_of_duckdb_are_kept(tmp_path):
+    key = uuid.UUID(int=1)
+    relation = duckdb.sql(f"select ['{key}'::uuid] as keys, '[1]'::json as body")
+    relation.write_parquet(str(tmp_path / "a.parquet"))
+    assert read_values(ParquetDataset(tmp_path), tmp_path) == [{"keys": [key], "body": "[1]"}]
+
+
 def test_shards_may_encode_a_column_differently(tmp_path):
     values = [None, [], ["a"], ["b"], ["c"]]
     types = [
