@@ -51,9 +51,9 @@ def match_targets(structure: Structure, initial_objects: dict[str, Any]) -> dict
 
 
 class Builder:
-    """Builds children before their parents."""
+    """Builds children before their parents. Without `classes`, an instance becomes a dict."""
 
-    def __init__(self, structure: Structure, classes: dict[str, type]) -> None:
+    def __init__(self, structure: Structure, classes: dict[str, type] | None) -> None:
         self.objects: list[Any] = []
         self._structure = structure
         self._classes = classes
@@ -129,8 +129,10 @@ class Builder:
         if kind in STATE_DICT_KINDS:
             return items[0] if target is None else self._load_object(index, kind, items, target)
         if kind == "namedtuple":
-            return containers.build_namedtuple(detail, tuple(keys), items, self._classes)
+            return containers.build_namedtuple(detail, tuple(keys), items, self._classes or {})
         if kind in instances.INSTANCE_KINDS:
+            if self._classes is None:
+                return dict(zip(keys, items, strict=True)) if keys else next(iter(items), None)
             target = instances.build_instance(kind, detail, keys, items, target, self._classes)
             if target is None:
                 return instances.UnsavedValue(self._paths.get(index, ""), detail)

@@ -13,7 +13,6 @@ import xxhash
 from stepmark.errors import MismatchError
 from stepmark.state.instances import get_class_name
 
-_TENSOR_HOOK_NAMES = ("_backward_hooks", "_post_accumulate_grad_hooks")
 _HOOK_NAMES = (
     *("_forward_hooks", "_forward_pre_hooks", "_backward_hooks", "_backward_pre_hooks"),
     *("_optimizer_step_pre_hooks", "_optimizer_step_post_hooks"),
@@ -24,10 +23,12 @@ _FUNCTION_TYPES = (types.FunctionType, types.BuiltinFunctionType, functools.part
 
 
 def list_hooks(owner: Any) -> list[Any]:
-    if hasattr(type(owner), _TENSOR_HOOK_NAMES[1]):
-        tables = [getattr(owner, name) for name in _TENSOR_HOOK_NAMES]
+    if hasattr(type(owner), "_post_accumulate_grad_hooks"):
+        tables = [owner._backward_hooks, owner._post_accumulate_grad_hooks]
     else:
         tables = list(map(getattr(owner, "__dict__", {}).get, _HOOK_NAMES))
+    if not any(tables):
+        return []
     hooks = [hook for table in tables if table for hook in table.values()]
     return [hook for hook in hooks if getattr(hook, "__name__", None) != _ON_DEMAND_HOOK_NAME]
 

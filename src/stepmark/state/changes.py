@@ -6,11 +6,18 @@ from collections.abc import Iterator
 from typing import Any
 
 from stepmark.errors import UsageError
-from stepmark.state import iterators
+from stepmark.state import frames, iterators
 from stepmark.state.format import Change
 from stepmark.state.graph import Graph
-from stepmark.state.inspection import CONTAINERS, Locals, is_resource
-from stepmark.state.variables import CHANGED, Baseline, Variables, join_variable_path
+from stepmark.state.inspection import CONTAINERS, Global, Locals, is_resource
+from stepmark.state.instances import UnsavedValue
+from stepmark.state.variables import (
+    BINDING_SUFFIX,
+    CHANGED,
+    Baseline,
+    Variables,
+    join_variable_path,
+)
 
 
 class ChangeFinder:
@@ -21,6 +28,8 @@ class ChangeFinder:
         self._variables, self._inspector, self._graph = variables, variables.inspector, graph
         self._baselines = variables.baselines
         self._changes: list[Change] = []
+        # The owner's path and the name of each value that a resumed job must create again.
+        self._lazy_values: list[tuple[str, Any]] = []
         self._is_kept: dict[int, bool] = {}
         self._pending: deque[tuple[Baseline, dict[Any, Any], dict[Any, Any]]] = deque()
 
@@ -39,13 +48,25 @@ class ChangeFinder:
         graph.variables = self
         for path, root in roots.items():
             self._visit_link(path, root)
+        for module_name, name, value in variables.list_late_globals():
+            if self._add_change("import", module_name, name, value):
+                self._changes.pop()
         while self._pending:
             self._compare_contents(*self._pending.popleft())
         graph.variables = None
         for identity in self._baselines.keys() - self._is_kept.keys() - graph.references.keys():
-            baseline = self._baselines.pop(identity)  # Frees an object that is out of reach.
-            baseline.value, baseline.fields, baseline.links = None, {}, {}
-        return self._changes
+            if type((baseline := self._baselines[identity]).value) is not Global:
+                del self._baselines[identity]  # Frees an object that is out of reach.
+                self._inspector.forget_object(baseline.value)
+                baseline.value, baseline.fields, baseline.links = None, {}, {}
+        self._inspector.hasher.end_snapshot()
+        guards = {
+            (_get_scope(path), guard)
+            for path, name in self._lazy_values
+            for code in variables.code_objects
+            for guard in frames.find_guard_names(code, name)
+        }
+        return [c for c in self._changes if (_get_scope(c.path), c.key) not in guards]
 
     def is_kept(self, value: Any) -> bool:
         """Whether a resumed job has this object already, so that its contents need no copy."""
@@ -57,6 +78,7 @@ class ChangeFinder:
         if identity not in self._is_kept:
             self._is_kept[identity] = self._enqueue_if_comparable(baseline)
             if not self._is_kept[identity]:
+                self._inspector.forget_object(value)
                 baseline.digest, baseline.fields, baseline.links = CHANGED, {}, {}
         return self._is_kept[identity]
 
@@ -107,8 +129,18 @@ class ChangeFinder:
         if unsaved:
             self._variables.unsaved[path] = type(unsaved[0]).__name__
         # A resumed job creates its own resources, and fills its own caches.
-        is_cache = initial is None and any(item is value or item is key for item in unsaved)
-        if is_cache or any(map(is_resource, unsaved)):
+        is_constant = any(item is value or item is key for item in unsaved) and not (
+            issubclass(type(value), Iterator | UnsavedValue)
+            or self._inspector.compute_digest(value)
+        )
+        has_resource = any(map(is_resource, unsaved))
+        is_lazy = (initial is None or key not in baseline.fields) and has_resource
+        is_lazy |= initial is None and is_constant
+        if (is_lazy or (is_constant and callable(value))) and type(
+            baseline.value
+        ) not in CONTAINERS:
+            self._lazy_values.append((baseline.path, key))
+        if is_lazy or has_resource:
             self._changes.pop()
         elif key in baseline.fields and initial is not state:
             baseline.fields[key] = CHANGED
@@ -120,9 +152,8 @@ class ChangeFinder:
                 self._add_change("refuse", path, None, type(value).__name__)
         elif issubclass(type(value), Iterator) and type(value) is not itertools.chain:
             # An inner loop has started again. Its first iterator takes over the position.
-            if self._variables.is_unreadable_iterator(value) or self._inspector.compute_digest(
-                value
-            ):
+            is_generator = self._inspector.compute_digest(value)
+            if is_generator or self._variables.is_unreadable_iterator(value):
                 self._add_change("refuse", path, None, type(value).__name__)
             self._add_position(path, value, iterators.describe_iterator(value))
             for key, source in (self._inspector.read_contents(value) or ({}, {}))[1].items():
@@ -148,6 +179,11 @@ class ChangeFinder:
                 node.kind = "unsaved"
                 unsaved.append(item)
         return saved, unsaved
+
+
+def _get_scope(path: str) -> str:
+    """Each global and closure variable has a path of its own."""
+    return "" if path.endswith(BINDING_SUFFIX) else path
 
 
 def _is_new_state(value: Any, state: Any) -> bool:

@@ -6,7 +6,7 @@ import sys
 from typing import Any
 
 from stepmark.state.dtypes import UnsupportedValueError
-from stepmark.state.set_layout import apply_layout
+from stepmark.state.set_layout import apply_layout, encode_layout
 
 MAPPINGS: dict[str, Any] = {
     cls.__name__: cls
@@ -25,7 +25,18 @@ CUSTOM_FACTORY = "custom"
 SET_KINDS = ("set", "frozenset")
 
 
-def get_container_detail(container: Any) -> object:
+def split_container(kind: str, container: Any) -> tuple[Any, Any, object]:
+    """Return its keys, items and detail. Copying guards against a thread that logs into it."""
+    if kind in SET_KINDS:
+        members = sorted(container, key=compute_sort_key)
+        return (), members, encode_layout(container, members)
+    if kind in MAPPINGS:
+        entries = dict(container)
+        return entries, entries.values(), _get_container_detail(container)
+    return (), list(container), _get_container_detail(container)
+
+
+def _get_container_detail(container: Any) -> object:
     """Return what a container holds apart from its keys and items."""
     if isinstance(container, collections.deque):
         return container.maxlen
@@ -75,8 +86,14 @@ def build_collection(kind: str, items: list[Any], detail: Any, target: Any) -> A
     return target
 
 
+def get_namedtuple_name(value: Any) -> str:
+    if getattr(value, "__dict__", None):
+        raise UnsupportedValueError("the namedtuple has instance attributes")
+    return _get_namedtuple_class_name(value.__class__)
+
+
 @functools.lru_cache(maxsize=256)
-def get_namedtuple_name(cls: Any) -> str:
+def _get_namedtuple_class_name(cls: Any) -> str:
     """Return the qualified name of a namedtuple class that a restore can find or recreate."""
     name = f"{cls.__module__}:{cls.__qualname__}"
     if find_class(name) is not cls:

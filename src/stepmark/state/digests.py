@@ -18,14 +18,13 @@ from stepmark.state.graph import STATE_DICT_KINDS, Graph
 from stepmark.state.memory import (
     LARGE_COPY_BYTES,
     copy_elements,
-    describe_array,
     get_address,
     get_executor,
     get_layout,
 )
 from stepmark.state.paths import list_children
 
-_BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque"}
+_BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque", "instance"}
 _BLOCK_BYTES = 4 << 20
 _MEMORY = memoryview((ctypes.c_char * sys.maxsize).from_address(0))
 
@@ -58,18 +57,6 @@ def compute_state_digests(
     return {path: _compute_digest(graph, value, digests) for path, value in leaves.items()}
 
 
-def hash_live_array(value: Any) -> object:
-    """Cover the memory of an array, or of a tensor and its gradient. None for any other value."""
-    if type(value) is np.ndarray and value.dtype.kind in "OT":
-        return xxhash.xxh3_64_intdigest(value.tobytes())
-    if (found := describe_array(value)) is None:
-        return None
-    node, address = found
-    low, high, dense = get_layout(node)
-    data = _hash_block((address + low, high - low)) if dense else _hash_array(node, address)
-    return _hash_fields(node, data, hash_live_array(getattr(value, "grad", None)))
-
-
 def _hash_large_arrays(graph: Graph, values: set[Value], thread_count: int) -> dict[int, int]:
     """Return digests by node index. The threads share the blocks of all arrays."""
     run_tasks: Any = get_executor(thread_count).map if thread_count > 1 else map
@@ -79,7 +66,7 @@ def _hash_large_arrays(graph: Graph, values: set[Value], thread_count: int) -> d
         size, strides = _compute_c_layout(node.shape, node.itemsize)
         is_large = size >= 16 * LARGE_COPY_BYTES and (index,) in values
         if is_large and node.strides == strides and get_layout(node).dense:
-            started.append((index, node, run_tasks(_hash_block, _split_blocks(address, size))))
+            started.append((index, node, run_tasks(hash_block, _split_blocks(address, size))))
     return {i: _hash_fields(node.dtype, node.shape, *blocks) for i, node, blocks in started}
 
 
@@ -94,7 +81,7 @@ def _compute_digest(graph: Graph, value: Value, digests: dict[int, int]) -> int:
             # The layout of a set may depend on addresses.
             children = [*node.keys, *node.items, None if node.kind in SET_KINDS else node.detail]
             child_digests = [_compute_digest(graph, child, digests) for child in children]
-            digests[index] = _hash_fields(node.kind, child_digests)
+            digests[index] = _hash_fields(node.kind.replace("unsaved", "reference"), child_digests)
         else:
             digests[index] = _hash_fields(node)
     return digests[index]
@@ -115,12 +102,13 @@ def _split_blocks(address: int, size: int) -> list[tuple[int, int]]:
     return [(address + offset, min(_BLOCK_BYTES, size - offset)) for offset in offsets]
 
 
-def _hash_block(block: tuple[int, int]) -> int:
+def hash_block(block: tuple[int, int]) -> int:
     address, size = block
-    # Unlike the one-shot function, a hasher releases the GIL in every version of xxhash.
     if size < LARGE_COPY_BYTES:
         return xxhash.xxh3_64_intdigest(_MEMORY[address : address + size])
-    return xxhash.xxh3_64(_MEMORY[address : address + size]).intdigest()
+    hasher = xxhash.xxh3_64()
+    hasher.update(_MEMORY[address : address + size])  # Only this method releases the GIL.
+    return hasher.intdigest()
 
 
 def _hash_array(node: Array, address: int) -> int:
@@ -129,4 +117,4 @@ def _hash_array(node: Array, address: int) -> int:
         data = np.zeros(size, np.uint8)
         copy_elements(node, get_address(data), strides, address, node.strides)
         address = get_address(data)
-    return _hash_fields(node.dtype, node.shape, *map(_hash_block, _split_blocks(address, size)))
+    return _hash_fields(node.dtype, node.shape, *map(hash_block, _split_blocks(address, size)))

@@ -65,6 +65,7 @@ class Change(msgspec.Struct, array_like=True, gc=False):
     assign    It assigned `value` to the variable, attribute or item `key`.
     follow    `key` still refers to `value`, which a restore may have to replace by a new object.
     delete    It deleted the attribute `key`.
+    import    It imported the module named `path`, whose global `key` is now `value`.
     advance   The iterator, which `key` describes, is at position `value`.
     refuse    It changed the object, of the type named `value`, in a way that cannot be repeated.
     """

@@ -5,7 +5,7 @@ import dis
 import functools
 import inspect
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from types import CodeType, FrameType
 from typing import Any
 
@@ -74,6 +74,27 @@ def list_loaded_globals(code: CodeType) -> list[str]:
     return sorted(names.union(*nested))
 
 
+@functools.cache
+def list_imported_modules(code: CodeType) -> list[str]:
+    """Return the loaded modules that an `import` statement in `code` may name."""
+    names = list(sys.modules) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else []
+    return sorted(name for name in names if {name, name.rpartition(".")[2]} & {*code.co_names})
+
+
+@functools.cache
+def find_guard_names(code: CodeType, name: str) -> set[str]:
+    """Return the `flag` of each `if not flag: name = ...; flag = True`, attributes included."""
+    instructions, guards = list(dis.get_instructions(code)), set()
+    for jump in (i for i in instructions if i.opname.startswith("POP_JUMP")):
+        line = jump.positions and jump.positions.lineno
+        test = [i for i in instructions if i.positions and i.positions.lineno == line]
+        body = [i for i in instructions if jump.offset < i.offset < jump.argval]
+        stored = _collect_names(i for i in body if i.opname.startswith("STORE"))
+        if name in stored and not any(i.argval in ("<", "<=", ">", ">=") for i in test):
+            guards |= stored & _collect_names(test)
+    return guards
+
+
 def find_derived_names(code: CodeType, sources: Collection[str]) -> set[str]:
     """Return the variables that a statement computes from `sources`, or from such a variable."""
     derived, is_derived, was_store = set(sources), False, False
@@ -85,6 +106,10 @@ def find_derived_names(code: CodeType, sources: Collection[str]) -> set[str]:
         is_derived |= not derived.isdisjoint(loaded)
         was_store = bool(stored) and not loaded
     return derived.difference(sources)
+
+
+def _collect_names(instructions: Iterable[dis.Instruction]) -> set[str]:
+    return {n for i in instructions for n in (i.argval if type(i.argval) is tuple else [i.argval])}
 
 
 def _look_up_position(by_offset: dict[int, Any], frame: FrameType) -> Any:

@@ -1,7 +1,7 @@
 """Converts live objects to the node table of the snapshot format."""
 
 import sys
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import numpy as np
@@ -56,7 +56,6 @@ class Graph:
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
         self._is_target = is_target
-        self._skipped: list[object] = []
         self._viewed_bytearrays: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
@@ -107,7 +106,6 @@ class Graph:
                 if not self._is_target:
                     error.keys.append(key)
                     raise
-                self._skipped.append(value)
                 added.append(None)
         return added
 
@@ -163,36 +161,35 @@ class Graph:
             self.opaque_indexes += reference
             return reference
         kind, type_name = instances.classify_value(value, self._owner_packages)
-        if kind != "enum" and (
-            is_kept or identity in self.references or identity in self._owner_ids
-        ):
+        is_cycle = identity in self.references or identity in self._owner_ids
+        if kind != "enum" and (is_kept or is_cycle):
             kind = "reference"
         elif self.variables and cls in SEQUENCE_ITERATORS:
             kind = "iterator"
         elif self.variables and self.variables.has_fields(value):
             kind = "instance"
-        node = Composite(kind, [], [], self._add_value(type_name))
-        if kind in ("instance", "enum"):
-            self.classes[type_name] = cls
         if kind == "instance":
             self.references[identity] = _IN_PROGRESS
-            fields = instances.get_fields(value)
-            node.keys = self._add_values(fields, fields)
-            node.items = self._add_values(fields.values(), fields)
+        node = self._describe_instance(kind, type_name, value)
+        if kind == "instance":
             self.references[identity] = (len(self.nodes),)
-        elif kind == "enum":
-            node.items = [self._add_value(value.name)]
-        elif kind in ("value", "iterator"):
-            _, arguments, *index = value.__reduce__()
-            position = [sum(filter(None, index))] if kind == "iterator" else []
-            node.items = list(map(self._add_value, [*arguments, *position]))
-        else:
+        elif kind in ("reference", "unsaved"):
             self.opaque_indexes.append(len(self.nodes))
             if kind == "reference":
                 self.opaque_references[identity] = (len(self.nodes),)
         self.nodes.append(node)
         self.objects.append(value)
         return (len(self.nodes) - 1,)
+
+    def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:
+        if kind in ("instance", "enum"):
+            self.classes[type_name] = type(value)
+        outer_ids = self._owner_ids
+        if type_name.startswith("sklearn."):  # Like a module, an estimator holds compiled helpers.
+            self._owner_ids = outer_ids | {id(value)}
+        node = self._describe_container(kind, *instances.split_instance(kind, value), type_name)
+        self._owner_ids = outer_ids
+        return node
 
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
@@ -215,12 +212,11 @@ class Graph:
         if kind := KINDS.get(value_type):
             if kind in GENERATORS:
                 return self._describe_parts(kind, split_generator(kind, value))
-            return self._describe_container(kind, value)
+            return self._describe_container(kind, *containers.split_container(kind, value))
         if value_type is instances.UnsavedValue:
             raise UnsupportedValueError(f"it is {value!r}")
-        if id(value) in self._owner_ids or (
-            self._owner_ids and instances.is_input_source(value_type)
-        ):
+        owner_ids = self._owner_ids
+        if owner_ids and (id(value) in owner_ids or instances.is_input_source(value_type)):
             raise UnsupportedValueError("it is saved elsewhere")
         if value_type is bytearray:
             self._check_bytearray(value)
@@ -236,7 +232,11 @@ class Graph:
         if self._tensors and (parts := self._tensors.split_value(value)):
             return self._describe_parts(*parts)
         if isinstance(value, tuple) and hasattr(value_type, "_fields"):
-            return self._describe_namedtuple(value)
+            self.classes[name := containers.get_namedtuple_name(value)] = value_type
+            return self._describe_container("namedtuple", value_type._fields, value, name)
+        kind, type_name = instances.classify_value(value, ())
+        if kind in ("instance", "enum") and not (self._owner_ids or self.variables):
+            return self._describe_instance(kind, type_name, value)
         raise UnsupportedValueError(
             f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "
             "the value to a supported type, or give its class state_dict and load_state_dict"
@@ -245,26 +245,12 @@ class Graph:
     def _describe_parts(self, kind: str, parts: list[Any]) -> Composite:
         return Composite(kind, self._add_values(parts, [None] * len(parts)))
 
-    def _describe_container(self, kind: str, container: Any) -> Composite:
-        detail = self._add_value(containers.get_container_detail(container))
-        if kind in containers.MAPPINGS:
-            keys = self._add_values(container, container)
-            return Composite(kind, self._add_values(container.values(), container), keys, detail)
-        if kind in containers.SET_KINDS:
-            members = sorted(container, key=containers.compute_sort_key)
-            layout = self._add_value(encode_layout(container, members))
-            return Composite(kind, self._add_values(members, members), [], layout)
-        return Composite(kind, self._add_values(container, range(len(container))), [], detail)
-
-    def _describe_namedtuple(self, value: Any) -> Composite:
-        if getattr(value, "__dict__", None):
-            raise UnsupportedValueError("the namedtuple has instance attributes")
-        cls: Any = type(value)
-        name = containers.get_namedtuple_name(cls)
-        self.classes[name] = cls
-        items = self._add_values(value, range(len(value)))
-        fields = self._add_values(value._fields, value._fields)
-        return Composite("namedtuple", items, fields, self._add_value(name))
+    def _describe_container(
+        self, kind: str, keys: Collection[Any], items: Collection[Any], detail: object
+    ) -> Composite:
+        saved_detail, saved_keys = self._add_value(detail), self._add_values(keys, keys)
+        saved_items = self._add_values(items, keys or range(len(items)))
+        return Composite(kind, saved_items, saved_keys, saved_detail)
 
     def _describe_state_dict_object(self, value: Any) -> Composite:
         class_name = type(value).__qualname__

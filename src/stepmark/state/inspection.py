@@ -4,6 +4,7 @@ import array
 import dis
 import enum
 import functools
+import gc
 import io
 import pickle
 import sys
@@ -18,13 +19,14 @@ import xxhash
 from stepmark.state import frames, instances, iterators
 from stepmark.state.callables import list_hooks
 from stepmark.state.containers import COLLECTIONS, MAPPINGS
-from stepmark.state.digests import hash_live_array
 from stepmark.state.generators import GENERATORS
+from stepmark.state.range_hasher import RangeHasher
 
 Contents = tuple[dict[Any, Any], dict[Any, Any]]
 MAX_ITEM_COUNT = 256
 """A larger container is compared by one digest, and saved whole if that differs."""
 CONTAINERS = frozenset({*MAPPINGS.values(), *COLLECTIONS.values()})
+_SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _RESOURCE_PACKAGES = frozenset(
     {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
     | {"concurrent", "multiprocessing", "subprocess"}
@@ -82,13 +84,13 @@ class Inspector:
     def __init__(self, is_job_module: Callable[[str], bool]) -> None:
         self.is_job_module = functools.cache(is_job_module)
         self.state_ids: Container[int] = ()
+        self.hasher = RangeHasher()
+        self._indexes: dict[int, tuple[list[Any], list[Any], list[Any]]] = {}
         self._globals: dict[tuple[int, str], Global] = {}
 
     def has_fields(self, value: Any) -> bool:
         """Whether `value` is an instance that its attributes describe completely."""
         cls: Any = type(value)
-        if cls is instances.UnsavedValue or issubclass(cls, type | enum.Enum):
-            return False
         return instances.is_plain_class(cls, self.is_job_module(cls.__module__))
 
     def read_contents(self, value: Any) -> Contents | None:
@@ -127,17 +129,21 @@ class Inspector:
     def compute_digest(self, value: Any) -> object:
         """Cover whatever can change apart from the fields and the position. None if nothing."""
         cls: Any = type(value)
-        if (digest := hash_live_array(value)) is not None:
+        if (digest := self.hasher.hash_array(value)) is not None:
             return digest
         if cls in CONTAINERS:
             return self._hash_deeply(value) if len(value) > MAX_ITEM_COUNT or cls is set else None
         if cls in (*GENERATORS.values(), bytearray, array.array) and cls is not np.random.Generator:
             return xxhash.xxh3_64_intdigest(pickle.dumps(value))
         if cls is getattr(sys.modules.get("torch"), "Generator", None):
-            return hash_live_array(value.get_state())
+            return self.hasher.hash_array(value.get_state())
         if self.has_fields(value):
             base = instances.find_mutable_base(cls)
             return base and self._hash_deeply(base(value))
+        if instances.get_package(cls) == "pandas" and hasattr(cls, "to_csv"):
+            table = sys.modules["pandas"].DataFrame(value)
+            numbers = table.select_dtypes(["number", "bool"]).to_numpy(float, na_value=np.nan)
+            return table.shape, table[:MAX_ITEM_COUNT].to_csv(), hash(numbers.tobytes())
         if hasattr(cls, "hexdigest") and value.digest_size:
             return value.hexdigest()
         frame = self.get_suspended_frame(value)
@@ -149,6 +155,9 @@ class Inspector:
         if issubclass(cls, io.IOBase):
             return iterators.read_position(value) is None and not value.closed
         return None
+
+    def forget_object(self, value: object) -> None:
+        self._indexes.pop(id(value), None)
 
     def is_job_frame(self, frame: types.FrameType) -> bool:
         return self.is_job_module(frame.f_globals.get("__name__", ""))
@@ -163,7 +172,8 @@ class Inspector:
         values = sorted(frames.read_locals(frame).items())
         fields = {name: value for name, value in values if name in live or name in extra_names}
         global_names = [name.removeprefix(prefix) for name in live if name.startswith(prefix)]
-        return fields, self._link_globals(frame.f_globals, global_names)
+        links = self._link_globals(frame.f_globals, global_names)
+        return fields, links | self._link_imports(frame.f_code)
 
     def _read_function(self, function: Any) -> Contents:
         code, namespace = function.__code__, function.__globals__
@@ -172,7 +182,7 @@ class Inspector:
         links = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
         links |= self._link_globals(namespace, frames.list_loaded_globals(code))
         defaults = {"__defaults__": function.__defaults__, "__kw__": function.__kwdefaults__}
-        return dict(vars(function)), links | defaults
+        return dict(vars(function)), links | defaults | self._link_imports(code)
 
     def _read_instance(self, value: Any) -> dict[str, Any]:
         fields = instances.get_fields(value, include_contents=False)
@@ -188,23 +198,39 @@ class Inspector:
             for name in names
         }
 
-    def _hash_deeply(self, container: object) -> int:
-        hasher = xxhash.xxh3_64()
-        pickler = _DigestPickler(types.SimpleNamespace(write=hasher.update))
-        pickler.inspector = self
-        pickler.dump(container)
-        return hasher.intdigest()
+    def _link_imports(self, code: types.CodeType) -> dict[str, Any]:
+        names = filter(self.is_job_module, frames.list_imported_modules(code))
+        return {f"<module {name}>": sys.modules.get(name) for name in names}
 
+    def _hash_deeply(self, root: object) -> object:
+        """Cover the address of each item in each nested container, without a Python loop."""
+        if id(root) not in self._indexes:
+            self._indexes[id(root)] = self._index_contents(root)
+        containers, leaves, _ = self._indexes[id(root)]
+        items = gc.get_referents(*containers)
+        addresses = np.fromiter(items, object, len(items)).tobytes()
+        digests = [id(leaf) in self.state_ids or self.compute_digest(leaf) for leaf in leaves]
+        return xxhash.xxh3_64_intdigest(addresses), digests
 
-class _DigestPickler(pickle.Pickler):
-    """The fastest traversal of built-in containers. Its output is only hashed."""
-
-    inspector: Inspector
-
-    def reducer_override(self, value: Any) -> Any:
-        if value is tuple:
-            return NotImplemented
-        is_outside = id(value) not in self.inspector.state_ids
-        if is_outside and self.inspector.has_fields(value):
-            return tuple, (), instances.get_fields(value)
-        return tuple, (id(value), is_outside and self.inspector.compute_digest(value))
+    def _index_contents(self, root: object) -> tuple[list[Any], list[Any], list[Any]]:
+        """The third list keeps the initial items alive, so that no new one gets their address."""
+        containers, leaves, level, visited = [], [], [root], set()
+        while level:
+            parents = []
+            for value in level:
+                if id(value) not in visited:
+                    visited.add(id(value))
+                    if id(value) in self.state_ids:
+                        leaves.append(value)
+                    elif type(value) in CONTAINERS:
+                        parents.append(value)
+                    elif self.has_fields(value):
+                        getattr(value, "__dict__", None)  # The first access changes the referents.
+                        parents.append(value)
+                    elif self.compute_digest(value) is not None:
+                        leaves.append(value)
+            containers += [value for value in parents if type(value) is not tuple]
+            level = [v for v in gc.get_referents(*parents) if type(v) not in _SCALAR_TYPES]
+        # The separator shows when an item moves from one container to the next.
+        separated = [item for container in containers for item in (container, (None,))]
+        return separated, leaves, gc.get_referents(*containers)

@@ -47,6 +47,7 @@ _LIBRARY_BASES = (
     "torch.optim:Optimizer",
     "torch.optim.lr_scheduler:LRScheduler",
     "sklearn.base:BaseEstimator",
+    "scipy.sparse._base:_spbase",
 )
 _MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
 _OPERATORS = (
@@ -65,8 +66,9 @@ class UnsavedValue:
         vars(self).update(_path=path, _type_name=type_name)
 
     def _refuse_use(self, *_arguments: Any, **_options: Any) -> NoReturn:
+        type_name = self._type_name.removeprefix("builtins:").replace(":", ".")
         raise UsageError(
-            f"{self._path} held a {self._type_name}, which a checkpoint cannot save, and the "
+            f"{self._path} held a {type_name}, which a checkpoint cannot save, and the "
             "resumed job uses it; create it before the first step and keep it unchanged, or keep "
             "its data in the state, for example in an object with state_dict and load_state_dict"
         )
@@ -102,9 +104,18 @@ def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
         return "unsaved", name  # Its position changes although its identity does not.
     if issubclass(cls, type | types.FunctionType | types.BuiltinFunctionType):
         name = f"{cls.__name__} {value.__name__}"
-        if value.__name__ == "<lambda>":
-            name += f" of {value.__code__.co_names}"
     return "reference", name
+
+
+def split_instance(kind: str, value: Any) -> tuple[list[str], list[Any]]:
+    """Return the keys and the items of its node."""
+    if kind == "instance":
+        fields = get_fields(value)
+        return list(fields), list(fields.values())
+    if kind in ("value", "iterator"):
+        _, arguments, *index = value.__reduce__()
+        return [], [*arguments, sum(filter(None, index))] if kind == "iterator" else [*arguments]
+    return [], [value.name] if kind == "enum" else []
 
 
 def build_instance(
@@ -131,7 +142,7 @@ def build_instance(
 @functools.lru_cache(maxsize=1024)
 def is_plain_class(cls: Any, is_job_class: bool) -> bool:
     """Whether the attributes of an instance are all of its state, and hold no input source."""
-    if is_input_source(cls) or issubclass(cls, enum.Enum):
+    if is_input_source(cls) or issubclass(cls, type | enum.Enum | UnsavedValue):
         return False
     if get_class_name(cls) in _LIBRARY_INSTANCES or _is_subclass(cls, _LIBRARY_BASES):
         return True

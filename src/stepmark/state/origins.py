@@ -115,7 +115,7 @@ class Origins:
             f"{self.find_path(root)}/{prefix}".rstrip("./"): owner
             for root, members in graph.owners
             for prefix, owner in members.items()
-            if type(owner).__name__ != "Parameter" or list_hooks(owner)
+            if type(owner).__name__ != "Parameter"
         }
         for index in graph.addresses:
             node, value = graph.nodes[index], graph.objects[index]

@@ -1,6 +1,7 @@
 """Restores a snapshot into the objects of a new process, or reads it as plain data."""
 
 import contextlib
+import importlib
 import struct
 from collections.abc import Iterator
 from typing import Any
@@ -13,7 +14,7 @@ from stepmark.state.builder import Builder, match_targets
 from stepmark.state.capture import group_regions
 from stepmark.state.format import Array, Composite, Node, Structure, Value, decode_structure
 from stepmark.state.garbage_collection import suspend_garbage_collection
-from stepmark.state.generators import set_global_states
+from stepmark.state.generators import get_global_states, set_global_states
 from stepmark.state.memory import get_address, get_buffer_address
 from stepmark.state.migration import migrate_structure
 from stepmark.state.origins import Origins, Target, create_missing_target_error, requires_target
@@ -48,6 +49,10 @@ class Restore:
     def build_changes(self) -> list[tuple[str, str, Any, Any]]:
         """Refill the variables' objects, and return the changes that remain to be applied."""
         builder, structure = self._builder, self.structure
+        for name in dict.fromkeys(c.path for c in structure.changes if c.action == "import"):
+            generator_states = get_global_states()
+            importlib.import_module(name)
+            set_global_states(generator_states)
         sources = {region: get_address(data) for region, data in self._variable_regions.items()}
         targets = match_targets(structure, self._origins.objects)
         with _report_corruption():
@@ -120,7 +125,7 @@ def read_state(buffer: memoryview) -> object:
         structure = _read_structure(buffer, {})
         # Later nodes belong to the cursor and the global generators, which may need torch.
         node_count = _get_index(structure.state) + 1
-        builder = Builder(structure, {})
+        builder = Builder(structure, None)
         del structure.nodes[node_count:]
         builder.build_nodes(node_count, _locate_regions(structure, buffer, node_count), {}, 1)
         return builder.get_object(structure.state)

@@ -6,6 +6,7 @@ builds the same baseline, and applies the changes to it.
 """
 
 import contextlib
+import sys
 import types
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -28,7 +29,7 @@ from stepmark.state.origins import Origins, find_address
 
 CHANGED = object()
 """In a baseline, it differs from every value."""
-_BINDING_SUFFIX = "<binding>"
+BINDING_SUFFIX = "<binding>"
 
 
 @dataclass(slots=True, eq=False)
@@ -54,6 +55,9 @@ class Variables:
         self.unsaved: dict[str, str] = {}
         """The type of each value that the last snapshot lacks, by path."""
         self.running_packages: set[str] = set()
+        self.code_objects: set[types.CodeType] = set()
+        self._module_names = set(sys.modules)
+        self._state_code: dict[str, Any] = {}
         self._locals: dict[str, Locals] = {}
         graph = origins.target.graph
         self._walk_objects(self.list_roots(graph, origins.list_owners(graph)), "<before steps>")
@@ -89,18 +93,24 @@ class Variables:
                     self._locals[path] = Locals(frame, names)
                 roots[path] = self._locals[path]
                 roots[path].frame = frame
+                self.code_objects.add(frame.f_code)
             elif not roots or (package := frames.get_package(frame)) == "stepmark":
                 continue
             else:
                 self.running_packages.add(package)
             loops += frames.list_loop_iterators(frame)
-        for path, owner in owners.items():
-            roots[f"state/{path}"] = owner
-            for index, code in enumerate([type(owner), *list_hooks(owner)]):
-                roots[f"state/{path}<code {index}>"] = code
-        for (index,) in graph.opaque_references.values():
-            roots[f"state/{self.origins.find_path(graph.objects[index])}"] = graph.objects[index]
-        self.inspector.state_ids = graph.list_saved_ids()
+        self.inspector.state_ids = state_ids = graph.list_saved_ids()
+        roots |= {f"state/{path}": obj for path, obj in owners.items() if id(obj) not in state_ids}
+        if not self.baselines:
+            self._state_code = graph.classes | {
+                f"state/{self.origins.find_path(graph.objects[index])}": graph.objects[index]
+                for (index,) in graph.opaque_references.values()
+            }
+            for path, owner in owners.items():
+                self._state_code[get_class_name(type(owner))] = type(owner)
+                for index, hook in enumerate(list_hooks(owner)):
+                    self._state_code[f"state/{path}<hook {index}>"] = hook
+        roots |= self._state_code
         return {f"<loop {index}>": iterator for index, iterator in enumerate(loops)} | roots
 
     def list_owners(self) -> dict[str, Any]:
@@ -111,6 +121,16 @@ class Variables:
             if identity not in self.inspector.state_ids
             if any(hasattr(type(baseline.value), name) for name in ("zero_grad", "register_hook"))
         }
+
+    def list_late_globals(self) -> list[tuple[str, str, Any]]:
+        """A module of the job that a step first imports has no baseline, so all its data counts."""
+        return [
+            (module_name, name, value)
+            for module_name, module in sys.modules.copy().items()
+            if module_name not in self._module_names and self.inspector.is_job_module(module_name)
+            for name, value in vars(module).copy().items()
+            if not name.startswith("__")
+        ]
 
     def is_unreadable_iterator(self, value: object) -> bool:
         """Whether it may have advanced unseen. A running one passes the batches on."""
@@ -125,7 +145,9 @@ class Variables:
         for action, path, key, value in changes:
             if action == "refuse":
                 raise MismatchError(_describe_refusal(path, value))
-            if action == "advance" or (baseline := self.by_path.get(path)) is None:
+            if action == "import":
+                setattr(sys.modules[path], key, value)
+            if action in ("advance", "import") or (baseline := self.by_path.get(path)) is None:
                 continue
             baseline.fields[key] = CHANGED
             if action != "delete":
@@ -157,7 +179,7 @@ class Variables:
             if type(value) is Global:
                 path = f"{value.namespace.get('__name__')}.{value.name}"
             if type(value) in (Global, types.CellType):
-                path += _BINDING_SUFFIX
+                path += BINDING_SUFFIX
             if id(value) not in self.baselines:
                 self.baselines[id(value)] = baseline = self._create_baseline(path, value)
                 children = [*baseline.links.items(), *baseline.fields.items()]
@@ -173,6 +195,8 @@ class Variables:
             return Baseline(path, value, {}, {}, CHANGED)
         if issubclass(type(value), type):
             self.origins.classes[get_class_name(value)] = value
+        elif type(value) is types.FunctionType:
+            self.code_objects.add(value.__code__)
         fields, links = (contents := self.inspector.read_contents(value)) or ({}, {})
         # Only load_state_dict can keep the fields consistent with an iterator or a file.
         is_loaded = path.startswith("state/") and hasattr(type(value), "state_dict")
@@ -199,7 +223,7 @@ class Variables:
 def join_variable_path(owner: Baseline, key: object, index: int = 0) -> str:
     """A key that has no stable text is named by its index."""
     if type(owner.value) in (Global, types.CellType):
-        return owner.path.removesuffix(_BINDING_SUFFIX)
+        return owner.path.removesuffix(BINDING_SUFFIX)
     if type(key) is str and type(owner.value) not in CONTAINERS:
         return f"{owner.path}.{key}"
     return f"{owner.path}[{repr(key) if type(key) in (str, int) else f'<key {index}>'}]"

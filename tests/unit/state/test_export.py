@@ -73,3 +73,17 @@ def test_digests_change_only_at_the_changed_keys():
     changed = [key for key, digest in compute_state_digests(state).items() if digest != before[key]]
     expected = ["layers[0]/fc.weight", "scalars[0]", "generators[0]", "model<runtime>/training['']"]
     assert changed == expected
+
+
+def test_digests_of_large_arrays_depend_on_neither_threads_nor_memory_order():
+    matrix = np.random.default_rng(0).random((1100, 1000))
+    expected = compute_state_digests([matrix])
+    assert compute_state_digests([matrix.copy()], 3) == expected
+    assert compute_state_digests([np.asfortranarray(matrix)], 2) == expected
+    matrix[-1, -1] += 1
+    assert compute_state_digests([matrix], 3) != expected
+
+
+def test_excluded_path_excludes_only_itself_and_all_below_it():
+    state = {"time": {"start": 1.0}, "times": 2.0, "log": [1, [2]]}
+    assert list(compute_state_digests(state, 1, ["time", "log[1]"])) == ["times", "log[0]"]

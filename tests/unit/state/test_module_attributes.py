@@ -235,7 +235,7 @@ def test_iterator_does_not_restart_silently():
         return model
 
     model = resume_after(lambda model: next(model.counter), create_model)
-    with pytest.raises(UsageError, match="counter' held a itertools:count"):
+    with pytest.raises(UsageError, match="counter' held a itertools"):
         next(model.counter)
 
 

@@ -1,12 +1,14 @@
 """Scalars, containers, generators and state_dict objects."""
 
 import collections
+import dataclasses
 import enum
 import random
 import re
 import struct
 import subprocess
 import sys
+import types
 import typing
 
 import numpy as np
@@ -141,6 +143,27 @@ def test_load_state_dict_receives_copies_and_global_generators_come_last():
     check_resume(create_job)
 
 
+def test_instances_and_enumeration_members_are_saved_by_their_fields():
+    def create_job():
+        @dataclasses.dataclass
+        class Progress:
+            total: int
+            phase: enum.Enum
+
+        phases = enum.Enum("Phase", "EVEN ODD")
+        state = {"current": Progress(0, phases.EVEN), "past": []}
+
+        def run_step(step):
+            state["current"].total += step
+            state["past"].append(Progress(state["current"].total, phases(1 + step % 2)))
+            return repr(state)
+
+        return state, run_step
+
+    check_resume(create_job)
+    assert read_state(take_snapshot(create_job()[0]))["current"] == {"total": 0, "phase": "EVEN"}
+
+
 def test_cursor_is_returned():
     assert restore_state({}, take_snapshot({}, {"step": (1, 2)}), 1) == {"step": (1, 2)}
 
@@ -157,7 +180,7 @@ def create_local_namedtuple():
     "value",
     [
         *(object(), len, np.array([None]), np.zeros(1, [("a", object)]), np.ma.zeros(2)),
-        *(type("Mapping", (dict,), {})(), type("Text", (str,), {})(), enum.IntEnum("E", "A").A),
+        *(type("Text", (str,), {})(), types.SimpleNamespace(function=len)),
         *(random.SystemRandom(), create_local_namedtuple()),
     ],
     ids=lambda value: type(value).__name__,

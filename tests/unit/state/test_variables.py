@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import datetime
 import hashlib
+import io
 import itertools
 import random
 import re
@@ -205,6 +206,22 @@ def use_timers_and_lazy_resources(worker):
     return total
 
 
+def guard_unsaved_values(worker):
+    def create_schedule(epoch):
+        return lambda step: step / (1 + epoch)
+
+    is_open, epoch, schedule, total = False, 0, create_schedule(0), 0
+    for step in worker.steps({}):
+        if not is_open:
+            log = io.StringIO()
+            is_open = True
+        if step // 2 != epoch:
+            epoch, schedule = step // 2, create_schedule(step // 2)
+        total += schedule(step)
+        print(total, file=log)
+    return total
+
+
 def show_progress_bars(worker):
     tqdm, rows = pytest.importorskip("tqdm").tqdm, []
     bar = tqdm(enumerate(worker.steps({})))
@@ -241,6 +258,7 @@ def switch_function(worker):
         draw_from_stateless_generator,
         peek_at_the_first_batch,
         use_timers_and_lazy_resources,
+        guard_unsaved_values,
         show_progress_bars,
         switch_function,
     ],
@@ -270,10 +288,24 @@ def test_constants_and_dead_values_are_not_saved():
 def test_late_write_to_a_large_array_is_saved(index):
     def train(worker):
         table = np.ones(1 << 20)
+        half = table[1 << 19 :]
         for step in worker.steps({}):
             if step == 3:
                 table[index] = 2
-        return table.sum()
+        return table.sum(), half.sum()
+
+    check_job(train)
+
+
+def test_mapped_file_is_neither_read_nor_saved(tmp_path):
+    with (tmp_path / "tokens").open("wb") as file:
+        file.truncate(1 << 40)
+
+    def train(worker):
+        tokens, total = np.asarray(np.memmap(tmp_path / "tokens", mode="r")), 0
+        for step in worker.steps({}):
+            total += step + int(tokens[step])
+        return total
 
     check_job(train)
 
@@ -306,3 +338,27 @@ def test_generator_in_the_for_statement_is_refused():
 
     with pytest.raises(MismatchError, match="generator"):
         check_job(train)
+
+
+@pytest.mark.parametrize(
+    "change_records",
+    [
+        lambda records: records[7]["tags"].append(records[8]["tags"].pop()),
+        lambda records: records[7].update(label=0.5),
+        lambda records: records[7]["array"].fill(2),
+        lambda records: setattr(records[7]["meter"], "total", 2.0),
+        lambda records: records.reverse(),
+    ],
+)
+def test_change_deep_inside_a_large_container_is_saved(change_records):
+    def train(worker):
+        records = [
+            {"tags": [index], "label": index / 3, "array": np.ones(1), "meter": Meter()}
+            for index in range(300)
+        ]
+        for step in worker.steps({}):
+            if step == 1:
+                change_records(records)
+        return repr(records[:9])
+
+    check_job(train, step_count=3)
