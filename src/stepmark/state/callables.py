@@ -4,6 +4,7 @@ A snapshot cannot hold code. It describes what the loop has changed, so that a r
 """
 
 import functools
+import gc
 import types
 from collections.abc import Iterable
 from typing import Any
@@ -55,9 +56,9 @@ def check_callables(saved: dict[str, str], current: dict[str, str]) -> None:
         if current.get(path, "") != description:
             raise MismatchError(
                 f"the class, hooks or functions of {path!r} changed after the first step, which a "
-                f"resume cannot repeat: the checkpoint has [{description}] and the resumed job "
-                f"[{current.get(path, '')}]. Set them up before the loop, and let a value in the "
-                "state switch between them"
+                f"resume cannot repeat. The checkpoint has: {description or 'no hook'}. The "
+                f"resumed job has: {current.get(path) or 'no hook'}. Set them up before the loop, "
+                "and let a value in the state switch between them"
             )
 
 
@@ -68,11 +69,12 @@ def _describe_callable(value: Any) -> str:
     if type(value) is not types.FunctionType:
         return getattr(value, "__qualname__", None) or get_class_name(type(value))
     code = value.__code__
-    cells = [getattr(cell, "cell_contents", None) for cell in value.__closure__ or ()]
+    cells = gc.get_referents(*value.__closure__ or ())
     scalars = _select_scalars(
         [*code.co_consts, *code.co_names, *cells, *(value.__defaults__ or ())]
     )
-    return f"{value.__name__} {xxhash.xxh32_hexdigest(code.co_code + ascii(scalars).encode())}"
+    digest = xxhash.xxh32_hexdigest(code.co_code + ascii(scalars).encode())
+    return f"function {value.__name__} with digest {digest}"
 
 
 def _select_scalars(values: Iterable[Any]) -> list[Any]:

@@ -64,7 +64,9 @@ def build_mapping(kind: str, keys: list[Any], items: list[Any], detail: Any, tar
     # Counter.update adds counts, and dict.update bypasses the order of an OrderedDict.
     (mapping.update if kind != "Counter" else functools.partial(dict.update, mapping))(entries)
     if kind == "defaultdict":
-        if detail != CUSTOM_FACTORY:
+        if callable(detail):
+            mapping.default_factory = detail
+        elif detail != CUSTOM_FACTORY:
             mapping.default_factory = _FACTORIES[detail] if detail else None
     elif kind != "dict":
         vars(mapping).clear()

@@ -14,7 +14,6 @@ from stepmark.state.generators import GENERATORS, split_generator
 from stepmark.state.iterators import SEQUENCE_ITERATORS
 from stepmark.state.memory import LARGE_COPY_BYTES, describe_ndarray, get_address
 from stepmark.state.scalars import encode_scalar
-from stepmark.state.set_layout import encode_layout
 
 STATE_DICT_KINDS = ("object", "module", "optimizer")
 KINDS: dict[type, str] = {
@@ -212,7 +211,10 @@ class Graph:
         if kind := KINDS.get(value_type):
             if kind in GENERATORS:
                 return self._describe_parts(kind, split_generator(kind, value))
-            return self._describe_container(kind, *containers.split_container(kind, value))
+            keys, items, detail = containers.split_container(kind, value)
+            if self.variables and detail == containers.CUSTOM_FACTORY:
+                detail = value.default_factory
+            return self._describe_container(kind, keys, items, detail)
         if value_type is instances.UnsavedValue:
             raise UnsupportedValueError(f"it is {value!r}")
         owner_ids = self._owner_ids

@@ -9,6 +9,7 @@ import io
 import pickle
 import sys
 import types
+from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -31,6 +32,7 @@ _RESOURCE_PACKAGES = frozenset(
     {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
     | {"concurrent", "multiprocessing", "subprocess"}
 )
+_DATA_TYPES = (instances.UnsavedValue, io.BytesIO, io.StringIO)
 # The attributes through which these types refer to code and data.
 _LINK_NAMES: dict[type, tuple[str, ...]] = {
     types.MethodType: ("__self__", "__func__"),
@@ -61,7 +63,7 @@ class Global:
 
 def is_resource(value: object) -> bool:
     """Whether the value belongs to this process, as a log file or a progress bar does."""
-    classes = () if type(value) is instances.UnsavedValue else type(value).__mro__
+    classes = () if type(value) in _DATA_TYPES else type(value).__mro__
     return not _RESOURCE_PACKAGES.isdisjoint(map(instances.get_package, classes))
 
 
@@ -97,16 +99,17 @@ class Inspector:
         """Return the fields, which can be assigned, and the links, which cannot. None if opaque."""
         cls: Any = type(value)
         if cls in CONTAINERS:
+            links = {"<factory>": value.default_factory} if cls is defaultdict else {}
             if len(value) > MAX_ITEM_COUNT or cls in (set, frozenset):
-                return {}, {}
+                return {}, links
             items = dict(value if issubclass(cls, dict) else enumerate(list(value)))
-            return ({}, items) if cls is tuple else (items, {})
+            return ({}, items) if cls is tuple else (items, links)
         if cls is Locals:
             return self._read_frame(value.frame, value.state_names)
         if cls is Global:
             return {n: value.namespace[n] for n in [value.name] if n in value.namespace}, {}
         if cls is types.CellType:
-            return {n: getattr(value, n) for n in ["cell_contents"] if hasattr(value, n)}, {}
+            return dict(zip(["cell_contents"], gc.get_referents(value), strict=False)), {}
         if names := getattr(cls, "_fields", ()) if issubclass(cls, tuple) else _LINK_NAMES.get(cls):
             return {}, {name: getattr(value, name) for name in names}
         if cls is types.FunctionType:

@@ -1,6 +1,5 @@
 """The positions of iterators, such as the index of `enumerate(worker.steps(...))`."""
 
-import ast
 import ctypes
 import gc
 import io
@@ -50,7 +49,8 @@ def read_position(iterator: Any) -> Any:
         _, (source,), index = iterator.__reduce__()
         return source.start // source.step + (index or 0)
     if cls is itertools.count:
-        value, step, *_ = ast.literal_eval(repr(iterator)[len("count") : -1] + ", 1)")
+        *values, step = (item for item in gc.get_referents(iterator) if item is not cls)
+        value = values[0] if values else _view_words(iterator, 0, 1)[0]
         return value / step if step else 0
     if cls is itertools.cycle:
         source_address, _, index = _view_words(iterator, 0, 3)
@@ -60,6 +60,8 @@ def read_position(iterator: Any) -> Any:
         return -operator.length_hint(iterator)
     if issubclass(cls, io.IOBase):
         try:
+            if cls in (io.BytesIO, io.StringIO):
+                return [*iterator.__getstate__()]
             return None if iterator.writable() else iterator.tell()
         except (OSError, ValueError):  # It is closed, a pipe, or a text file that was iterated.
             return None
@@ -70,6 +72,8 @@ def write_position(iterator: Any, position: Any, zips: list[Any]) -> None:
     """`zips` may have taken an item from `iterator` while they wait for the first batch."""
     if type(position) is tuple:
         _view_counters(iterator)[:] = position
+    elif type(position) is list:
+        iterator.__setstate__(tuple(position))
     elif isinstance(iterator, io.IOBase):
         iterator.seek(position)
     elif (distance := round(position - read_position(iterator))) > 0:

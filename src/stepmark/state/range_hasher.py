@@ -29,6 +29,8 @@ class RangeHasher:
 
     def hash_array(self, value: Any) -> object:
         """Cover an array, or a tensor and its gradient. Return None for any other value."""
+        if issubclass(type(value), np.ndarray) and type(value) is not np.memmap:
+            value = np.asarray(value)
         if type(value) is np.ndarray and value.dtype.kind in "OT":
             return xxhash.xxh3_64_intdigest(value.tobytes())
         if (found := describe_array(value)) is None:

@@ -213,7 +213,7 @@ def guard_unsaved_values(worker):
     is_open, epoch, schedule, total = False, 0, create_schedule(0), 0
     for step in worker.steps({}):
         if not is_open:
-            log = io.StringIO()
+            log = sys.stdout
             is_open = True
         if step // 2 != epoch:
             epoch, schedule = step // 2, create_schedule(step // 2)
@@ -229,6 +229,17 @@ def show_progress_bars(worker):
         bar.set_postfix(step=step)
         rows.append((outer_index, index, step))
     return rows
+
+
+def use_memory_files_and_empty_cells(worker):
+    def write_line():
+        output.write(line)
+
+    output, source = io.StringIO(), io.StringIO("a\nb\nc\n" * 2)
+    for _ in worker.steps({}):
+        line = source.readline()
+        write_line()
+    return output.getvalue()
 
 
 def switch_function(worker):
@@ -261,6 +272,7 @@ def switch_function(worker):
         guard_unsaved_values,
         show_progress_bars,
         switch_function,
+        use_memory_files_and_empty_cells,
     ],
 )
 def test_job_resumes_identically(job):
