@@ -37,6 +37,7 @@ Three restarted nodes are below `n - majority + 2`, although every part is reada
 if one of the three is an old image. Stopping needs an operator. I chose to stop, with `--accept-bare-majority` as
 the override, because the other failure is silent. In 10,000 simulated runs on 3 to 7 nodes the override was needed
 1,220 times, so this is a real cost for small clusters. With 7 or more nodes, two wiped disks do not need it.
+[Witnesses and a shutdown mark](whole-restart.md) later removed the cases that evidence can decide.
 
 ## Sending the record
 

@@ -3,6 +3,7 @@
 A job with frozen layers would send the same bytes at every checkpoint. The agent already computes a digest of
 each 256 KiB block, for the part's digest. If at most half of the blocks differ from the last full upload, it
 sends only those. A delta always refers to that full upload, so a restore reads at most two objects.
+The figures below predate [verified commits](verified-commits.md), which read the base and alternate between two.
 
 **Choice:** on by default, because it costs dense state nothing measurable.
 
