@@ -29,7 +29,7 @@ def commit_on_corrupt_base(history):
 
 
 def share_base(history):
-    names = find_last(history, "commit_after_corruption")["reply"]["part_names"]
+    names = find_last(history, "state")["reply"]["part_names"]
     names.append(names[-1][:1])
 
 

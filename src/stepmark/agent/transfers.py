@@ -88,11 +88,14 @@ class Transfers:
 
     def rewrite(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
         lower_thread_priority(self._job.background_niceness)
-        key = action.rewrite.key
+        key, (first, *others) = action.rewrite.key, action.rewrite.sources
         try:
             view = self._spool_sources(action.rewrite, transfer)
-            digest = combine_digests(view.compute_block_digests())
+            digest = combine_digests(view.compute_block_digests()) if others else first.digest
             stored = self._rewrite_uploader.upload(view, key, digest, action.placement, transfer)
+            # The fragments' checksums cover whatever the upload read from the temporary file.
+            if combine_digests(view.compute_block_digests()) != digest:
+                raise CorruptionError(f"a temporary file in {self._data_dir} was corrupted")
         except (TransferError, CorruptionError, OSError) as error:
             return RewriteResult(key, None, str(error))
         return RewriteResult(key, stored)

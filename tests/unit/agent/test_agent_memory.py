@@ -13,7 +13,7 @@ from stepmark.agent.memory_reserve import CHUNK_BYTES, MemoryReserve
 from stepmark.agent.transfers import Transfers
 from stepmark.parts.download import matches_digest
 from stepmark.parts.shared_buffer import SharedBuffer
-from stepmark.parts.upload import Transfer
+from stepmark.parts.upload import Transfer, Uploader
 from stepmark.protocol.agent import Placement, Restore, Rewrite
 from stepmark.protocol.config import JobConfig, NodeConfig
 from stepmark.protocol.system_calls import create_memory_file
@@ -102,6 +102,22 @@ def test_repair_keeps_a_bounded_share_of_the_part_resident(storage, damaged, tra
     assert (result.error, result.stored.digest) == (None, damaged.digest)
     assert growth < PART_BYTES / 2
     assert restore_object(transfers, result.stored) == (True, None)
+
+
+def test_repair_fails_if_its_temporary_file_is_corrupted(storage, transfers, monkeypatch):
+    stored = storage.upload(bytes(1000), storage.holders, 2)
+    upload = Uploader.upload
+
+    def corrupt_and_upload(uploader, view, *arguments):
+        view.list_ranges(0, 1)[0][0] ^= 1
+        return upload(uploader, view, *arguments)
+
+    monkeypatch.setattr(Uploader, "upload", corrupt_and_upload)
+    rewrite = Rewrite(stored.key._replace(attempt=98), (stored,), (stored.size,), (), None)
+    action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
+    result = transfers.rewrite(action, Transfer(JOB_ID))
+    assert result.stored is None
+    assert "was corrupted" in result.error
 
 
 def test_restore_decodes_within_the_snapshot_buffers(damaged, buffers, transfers):
