@@ -1,4 +1,5 @@
 import gc
+import multiprocessing
 import signal
 
 import pytest
@@ -31,6 +32,8 @@ def pytest_sessionstart():
     # A shell starts a background job with SIGINT ignored, which the Ctrl-C tests' processes
     # would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    # The default before Python 3.14. Loaders in the test process use lambdas, which do not pickle.
+    multiprocessing.set_start_method("fork", force=True)
 
 
 def get_run_order(item):

@@ -32,6 +32,8 @@ _LIBRARY_DIRECTORIES = (
 )
 _INITIAL_DIRECTORY = Path.cwd()
 _target_packages: list[str] = []
+_job_files: dict[str, str] = {}
+"""By module name. A module that was loaded by path need not be in sys.modules."""
 
 
 class Import(NamedTuple):
@@ -72,7 +74,8 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
 
 def is_job_module(module_name: str) -> bool:
     """Whether an imported module is in the package that the target names, or is not installed."""
-    return _is_job_code(module_name, get_module_file(sys.modules.get(module_name)))
+    file = get_module_file(sys.modules.get(module_name)) or _job_files.get(module_name, "")
+    return _is_job_code(module_name, file)
 
 
 def _is_job_code(module_name: str, file: str) -> bool:
@@ -104,6 +107,7 @@ def install_import_hook() -> None:
             _log_import(self.name, _read_version(self.name), "")
         elif _is_job_code(self.name, os.fspath(self.path)):
             path = Path(self.path).absolute()
+            _job_files[self.name] = str(path)
             relative_path = os.path.relpath(path, _get_job_directory())
             key = _create_module_key(self.name, path) or f"./{relative_path}"
             _log_import(key, _compute_file_digest(path), relative_path)

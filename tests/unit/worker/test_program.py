@@ -147,3 +147,16 @@ def test_version_of_a_library_that_a_step_imported_is_compared(tmp_path):
 
 def test_function_without_a_worker_parameter_is_refused(tmp_path):
     assert "def train(worker)" in Project(tmp_path, "pass", parameters="").run()
+
+
+def test_job_modules_are_told_from_installed_modules(tmp_path):
+    body = """
+from stepmark.worker.user_code import is_job_module
+import helper
+load_path("other/settings.py")
+print(*filter(is_job_module, [__name__, "helper", "settings", "json", "numpy", "stepmark", "sys"]))
+"""
+    project = Project(tmp_path, body)
+    project.write("path/helper.py", "")
+    project.write("other/settings.py", "")
+    assert project.run().splitlines()[0] == "stepmark_job helper settings"

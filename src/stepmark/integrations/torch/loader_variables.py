@@ -20,6 +20,7 @@ import torch
 from torch.utils.data import IterableDataset
 
 from stepmark.data.digests import compute_value_digest
+from stepmark.worker.user_code import is_job_module
 
 Variables = dict[str, object]
 """A summary of each variable's value, which supports ==, by path."""
@@ -128,7 +129,7 @@ def _split_instance(instance: Any) -> tuple[object, _Children]:
 
 
 def _split_class(cls: type) -> tuple[object, _Children]:
-    if not _is_user_module(cls.__module__):
+    if not is_job_module(cls.__module__):
         return None, ()
     attributes = {**vars(cls), "__bases__": cls.__bases__, "__slotnames__": None}  # Pickle's cache.
     return None, ((f".{name}", value) for name, value in attributes.items())
@@ -137,7 +138,7 @@ def _split_class(cls: type) -> tuple[object, _Children]:
 def _split_function(function: FunctionType) -> tuple[object, _Children]:
     cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
     values = {name: cell.cell_contents for name, cell in cells}
-    if _is_user_module(function.__module__):
+    if is_job_module(function.__module__):
         namespace = function.__globals__
         values |= {n: namespace[n] for n in _list_names(function.__code__) if n in namespace}
         values["__defaults__"] = function.__defaults__
@@ -153,12 +154,6 @@ def _split_generator(generator: Any) -> tuple[object, _Children]:
 def _list_names(code: CodeType) -> list[str]:
     nested = (constant for constant in code.co_consts if isinstance(constant, CodeType))
     return [*code.co_names, *itertools.chain.from_iterable(map(_list_names, nested))]
-
-
-@functools.cache
-def _is_user_module(name: str) -> bool:
-    path = getattr(sys.modules.get(name), "__file__", None) or ""
-    return name.partition(".")[0] not in sys.stdlib_module_names and "-packages/" not in path
 
 
 def _slice_head(array: Any) -> Any:
