@@ -27,7 +27,6 @@ def catch_misuse(worker):
     attempt_call("finish before", worker.finish)
     attempt_call("state type", lambda: worker.steps(np.zeros(3), create_loader()))
     attempt_call("loader type", lambda: worker.steps({}, [1, 2]))
-    attempt_call("iterate loader", lambda: iter(create_loader()))
     first = None
     for batch in worker.steps({}, create_loader()):
         first = first or batch

@@ -93,7 +93,6 @@ def test_misuse_raises_at_the_call(job):
         "finish before": "outside the loop",
         "state type": "must be a dict or a list",
         "loader type": "must be a stepmark.Loader",
-        "iterate loader": "not iterable",
         "stale batch": "batch.records of step 0 was read after",
         "emit text": "takes bytes",
         "steps inside": "called twice",

@@ -8,7 +8,7 @@ import pytest
 
 from stepmark.data import JsonlDataset, Loader, PackedDataset, block_readers, indexing
 from stepmark.errors import UsageError
-from tests.unit.data.support import FORMATS, ThreadGroup, read_values, write_dataset
+from tests.unit.data.support import FORMATS, ThreadGroup, open_loader, read_values, write_dataset
 
 
 class Negated:
@@ -66,6 +66,16 @@ def test_each_iteration_reads_the_whole_dataset(tmp_path):
     loader = Loader(write_dataset(tmp_path, "jsonl", [3, 2]), 2, shuffle=False)
     for _ in range(2):
         assert [batch.records for batch in list(loader)] == [[0, 1], [2, 3], [4]]
+
+
+def test_iteration_does_not_move_the_position_of_the_steps(tmp_path):
+    loader = open_loader(write_dataset(tmp_path, "jsonl", [4]), tmp_path, 2, shuffle=False)
+    loader.start(0, None)
+    current = loader.fetch_batch()
+    assert [batch.records for batch in loader] == [[0, 1], [2, 3]]
+    assert (current.records, loader.get_cursor()) == ([0, 1], 1)
+    assert loader.fetch_batch().records == [2, 3]
+    loader.close()
 
 
 @pytest.mark.parametrize("is_packed", [False, True])
