@@ -71,7 +71,7 @@ def print_variants(directory, variants, worker_count):
         if samples := cycles[variant]:
             line += f" n={len(samples)} C=" + "/".join(
                 format_mean([cycle.compute_delay(correct) for cycle in samples])
-                for correct in (False, True)
+                for correct in ("raw", "drift_corrected")
             )
             columns = zip(*(split_cycle(cycle, steps) for cycle in samples), strict=True)
             for name, column in zip(COMPONENTS, columns, strict=True):

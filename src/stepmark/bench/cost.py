@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -12,6 +12,14 @@ WARM_UP_CHECKPOINTS = 3
 """These allocate the two snapshot buffers and the fragment files that later ones reuse."""
 TAIL_STEP_FRACTION = 0.25
 """Garbage collection follows a commit, so this much of a step after it is not quiet either."""
+SNAPSHOT_PERIODS = 2
+"""The copy falls into the period after a boundary, and the reference digests into the next."""
+BASELINE_PERIODS = 4
+DURATIONS: dict[str, Callable[[Period], float]] = {
+    "raw": lambda period: period.seconds,
+    "drift_corrected": lambda period: period.seconds - period.work_cpu_seconds,
+    "mean_rank": lambda p: p.seconds - statistics.fmean(step.exchange_seconds for step in p.ranks),
+}
 _T_QUANTILES = (12.706, 4.303, 3.182, 2.776, 2.571, 2.447, 2.365, 2.306, 2.262)
 
 
@@ -24,11 +32,13 @@ class Cycle:
     quiet: list[Period]
     baseline: list[Period]
     """The quiet steps, or those of the nearest cycle that has any."""
+    seconds: float = 0.0
+    local_count: int = 0
+    """Of the local snapshots until the next checkpoint."""
 
-    def compute_delay(self, correct_drift: bool) -> float:
+    def compute_delay(self, kind: str) -> float:
         busy, quiet = (
-            [period.seconds - correct_drift * period.work_cpu_seconds for period in periods]
-            for periods in (self.busy, self.baseline)
+            list(map(DURATIONS[kind], periods)) for periods in (self.busy, self.baseline)
         )
         return sum(busy) - len(busy) * statistics.fmean(quiet)
 
@@ -63,6 +73,7 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
     disturbances = [fault.time for fault in log.faults]
     disturbances += [event["time"] for event in log.select_events("abort")]
     by_step = {(period.generation, period.step): period for period in periods}
+    local_keys = _list_local_keys(log)
     cycles = []
     for commit, following in pairwise(log.select_events("commit")):
         keys = [(commit["generation"], step) for step in range(commit["step"], following["step"])]
@@ -74,9 +85,15 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         if any(members[0].begin_time <= time <= members[-1].end_time for time in disturbances):
             continue
         quiet_time = commit["time"] + TAIL_STEP_FRACTION * members[-1].seconds
-        busy_count = max(1, sum(period.begin_time < quiet_time for period in members))
-        quiet = members[busy_count:]
-        cycles.append(Cycle(commit, members[:busy_count], quiet, quiet))
+        busy_count = max(
+            SNAPSHOT_PERIODS, sum(period.begin_time < quiet_time for period in members)
+        )
+        quiet = [p for p in members[busy_count:] if (p.generation, p.step) not in local_keys]
+        seconds = sum(period.seconds for period in members)
+        local_count = sum(
+            (e["generation"], e["step"]) in keys for e in log.select_events("snapshot")
+        )
+        cycles.append(Cycle(commit, members[:busy_count], quiet, quiet, seconds, local_count))
     sources = [cycle for cycle in cycles if cycle.quiet]
 
     def add_baseline(cycle: Cycle) -> Cycle:
@@ -84,3 +101,48 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         return replace(cycle, baseline=nearest.quiet)
 
     return list(map(add_baseline, cycles)) if sources else []
+
+
+def select_quiet_periods(log: RunLog, periods: list[Period]) -> list[Period]:
+    """Return those between two snapshots of a generation that overlap neither, nor a fault."""
+    events = [event for event in log.events if event["event"] in ("commit", "snapshot", "abort")]
+    quiet = []
+    for event, following in pairwise(events):
+        if "abort" not in (event["event"], following["event"]):
+            quiet += [
+                period
+                for period in periods
+                if event["generation"] == period.generation == following["generation"]
+                and event["step"] + SNAPSHOT_PERIODS <= period.step < following["step"]
+                and period.begin_time >= event["time"] + TAIL_STEP_FRACTION * period.seconds
+                and not any(period.begin_time <= f.time <= period.end_time for f in log.faults)
+            ]
+    return quiet
+
+
+def find_local_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
+    """Compare each local snapshot after the warm-up with the nearest quiet periods."""
+    quiet, cycles = select_quiet_periods(log, periods), []
+    by_step = {(period.generation, period.step): period for period in periods}
+    disturbances = [fault.time for fault in log.faults]
+    disturbances += [commit["time"] for commit in log.select_events("commit")]
+    for event in log.select_events("snapshot")[WARM_UP_CHECKPOINTS:]:
+        generation, step = event["generation"], event["step"]
+        keys = [(generation, step + offset) for offset in range(SNAPSHOT_PERIODS)]
+        busy = [by_step[key] for key in keys if key in by_step]
+        distances = {abs(p.step - step - 0.4): p for p in quiet if p.generation == generation}
+        baseline = [distances[distance] for distance in sorted(distances)[:BASELINE_PERIODS]]
+        is_disturbed = any(
+            p.begin_time <= time <= p.end_time for p in busy for time in disturbances
+        )
+        if baseline and len(busy) == len(keys) and not is_disturbed:
+            cycles.append(Cycle(event, busy, baseline, baseline))
+    return cycles
+
+
+def _list_local_keys(log: RunLog) -> set[tuple[int, int]]:
+    return {
+        (event["generation"], event["step"] + offset)
+        for event in log.select_events("snapshot")
+        for offset in range(SNAPSHOT_PERIODS)
+    }

@@ -80,6 +80,8 @@ class FaultInjector:
                 self._wake_threads.append(threading.Thread(target=self._wake, args=(node.pid,)))
                 self._wake_threads[-1].start()
             else:
+                if kind is FaultKind.LOSE_MEMORY:
+                    _erase_buffer_index(node.pid)
                 os.killpg(node.pid, signal.SIGKILL)
             append_entry(run.timing_directory, fault)
         if kind in (FaultKind.STOP, FaultKind.HANG):
@@ -95,6 +97,15 @@ class FaultInjector:
         if not self.run.ended.wait(self.settings.stall_seconds):
             with suppress(ProcessLookupError):
                 os.killpg(pid, signal.SIGCONT)
+
+
+def _erase_buffer_index(agent_pid: int) -> None:
+    """Stop the agent, and leave its successor with empty buffers, as after a reboot."""
+    os.killpg(agent_pid, signal.SIGSTOP)
+    for path in Path(f"/proc/{agent_pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if "stepmark-buffer-index" in str(path.readlink()):
+                os.truncate(path, 0)
 
 
 def _renew_trigger(trigger: Path) -> bool:

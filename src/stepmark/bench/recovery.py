@@ -28,8 +28,12 @@ def describe_fault(log: RunLog, periods: list[Period], fault: Fault) -> dict[str
     failures = [e for e in log.select_events("failure") if fault.time - 0.1 < e["time"]]
     failure = next((e for e in failures if e["generation"] < generation), None)
     reached = max((s.step + 1 for s in log.steps if s.generation < generation), default=0)
+    commits = [e for e in log.select_events("commit") if fault.time < e["time"] <= resume_time]
+    first_times = [s.begin_time for s in log.steps if s.step == step and s.generation < generation]
     return result | {
         "recovery_seconds": resume_time - fault.time,
+        "lost_seconds": resume_time - max(first_times, default=fault.time),
+        "from_memory": any(commit.get("on_demand") for commit in commits),
         "detection_seconds": failure and failure["time"] - fault.time,
         "cause": failure and failure["cause"],
         "function_call_seconds": max(start.call_time for start in starts) - fault.time,

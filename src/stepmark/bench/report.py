@@ -1,6 +1,5 @@
 """Turns the log and the output of a run into the benchmark's JSON object."""
 
-import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable
@@ -8,14 +7,21 @@ from typing import Any
 
 import msgspec
 
-from stepmark.bench.cost import Cycle, estimate_mean, find_cycles, select_measured_commits
+from stepmark.bench.cost import (
+    DURATIONS,
+    Cycle,
+    estimate_mean,
+    find_cycles,
+    find_local_cycles,
+    select_measured_commits,
+    select_quiet_periods,
+)
+from stepmark.bench.lost_time import WARM_UP_STEPS, Report, observe_lost_time, project_lost_time
 from stepmark.bench.model import compute_expected_output, describe_difference
 from stepmark.bench.recovery import describe_fault, group_starts
 from stepmark.bench.run_log import Period, RunLog
 from stepmark.bench.timing import Start
 
-Report = dict[str, Any]
-WARM_UP_STEPS = 3
 MINIMUM_CPU_SHARE = 0.8
 """If quiet steps get less of a core than this, other programs oversubscribe the machine."""
 
@@ -49,6 +55,8 @@ def create_report(
         "step": steps,
         **_summarize_checkpoints(log),
         "checkpoint_cost": _summarize_cost(cycles),
+        "snapshot_cost": _summarize_cost(find_local_cycles(log, periods)),
+        "step_time_to_median_work": _compare_with_median_work(log, periods),
         "faults": [describe_fault(log, periods, fault) for fault in log.faults],
         "peak_slot_memory_bytes": max(
             (step.peak_rss_bytes + step.agent_peak_bytes for step in log.steps), default=None
@@ -58,8 +66,8 @@ def create_report(
         "observed_lost_time": None,
     }
     if cycles and not is_control_plane:
-        report["projected_lost_time"] = _project_lost_time(report, seconds_between_failures)
-        report["observed_lost_time"] = _observe_lost_time(report, periods, cycles)
+        report["projected_lost_time"] = project_lost_time(report, seconds_between_failures)
+        report["observed_lost_time"] = observe_lost_time(report, periods, cycles)
     return report
 
 
@@ -113,6 +121,15 @@ def _summarize_steps(log: RunLog, periods: list[Period], cycles: list[Cycle]) ->
     }
 
 
+def _compare_with_median_work(log: RunLog, periods: list[Period]) -> dict[str, float]:
+    """Return, by generation, a quiet step's time over the median rank's outside the exchange."""
+    ratios: dict[str, list[float]] = defaultdict(list)
+    for period in select_quiet_periods(log, periods):
+        work = (step.end_time - step.begin_time - step.exchange_seconds for step in period.ranks)
+        ratios[str(period.generation)].append(period.seconds / statistics.median(work))
+    return {generation: statistics.fmean(values) for generation, values in ratios.items()}
+
+
 def _summarize_checkpoints(log: RunLog) -> Report:
     all_commits, commits = log.select_events("commit"), select_measured_commits(log)
 
@@ -150,59 +167,8 @@ def _summarize_cost(cycles: list[Cycle]) -> Report | None:
     if not cycles:
         return None
     summary: Report = {"samples": len(cycles)}
-    for name, correct_drift in (("raw", False), ("drift_corrected", True)):
-        delays = [cycle.compute_delay(correct_drift) for cycle in cycles]
+    for name in DURATIONS:
+        delays = [cycle.compute_delay(name) for cycle in cycles]
         mean, interval = estimate_mean(delays)
         summary[name] = {"seconds": mean, "interval_95": interval, "delays": delays}
     return summary
-
-
-def _list_recovery_seconds(report: Report) -> list[float]:
-    return [fault["recovery_seconds"] for fault in report["faults"] if fault["recovery_seconds"]]
-
-
-def _project_lost_time(report: Report, seconds_between_failures: float) -> Report:
-    """sqrt(2C/M) + (L+R)/M. Noise may put C below the pause, which is its lower bound."""
-    recoveries = _list_recovery_seconds(report)
-    recovery = statistics.fmean(recoveries) if recoveries else None
-    latency, pause = report["commit_latency"]["median_seconds"], report["pause"]["median_seconds"]
-
-    def compute_fraction(cost: float) -> float:
-        failure_fraction = float(latency + (recovery or 0)) / seconds_between_failures
-        return math.sqrt(2 * max(cost, pause) / seconds_between_failures) + failure_fraction
-
-    projection: Report = {
-        "seconds_between_failures": seconds_between_failures,
-        "recovery_seconds": recovery,
-        "includes_recovery": recovery is not None,
-    }
-    for name in ("raw", "drift_corrected"):
-        cost = report["checkpoint_cost"][name]
-        projection[name] = {
-            "fraction": compute_fraction(cost["seconds"]),
-            "interval_95": cost["interval_95"] and list(map(compute_fraction, cost["interval_95"])),
-            "checkpoint_seconds": math.sqrt(
-                2 * max(cost["seconds"], pause) * seconds_between_failures
-            ),
-        }
-    return projection
-
-
-def _observe_lost_time(report: Report, periods: list[Period], cycles: list[Cycle]) -> Report:
-    """Compare this run's lost time with C/T + (T/2 + L + R)/M for its own T and M."""
-    first = next(period for period in periods if period.step >= WARM_UP_STEPS - 1)
-    wall_seconds = periods[-1].end_time - first.end_time
-    step_seconds = statistics.fmean(period.seconds for cycle in cycles for period in cycle.quiet)
-    interval = statistics.fmean(sum(p.seconds for p in c.busy + c.quiet) for c in cycles)
-    recoveries = _list_recovery_seconds(report)
-    rollback_seconds = interval / 2 + report["commit_latency"]["median_seconds"]
-    failure_fraction = (len(recoveries) * rollback_seconds + sum(recoveries)) / wall_seconds
-    checkpoint_fraction = report["checkpoint_cost"]["raw"]["seconds"] / interval
-    return {
-        "wall_seconds": wall_seconds,
-        "recoveries": len(recoveries),
-        "checkpoint_seconds": interval,
-        "measured_fraction": 1 - (periods[-1].step - first.step) * step_seconds / wall_seconds,
-        # Only the time that failures do not take pays for checkpoints that count.
-        "predicted_fraction": failure_fraction + (1 - failure_fraction) * checkpoint_fraction,
-    }

@@ -12,8 +12,9 @@ from stepmark.bench.bare_loop import run_bare_loop
 from stepmark.bench.cost import WARM_UP_CHECKPOINTS
 from stepmark.bench.faults import FaultInjector
 from stepmark.bench.local_run import LocalRun
+from stepmark.bench.lost_time import WARM_UP_STEPS, Report
 from stepmark.bench.pinning import plan_cores
-from stepmark.bench.report import WARM_UP_STEPS, Report, create_report
+from stepmark.bench.report import create_report
 from stepmark.bench.run_log import read_run_log
 from stepmark.bench.settings import BenchSettings, FaultKind
 from stepmark.bench.spec import JobSpec

@@ -8,6 +8,7 @@ class FaultKind(enum.Enum):
     NONE = "none"
     KILL = "kill"
     KILL_WORKER = "kill-worker"
+    LOSE_MEMORY = "lose-memory"
     STOP = "stop"
     HANG = "hang"
     COORDINATOR = "coordinator"
