@@ -5,7 +5,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from os.path import splitext
-from typing import IO, Any
+from typing import IO, Any, cast
 
 from isal import igzip, isal_zlib
 
@@ -38,14 +38,16 @@ def _get_suffix(reader: FileReader) -> str:
     return splitext(reader.file.name)[1].lower()
 
 
-def create_stream(reader: FileReader) -> IO[bytes]:
+def create_stream(reader: FileReader, has_small_reads: bool = False) -> IO[bytes]:
     """Return a stream that holds no descriptor. Read it within report_stream_errors."""
-    stream: IO[bytes] = io.BufferedReader(_RawStream(reader), reader.files.stream_buffer_bytes)
+    stream: Any = _RawStream(reader)
+    if is_compressed(reader) or has_small_reads:
+        stream = io.BufferedReader(stream, reader.files.stream_buffer_bytes)
     if is_compressed(reader):
         if not reader.file.size:
             raise DataError(f"cannot decompress {reader.path!r}: the file has 0 bytes")
         stream = _DECOMPRESSORS[_get_suffix(reader)](stream)
-    return stream
+    return cast(IO[bytes], stream)
 
 
 @contextmanager
@@ -57,10 +59,10 @@ def report_stream_errors(message: str) -> Iterator[None]:
 
 
 @contextmanager
-def open_stream(reader: FileReader) -> Iterator[IO[bytes]]:
+def open_stream(reader: FileReader, has_small_reads: bool = False) -> Iterator[IO[bytes]]:
     with (
         report_stream_errors(f"cannot decompress {reader.path!r}"),
-        create_stream(reader) as stream,
+        create_stream(reader, has_small_reads) as stream,
     ):
         yield stream
 
@@ -88,8 +90,12 @@ class _RawStream(SeekableStream):
         super().__init__(reader.file.size)
         self._reader = reader
 
-    def readinto(self, buffer: Any) -> int:
-        data = self._reader.read_range(self.position, len(buffer))
-        buffer[: len(data)] = data
+    def read(self, size: int = -1) -> bytes:
+        data = self._reader.read_range(self.position, self._size if size < 0 else size)
         self.position += len(data)
+        return data
+
+    def readinto(self, buffer: Any) -> int:
+        data = self.read(len(buffer))
+        buffer[: len(data)] = data
         return len(data)

@@ -32,6 +32,7 @@ class _LocalFiles(ShardFiles):
 
     def list_files(self) -> list[ShardFile]:
         _resolve_directory.cache_clear()
+        self._link_targets: dict[str, str] = {}
         return super().list_files()
 
     def map_calls(
@@ -45,15 +46,16 @@ class _LocalFiles(ShardFiles):
             return {entry.name: entry.is_symlink() or entry.is_dir() for entry in entries}
 
     def _resolve_name(self, name: str) -> str:
-        path = self.root + name
-        directory, base_name = os.path.split(
-            os.path.realpath(path) if os.path.islink(path) else path
-        )
+        directory, _, base_name = self._link_targets.get(name, self.root + name).rpartition("/")
         return f"{_resolve_directory(directory)}/{base_name}"
 
     def _describe_file(self, name: str) -> list[ShardFile]:
-        with _reject_dangling_links(self.root + name):
-            status = os.stat(self.root + name)
+        path = self.root + name
+        with _reject_dangling_links(path):
+            status = os.lstat(path)
+            if stat.S_ISLNK(status.st_mode):
+                status = os.stat(path)
+                self._link_targets[name] = os.path.realpath(path)
         # ctime also detects an edit that restores the mtime.
         version = f"{status.st_mtime_ns} {status.st_ctime_ns}"
         file = ShardFile(os.fsencode(name), status.st_size, version)

@@ -34,7 +34,10 @@ class TarDataset(FileDataset[list[Record]]):
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
         spans: list[tuple[int, int, int]] = []  # Each block's start, end and record count.
         try:
-            with open_stream(reader) as stream, _open_archive(stream) as archive:
+            with (
+                open_stream(reader, has_small_reads=True) as stream,
+                _open_archive(stream) as archive,
+            ):
                 for start, end in _find_records(archive, reader.path):
                     record_count = 0
                     if spans and start - spans[-1][0] < block_bytes:
