@@ -4,7 +4,7 @@ import ctypes
 import functools
 import math
 import sys
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 import msgspec
@@ -26,10 +26,13 @@ from stepmark.state.paths import list_children
 
 _BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque", "instance"}
 _BLOCK_BYTES = 4 << 20
+Block = tuple[int, int]
+"""An address and a size."""
+DeferBlocks = Callable[[list[Block]], Iterable[int] | None]
+"""Takes the blocks of a large array. It may return a lazy iterable of their XXH3-64 digests."""
 _MEMORY = memoryview((ctypes.c_char * sys.maxsize).from_address(0))
 
 
-@suspend_garbage_collection()
 def compute_state_digests(
     state: object, thread_count: int = 1, excluded_paths: Collection[str] = ()
 ) -> dict[str, int]:
@@ -40,6 +43,14 @@ def compute_state_digests(
     attributes of modules and optimizers, which may hold caches and times, and all that is at or
     below one of `excluded_paths`.
     """
+    return start_state_digests(state, thread_count, excluded_paths, lambda _: None)()
+
+
+@suspend_garbage_collection()
+def start_state_digests(
+    state: object, thread_count: int, excluded_paths: Collection[str], defer: DeferBlocks
+) -> Callable[[], dict[str, int]]:
+    """Read all of state that defer does not take. The result completes the digests."""
     graph = Graph(include_attributes=False)
     prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
     leaves, pending = {}, [("", graph.add_root("state", state))]
@@ -53,21 +64,36 @@ def compute_state_digests(
             leaves[path] = value
         if node is not None and (is_branch or (type(node) is Array and node.grad)):
             pending += reversed(list(list_children(graph.nodes, node, path)))
-    digests = _hash_large_arrays(graph, set(leaves.values()), thread_count)
-    return {path: _compute_digest(graph, value, digests) for path, value in leaves.items()}
+    large, digests = (
+        _hash_large_arrays(graph, set(leaves.values()), thread_count, defer),
+        dict[int, int](),
+    )
+    small = {p: _compute_digest(graph, v, digests) for p, v in leaves.items() if v not in large}
+
+    def complete_digests() -> dict[str, int]:
+        hashed = {v: _hash_fields(n.dtype, n.shape, *blocks) for v, (n, blocks) in large.items()}
+        return {path: small[path] if path in small else hashed[v] for path, v in leaves.items()}
+
+    return complete_digests
 
 
-def _hash_large_arrays(graph: Graph, values: set[Value], thread_count: int) -> dict[int, int]:
-    """Return digests by node index. The threads share the blocks of all arrays."""
+def _hash_large_arrays(
+    graph: Graph, values: set[Value], thread_count: int, defer: DeferBlocks
+) -> dict[Value, tuple[Array, Iterable[int]]]:
+    """Return the digests of each array's blocks. The threads share the blocks of all arrays."""
     run_tasks: Any = get_executor(thread_count).map if thread_count > 1 else map
-    started = []
+    started: dict[Value, Any] = {}
+    deferred: dict[Value, tuple[Array, Iterable[int]]] = {}
     for index, address in graph.addresses.items():
         node: Any = graph.nodes[index]
         size, strides = _compute_c_layout(node.shape, node.itemsize)
         is_large = size >= 16 * LARGE_COPY_BYTES and (index,) in values
         if is_large and node.strides == strides and get_layout(node).dense:
-            started.append((index, node, run_tasks(hash_block, _split_blocks(address, size))))
-    return {i: _hash_fields(node.dtype, node.shape, *blocks) for i, node, blocks in started}
+            if lazy := defer(blocks := _split_blocks(address, size)):
+                deferred[index,] = (node, lazy)
+            else:
+                started[index,] = (node, run_tasks(hash_block, blocks))
+    return deferred | {value: (node, list(blocks)) for value, (node, blocks) in started.items()}
 
 
 def _compute_digest(graph: Graph, value: Value, digests: dict[int, int]) -> int:

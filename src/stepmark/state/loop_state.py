@@ -6,7 +6,7 @@ from typing import TypeVar
 from stepmark.state.callables import check_callables, describe_callables
 from stepmark.state.capture import Capture, describe_state
 from stepmark.state.changes import ChangeFinder
-from stepmark.state.digests import compute_state_digests
+from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.origins import Origins, Target
 from stepmark.state.restore import Restore
@@ -66,6 +66,11 @@ class LoopState:
     def compute_digests(self, thread_count: int, excluded_paths: Collection[str]) -> dict[str, int]:
         """Return a 64-bit digest for each key path of the state, in the state's order."""
         return compute_state_digests(self._state, thread_count, excluded_paths)
+
+    def start_digests(
+        self, thread_count: int, excluded_paths: Collection[str], defer: DeferBlocks
+    ) -> Callable[[], dict[str, int]]:
+        return start_state_digests(self._state, thread_count, excluded_paths, defer)
 
     def list_unsaved_variables(self) -> list[str]:
         """Describe what the loop may carry and no snapshot holds, as "name (type)"."""

@@ -8,6 +8,7 @@ tables. So a caller checks `may_have_pinned_pages` after `track`, before it lets
 
 import ctypes
 import errno
+import mmap
 import os
 import platform
 import re
@@ -84,6 +85,12 @@ class WriteTracker:
     def _untrack(self, address: int, size: int) -> None:
         with suppress(OSError):  # The memory was freed.
             _run_ioctl(self._descriptor, _UFFDIO_UNREGISTER, address, size)
+
+
+def get_whole_pages(address: int, size: int) -> tuple[int, int]:
+    """Return the part of a range that shares no page with other data."""
+    skip = -address % mmap.PAGESIZE
+    return address + skip, (size - skip) // mmap.PAGESIZE * mmap.PAGESIZE
 
 
 def may_have_pinned_pages() -> bool:

@@ -6,17 +6,24 @@ and the kernel reports any write in between, which voids the snapshot. So the dr
 only speed. See journal/snapshot-pause.md.
 """
 
-import mmap
 import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 
 import numpy as np
 
 from stepmark.state import Capture
+from stepmark.state.digests import DeferBlocks
 from stepmark.state.memory import Copy, get_address, get_buffer_address, view_memory
-from stepmark.state.write_tracking import WriteTracker, may_have_pinned_pages, read_memory
+from stepmark.state.write_tracking import (
+    WriteTracker,
+    get_whole_pages,
+    may_have_pinned_pages,
+    read_memory,
+)
+from stepmark.worker.background_digests import ArrayChanged, defer_blocks
 
 MINIMUM_ARRAY_BYTES = 1 << 20
 MINIMUM_TOTAL_BYTES = 16 << 20
@@ -35,6 +42,7 @@ class BackgroundCopier:
         self._stable_indexes: set[int] | None = None
         """Of the large arrays that passed the dry run; None until one has completed."""
         self._written_indexes: set[int] = set()
+        self._deferred: list[Copy] = []
         self._backoff_count = 1
         self._direct_count = 0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="stepmark-background-copy")
@@ -48,10 +56,10 @@ class BackgroundCopier:
         """Copy what cannot wait, and start to copy the rest. With is_held, no step follows."""
         self.end_step()
         self._step_ended.clear()
-        self._direct_count -= 1
+        self._direct_count, self._deferred = self._direct_count - 1, []
         may_defer = self._is_enabled and not is_held and self._direct_count < 0
         large = _list_large_copies(capture, get_buffer_address(buffer)) if may_defer else {}
-        if not _is_worthwhile(large):
+        if not _exceeds_minimum_bytes(large):
             capture.write_into(buffer, self._thread_count)
             return
         stable_indexes = (self._stable_indexes or set()) - self._written_indexes
@@ -62,11 +70,8 @@ class BackgroundCopier:
             for index, (destination, source, size) in large.items()
             if index in stable_indexes and destination + size <= mapped_end
         }
-        tracker = _track_sources(deferred.values()) if _is_worthwhile(deferred) else None
-        # A later pin counts as a write, and one that has ended can write no more.
-        if tracker and may_have_pinned_pages():
-            tracker.close()
-            tracker, self._stable_indexes = None, None
+        self._deferred = list(deferred.values()) if _exceeds_minimum_bytes(deferred) else []
+        tracker = self._track_deferred()
         # A tensor that the step drops, such as a gradient, stays allocated until it is read.
         owners = [buffer, *capture.list_tensors()]
         if tracker:
@@ -81,6 +86,26 @@ class BackgroundCopier:
             self._tasks.append(self._executor.submit(lambda: report(task.result())))
         else:
             report(None)
+
+    def digest_in_background(
+        self,
+        start_digests: Callable[[DeferBlocks], Callable[[], dict[str, int]]],
+        report: Callable[[dict[str, int]], None],
+    ) -> bool:
+        """Hash the arrays that the last snapshot copied late. Return False if there are none.
+
+        report is called at the latest in end_step, unless the step writes to one of them first.
+        """
+        if (tracker := self._track_deferred()) is None:
+            return False
+        complete = start_digests(partial(defer_blocks, tracker, {c[1:] for c in self._deferred}))
+
+        def report_digests() -> None:
+            with closing(tracker), suppress(ArrayChanged):
+                report(complete())
+
+        self._tasks.append(self._executor.submit(report_digests))
+        return True
 
     def end_step(self) -> None:
         """Wait for a copy, or cancel a dry run."""
@@ -98,6 +123,14 @@ class BackgroundCopier:
     def close(self) -> None:
         self._step_ended.set()
         self._executor.shutdown()
+
+    def _track_deferred(self) -> WriteTracker | None:
+        tracker = _track_sources(self._deferred) if self._deferred else None
+        # A later pin counts as a write, and one that has ended can write no more.
+        if tracker and may_have_pinned_pages():
+            tracker.close()
+            tracker, self._stable_indexes = None, None
+        return tracker
 
     def _copy(
         self, tracker: WriteTracker, copies: dict[int, Copy], owners: list[object]
@@ -138,9 +171,8 @@ def _list_large_copies(capture: Capture, buffer_address: int) -> dict[int, Copy]
     copies = []
     for offset, source, size in capture.copies:
         if size >= MINIMUM_ARRAY_BYTES:
-            skip = -source % mmap.PAGESIZE
-            length = (size - skip) // mmap.PAGESIZE * mmap.PAGESIZE
-            copies.append((buffer_address + offset + skip, source + skip, length))
+            start, length = get_whole_pages(source, size)
+            copies.append((buffer_address + offset + start - source, start, length))
     return dict(enumerate(copies))
 
 
@@ -166,5 +198,5 @@ def _count_bytes(copies: dict[int, Copy]) -> int:
     return sum(size for _, _, size in copies.values())
 
 
-def _is_worthwhile(copies: dict[int, Copy]) -> bool:
+def _exceeds_minimum_bytes(copies: dict[int, Copy]) -> bool:
     return _count_bytes(copies) >= MINIMUM_TOTAL_BYTES

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Collection
+from functools import partial
 
 import msgspec
 import xxhash
@@ -11,6 +12,7 @@ from stepmark.errors import ReplayError
 from stepmark.protocol.text import join_names
 from stepmark.protocol.worker import ReferenceDigests
 from stepmark.state.loop_state import LoopState
+from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.digests import (
     MANIFEST_KEY_GROUPS,
     DigestLog,
@@ -18,7 +20,7 @@ from stepmark.worker.digests import (
     StateDigest,
     StepDigests,
 )
-from stepmark.worker.machine import Phase
+from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.session import Session
 
 MAX_REFERENCE_STEPS = 4
@@ -71,7 +73,7 @@ class ReplayCheck:
             self._batch_digest = compute_batch_digest(batch)
             self._session.hashers.reset()
 
-    def end_step(self) -> None:
+    def end_step(self, copier: BackgroundCopier) -> None:
         """Raise StepReplayError if the step differs from its first execution."""
         session, machine = self._session, self._session.machine
         if not session.config.job.replay_check:
@@ -83,30 +85,47 @@ class ReplayCheck:
             expected = stored
         elif stored and stored.batch != actual.batch:
             expected = msgspec.structs.replace(actual, batch=stored.batch)
-        expected_state = expected and expected.state
-        if expected_state or machine.phase is Phase.REFERENCE:
-            thread_count, world_size = session.config.copy_threads, session.assignment.world_size
-            start_time = time.perf_counter()
-            state_digests = self._state.compute_digests(thread_count, self._unverified_keys)
-            size = 1 + len(state_digests) * world_size // MANIFEST_KEY_GROUPS
-            group_size = expected_state.group_size if expected_state else size
-            actual.state = StateDigest.combine(state_digests, group_size)
-            if machine.phase is Phase.REFERENCE:
-                session.cost.add_digests(time.perf_counter() - start_time)
+        if expected and expected.state:
+            state_digests = self._digest_state()
+            actual.state = StateDigest.combine(state_digests, expected.state.group_size)
         if expected:
             self._compare_step(expected, actual, list(state_digests))
-        self._record_step(actual)
-
-    def _record_step(self, digests: StepDigests) -> None:
-        session, pending = self._session, self._session.machine.pending
-        if self._log_start_step != (committed_step := session.machine.committed_step or 0):
+        if machine.pending:
+            self._extend_reference(machine.pending, actual, copier)
+        if self._log_start_step != (committed_step := machine.committed_step or 0):
             self._log_start_step = committed_step
             self._log.discard_before(committed_step)
-        self._log.append(digests)
-        if pending and (index := digests.step - pending.step) < MAX_REFERENCE_STEPS:
-            self._next_reference.steps[index:] = [digests]
+        self._log.append(actual)
+
+    def _digest_state(self) -> dict[str, int]:
+        return self._state.compute_digests(self._session.config.copy_threads, self._unverified_keys)
+
+    def _extend_reference(
+        self, pending: TakeSnapshot, digests: StepDigests, copier: BackgroundCopier
+    ) -> None:
+        """If a write voids the state's digests in the background, the next step's replace them."""
+        session, steps, start_time = self._session, self._next_reference.steps, time.perf_counter()
+        if (index := digests.step - pending.step) >= MAX_REFERENCE_STEPS:
+            return
+        steps[index:] = [digests]
+
+        def send_reference(state_digests: dict[str, int] | None = None) -> None:
+            if state_digests is not None:
+                size = 1 + len(state_digests) * session.assignment.world_size // MANIFEST_KEY_GROUPS
+                digests.state = StateDigest.combine(state_digests, size)
             encoded = msgspec.msgpack.encode(self._next_reference)
             session.link.send(ReferenceDigests(session.generation, pending.attempt, encoded))
+
+        if any(entry.state for entry in steps):
+            send_reference()
+            return
+        is_last = session.machine.finish_called or digests.step + 1 >= session.machine.step_count
+        start = partial(
+            self._state.start_digests, session.config.copy_threads, self._unverified_keys
+        )
+        if index or is_last or not copier.digest_in_background(start, send_reference):
+            send_reference(self._digest_state())
+        session.cost.add_digests(time.perf_counter() - start_time)
 
     def _compare_step(self, expected: StepDigests, actual: StepDigests, paths: list[str]) -> None:
         fields = [name for name in _SUBJECTS if getattr(expected, name) != getattr(actual, name)]

@@ -27,11 +27,11 @@ class Snapshots:
         self._session = session
         self._state = state
         self._input_fingerprint = input_fingerprint
-        self._copier = BackgroundCopier(
+        self.copier = BackgroundCopier(
             session.config.copy_threads, session.config.job.background_copy
         )
         self._abort_count = self._part_size = 0
-        session.cleanup.callback(self._copier.close)
+        session.cleanup.callback(self.copier.close)
 
     def restore(self, restored: RestoredPart | None) -> object:
         """Restore the newest checkpoint if there is one. Return the input cursor."""
@@ -68,7 +68,7 @@ class Snapshots:
         output_start = part_size if output.is_full_segment() else state_size
         output_end = output_start + len(output.data)
         buffer = shared_buffer.get_view(max(part_size, output_end))
-        self._copier.write_snapshot(capture, buffer, action.held, shared_buffer.prefaulted_size)
+        self.copier.write_snapshot(capture, buffer, action.held, shared_buffer.prefaulted_size)
         buffer[output_start:output_end] = output.data
         rank, output_size = session.assignment.rank, action.output_size
         buffer[part_size - FOOTER_BYTES : part_size] = encode_footer(
@@ -94,15 +94,15 @@ class Snapshots:
             local_cost_seconds=session.cost.estimate_local_seconds(),
             has_reference_step=session.config.job.replay_check and not action.final,
         )
-        self._copier.call_when_copied(partial(self._report, snapshot, time.perf_counter()))
+        self.copier.call_when_copied(partial(self._report, snapshot, time.perf_counter()))
 
     def end_step(self) -> None:
         """Once this returns, the agent has been told of the last snapshot."""
         machine = self._session.machine
-        self._copier.end_step()
+        self.copier.end_step()
         if machine.abort_count > self._abort_count:
             self._abort_count = machine.abort_count
-            self._copier.back_off()
+            self.copier.back_off()
         if self._part_size and machine.pending is None:
             # A state that grew has touched only the buffer of its snapshot.
             buffer_count = max(2, self._session.link.directive.free_buffer_index + 1)

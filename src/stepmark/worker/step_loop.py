@@ -180,7 +180,7 @@ class StepLoop(Generic[BatchT]):
         session.check_fence()
         self._snapshots.end_step()  # The agent must hear of a snapshot before its digests.
         session.program.check_imports()  # Its error is more specific than the replay check's.
-        self._replay.end_step()
+        self._replay.end_step(self._snapshots.copier)
         if session.config.job.trace_state:
             self._trace_state()
         self._execute(session.machine.end_step())

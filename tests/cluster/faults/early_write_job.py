@@ -40,7 +40,7 @@ def train(worker):
     directory, state = Path(worker.args[0]), {"weights": create_weights()}
     dataset = stepmark.GeneratedDataset(lambda ids: ids, shard_sizes=[STEP_COUNT])
     batches = worker.steps(state, stepmark.Loader(dataset, 1, seed=0))
-    copier = worker._loop._snapshots._copier
+    copier = worker._loop._snapshots.copier
     # Only a copy into mapped pages is deferred, and the worker maps them in a background thread.
     buffers = worker._session.buffers
     while any(buffer.prefaulted_size <= state["weights"].nbytes for buffer in buffers):

@@ -11,7 +11,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.state import capture_state, write_tracking
+from stepmark.state import capture_state, digests, write_tracking
 from stepmark.state.memory import get_address
 from stepmark.worker import background_copy
 from stepmark.worker.background_copy import WRITE_ERROR, BackgroundCopier
@@ -297,3 +297,28 @@ def test_read_is_split_at_the_limits_of_the_system_call(monkeypatch):
     copies = [(get_address(destination) + o, get_address(source) + o, size) for o, size in ranges]
     assert write_tracking.read_memory(copies)
     assert np.array_equal(source, destination)
+
+
+@settings(max_examples=25, derandomize=True, deadline=None)
+@given(
+    st.integers(0, 5000),
+    st.sampled_from([-5000, -1, 0, 1, 100, 4096, 5000]),
+    st.sampled_from([None, 0, 1 << 19, -1]),
+)
+def test_digests_after_the_pause_are_those_of_the_boundary_or_withheld(start, extra, written_index):
+    state = [create_array(0, (8 << 20) + start + extra)[start:], create_array(1, 100)]
+    expected, reports, step_done = digests.compute_state_digests(state), [], threading.Event()
+    with create_calibrated_copier(state) as copier:
+        assert take_snapshot(copier, state) == (None, True)
+        copier._executor.submit(step_done.wait)
+        is_deferred = copier.digest_in_background(
+            lambda defer: digests.start_state_digests(state, 2, (), defer), reports.append
+        )
+        state[1] += 1
+        if written_index is not None:
+            state[0][written_index] ^= 1
+        step_done.set()
+        copier.end_step()
+    assert is_deferred and reports in ([], [expected])
+    if written_index in (None, 1 << 19):  # The bytes at the ends may be outside the tracked pages.
+        assert bool(reports) == (written_index is None)
