@@ -144,7 +144,10 @@ BUGS = {
         "if stated and expected and stated != expected:",
         "if False:",
         "refusals_hold",
-        create_directed_scenario(["connect_with_wrong_credentials"] * 5, is_local=False),
+        replace(
+            create_directed_scenario(["connect_with_wrong_credentials"] * 5, is_local=False),
+            is_network_trusted=True,
+        ),
     ),
     "stop_without_checkpoint": PlantedBug(
         "coordinator/leader.py",

@@ -115,7 +115,9 @@ def plan_local_cluster(
     storage_names = {path.name for path in list_storage_directories(run_dir)}
     storage_names.update(f"storage-{index}" for index in range(job.storage_nodes))
     job = replace(job, create=job.target is not None and not (run_dir / CREATED_NAME).exists())
-    credentials = Credentials(read_token(token_file), tls=tls, is_network_trusted=True)
+    credentials = Credentials(
+        read_token(token_file), tls=tls, is_network_trusted=True, accepts_encryption=True
+    )
     plan = LaunchPlan(run_dir, job, credentials, None, resources, lease)
 
     def add_node(role: Role, name: str) -> Address:

@@ -17,7 +17,7 @@ import hmac
 import secrets
 import ssl
 from collections.abc import Generator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -65,10 +65,12 @@ class Credentials:
     job_name: str = "default"
     tls: TlsFiles | None = None
     is_network_trusted: bool = False
-    """Without tls, turns encryption off. That saves about 0.15 CPU seconds per GB at each end.
+    """Without tls, turns encryption off. That saves about a tenth of the cost of a checkpoint.
 
     Turn it on only where nobody else can read or change packets. See journal/encryption.md.
     """
+    accepts_encryption: bool = False
+    """A server without encryption also serves clients with the default options."""
 
     @property
     def mode(self) -> bytes:
@@ -98,20 +100,25 @@ class Credentials:
         return context
 
 
-def compare_modes(credentials: Credentials, is_client: bool) -> Handshake:
-    """Nothing is negotiated, so a peer cannot turn the encryption off."""
+def compare_modes(
+    credentials: Credentials, is_client: bool
+) -> Generator[tuple[bytes, int], bytes, Credentials]:
+    """Return the credentials for this connection. A peer can never turn the encryption off."""
     preamble = MAGIC + credentials.mode
     received = yield preamble if is_client else b"", len(preamble)
     if received not in _MODE_NAMES:
         raise ProtocolError(f"connection starts with {received!r}, expected {preamble!r}")
     if not is_client:
+        if credentials.accepts_encryption and received == MAGIC + NOISE_MODE:
+            credentials = replace(credentials, is_network_trusted=False)
+            preamble = MAGIC + credentials.mode
         yield preamble, 0
     if received != preamble:
         raise AuthenticationError(
             f"the peer uses {_MODE_NAMES[received]}, but this command uses "
             f"{_MODE_NAMES[preamble]}; give all commands of a job the same security options"
         )
-    return None
+    return credentials
 
 
 def prove_as_client(credentials: Credentials, server_address: tuple[str, int]) -> Handshake:

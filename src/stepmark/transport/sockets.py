@@ -1,7 +1,8 @@
 """Authenticated blocking sockets, for threads that move bulk data."""
 
 import socket
-from typing import Annotated
+from collections.abc import Generator
+from typing import Annotated, TypeVar, cast
 
 import msgspec
 
@@ -12,6 +13,7 @@ from stepmark.transport.records import EncryptedSocket
 
 Address = tuple[str, Annotated[int, msgspec.Meta(ge=0, le=65535)]]
 KEEPALIVE_SECONDS = 10
+ResultT = TypeVar("ResultT")
 
 
 def create_listener(host: str, port: int) -> socket.socket:
@@ -70,16 +72,19 @@ def _authenticate(
     try:
         configure_socket(connection)
         address = connection.getpeername() if is_client else connection.getsockname()
-        _run_handshake(connection, handshake.compare_modes(credentials, is_client))
+        credentials = _run_handshake(connection, handshake.compare_modes(credentials, is_client))
         if context := credentials.client_context if is_client else credentials.server_context:
             connection = context.wrap_socket(connection, server_side=not is_client)
-        return _run_handshake(connection, create_handshake(credentials, is_client, address))
+        session = _run_handshake(connection, create_handshake(credentials, is_client, address))
+        return EncryptedSocket(connection, session) if session else connection
     except BaseException:
         connection.close()
         raise
 
 
-def _run_handshake(connection: socket.socket, steps: handshake.Handshake) -> socket.socket:
+def _run_handshake(
+    connection: socket.socket, steps: Generator[tuple[bytes, int], bytes, ResultT]
+) -> ResultT:
     data, size = next(steps)
     try:
         while True:
@@ -87,7 +92,7 @@ def _run_handshake(connection: socket.socket, steps: handshake.Handshake) -> soc
                 connection.sendall(data)
             data, size = steps.send(receive_exactly(connection, size))
     except StopIteration as end:
-        return EncryptedSocket(connection, end.value) if end.value else connection
+        return cast(ResultT, end.value)
 
 
 def receive_into(connection: socket.socket, buffer: memoryview) -> None:

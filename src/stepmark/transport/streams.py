@@ -5,8 +5,8 @@ import logging
 import math
 import socket
 import struct
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
-from typing import TYPE_CHECKING, Any, Generic
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable
+from typing import TYPE_CHECKING, Any, Generic, cast
 
 import msgspec
 
@@ -14,7 +14,13 @@ from stepmark.transport import handshake
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import Credentials, ProtocolError
 from stepmark.transport.records import EncryptedReader, encrypt_records
-from stepmark.transport.sockets import Address, check_host, configure_socket, create_handshake
+from stepmark.transport.sockets import (
+    Address,
+    ResultT,
+    check_host,
+    configure_socket,
+    create_handshake,
+)
 
 if TYPE_CHECKING:
     from stepmark.transport.noise import Cipher
@@ -37,21 +43,21 @@ class Channel:
         connection = self.writer.get_extra_info("socket")
         configure_socket(connection)
         address = connection.getpeername() if is_client else connection.getsockname()
-        await self._run_handshake(handshake.compare_modes(credentials, is_client))
+        credentials = await self._run_handshake(handshake.compare_modes(credentials, is_client))
         if context := credentials.client_context if is_client else credentials.server_context:
             await self.writer.start_tls(context)
-        await self._run_handshake(create_handshake(credentials, is_client, address))
+        if session := await self._run_handshake(create_handshake(credentials, is_client, address)):
+            self.reader = EncryptedReader(self._raw_reader, session.receiving)
+            self._cipher = session.sending
 
-    async def _run_handshake(self, steps: handshake.Handshake) -> None:
+    async def _run_handshake(self, steps: Generator[tuple[bytes, int], bytes, ResultT]) -> ResultT:
         data, size = next(steps)
         try:
             while True:
                 self.writer.write(data)
                 data, size = steps.send(await self.reader.readexactly(size))
         except StopIteration as end:
-            if session := end.value:
-                self.reader = EncryptedReader(self._raw_reader, session.receiving)
-                self._cipher = session.sending
+            return cast(ResultT, end.value)
 
     def send(self, message: object) -> None:
         """Queue message, or drop it if the peer has stopped reading. Senders retransmit."""

@@ -221,3 +221,11 @@ def test_equal_modes_connect_and_different_modes_are_both_named(modes, echo):
                 pattern = f"the peer uses {server}.*, but this command uses {client}"
                 with pytest.raises(AuthenticationError, match=pattern):
                     asyncio.run(exchange)
+
+
+@pytest.mark.parametrize("echo", [echo_from_channel, echo_from_socket])
+def test_node_of_a_local_cluster_also_serves_a_client_with_default_options(echo):
+    local = replace(CREDENTIALS, is_network_trusted=True, accepts_encryption=True)
+    for client in (local, CREDENTIALS):
+        with create_listener("127.0.0.1", 0) as listener:
+            assert asyncio.run(echo(listener, client, local, "status")) == "status"
