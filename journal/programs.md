@@ -1,0 +1,66 @@
+# Testing resumes with many programs
+
+## Problem
+
+The audits varied the faults and ran few programs, so they missed ordinary programs whose resume
+differed with exit code 0. `tests/programs` fixes the faults and varies the program. A model wrote the
+first 116 programs from the documentation and source of `c78ec48`, without reading the redesigned
+worker.
+
+## Method
+
+Each program runs once uninterrupted, and once with four faults: a worker kill after the commit of
+step 5, a kill of every process 3 steps after the commit of step 11, and stops at steps 17 and 23. The
+output, every rank's final state and the result files are compared as bytes, without Stepmark's
+digests. `test_comparison.py` plants a difference in each of the three.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where is a fault injected? | At a breakpoint in `fetch_batch`, which `sitecustomize` wraps and a file controls | A wrapper around `worker.steps` adds a frame between the program and the code that saves its variables. |
+| Which ranks wait there? | Only the last | A waiting survivor cannot unwind. `c78ec48` would restart it, which hides the errors of process reuse. |
+| How does a stop reach a chosen step? | `stop --timeout 0.2` at the breakpoint, with 3 times the timeout at each further step | Reading the worker's directive would be exact, but depends on internals. |
+| What counts as a named cause? | A declared word in the failure message | The first version also searched the stack frames, whose source lines contain variable names by chance. |
+
+The first breakpoint also caught a `Loader` that a program iterates for evaluation, and hung. It now
+applies only to calls from the worker. In the runs below every resume was from the intended step, at
+load averages of up to 160 on 32 cores.
+
+## Results (measured)
+
+A refusal is wrong if the program must be identical, or if the message does not name the cause. "Failed"
+is an exception in the program.
+
+| Version | Programs | Identical | Refused | Wrongly refused | Failed | Silently different |
+|---|---|---|---|---|---|---|
+| `c78ec48` | 116 | 49 | 2 | 11 | 4 | 50 |
+| The redesign, first run | 116 | 98 | 11 | 3 | 2 | 2 |
+| After its fixes | 122 | 110 | 12 | 0 | 0 | 0 |
+
+The harness lets one step end before it waits for a commit, as the redesign requires. That gives the
+replay check of `c78ec48` digests in some runs, so its split between wrong refusals and silent
+differences depends on timing.
+
+The seven failures of the first run:
+
+| Program | Outcome | Cause |
+|---|---|---|
+| `variable_module_imported_in_loop` | Silently different | A global of a module that a step imports was lost |
+| `variable_pandas_history` | Silently different | The rows added to a `DataFrame` were lost |
+| `numpy_lazily_opened_log` | Failed | A flag was restored without the writer that it guards |
+| `numpy_function_rebuilt_each_epoch` | Wrongly refused | An epoch number was restored without the closure that it guards |
+| `torch_lbfgs_on_plain_tensor` | Failed | A closure's cell was still empty before the loop |
+| `torch_accumulation_with_grad_scaler` | Wrongly refused | A private `defaultdict` of `GradScaler` could not be saved |
+| `sklearn_estimator_in_state` | Wrongly refused | An estimator was not a supported value |
+
+The third to the sixth are exact at `c78ec48`: saving more variables can break a program that needed
+none of them.
+
+The harness cannot see an error that both runs share. One comparison of the uninterrupted runs with
+those of `c78ec48`, for the 25 programs with a `TorchLoader`, found one: the new loader advanced the
+job's global generators, which changed 5 results.
+
+## Cost (measured on a loaded machine)
+
+The 122 programs use 2,700 CPU seconds, and take 278 s with `--jobs 10`. A NumPy program takes about
+10 s, a PyTorch program 30 s and a `transformers` program 45 s, because each of five launches imports
+the libraries.
