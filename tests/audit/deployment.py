@@ -40,8 +40,9 @@ def get_exit_code(launcher):
 
 
 def list_children(process):
+    """Oldest first, so an agent's worker precedes its standby."""
     try:
-        return process.children()
+        return sorted(process.children(), key=psutil.Process.create_time)
     except psutil.NoSuchProcess:
         return []
 

@@ -14,6 +14,7 @@ from tests.audit.deployment import list_children, send_signal
 FAULTS = {}
 FAULT_WEIGHTS = {}
 LIFECYCLE_WEIGHTS = {}
+AGENT_CHILD_ROLES = ("worker", "standby")
 FOREVER_SECONDS = 100_000
 SUCCESSOR_TIMEOUT_SECONDS = 8
 TARGET_TIMEOUT_SECONDS = 30
@@ -32,9 +33,14 @@ def register_fault(weights, weight, name=None):
 
 
 def find_targets(run, role):
-    nodes = run.deployment.find_nodes({"worker": "agent", "leader": "coordinator"}.get(role, role))
-    if role == "worker":
-        return {name: child for name, agent in nodes.items() for child in list_children(agent)}
+    if role in AGENT_CHILD_ROLES:
+        return {
+            name: child
+            for name, agent in run.deployment.find_nodes("agent").items()
+            for child_role, child in zip(AGENT_CHILD_ROLES, list_children(agent), strict=False)
+            if child_role == role
+        }
+    nodes = run.deployment.find_nodes("coordinator" if role == "leader" else role)
     if role == "leader":
         status = run.clients.last_status
         leaders = {node.name for node in status.nodes if node.leader} if status else set()
@@ -146,16 +152,16 @@ register_fault(FAULT_WEIGHTS, 1.5, "hang")(partial(request_user_fault, ["sleep",
 register_fault(FAULT_WEIGHTS, 0.3, "raise")(partial(request_user_fault, ["raise"]))
 
 
-@register_fault(FAULT_WEIGHTS, 1)
-def checkpoint(run, rng):
+@register_fault(FAULT_WEIGHTS, 1, "checkpoint")
+def request_checkpoint(run, rng):
     if run.is_at_last_step():
         return None
     event = run.clients.run_command("checkpoint", *COMMAND_TIMEOUT)
     return event["reply"] if event["error"] is None else None
 
 
-@register_fault(FAULT_WEIGHTS, 1.5)
-def pin(run, rng):
+@register_fault(FAULT_WEIGHTS, 1.5, "pin")
+def pin_checkpoint(run, rng):
     """If the checkpoint is retired first, the command must fail, and a newer one is pinned."""
     step = None
     with run.launcher_lock:  # With no launcher, the command starts one of its own.
@@ -203,8 +209,8 @@ def request_stop(run):
     return event
 
 
-@register_fault(LIFECYCLE_WEIGHTS, 3)
-def stop(run, rng):
+@register_fault(LIFECYCLE_WEIGHTS, 3, "stop")
+def stop_job(run, rng):
     run.wait_until_restart_is_tolerated()
     run.wait_until_running()
     if run.is_at_last_step():
@@ -216,8 +222,8 @@ def stop(run, rng):
     return event["reply"] if event["error"] is None else None
 
 
-@register_fault(LIFECYCLE_WEIGHTS, 3)
-def drain(run, rng):
+@register_fault(LIFECYCLE_WEIGHTS, 3, "drain")
+def drain_node(run, rng):
     """A machine returns afterwards. A local agent stays drained until the next launch."""
     run.wait_until_restart_is_tolerated()
     run.wait_until_running()

@@ -5,9 +5,7 @@ import json
 import os
 import random
 import secrets
-import threading
 import time
-import traceback
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -17,15 +15,12 @@ import numpy as np
 import stepmark
 from tests.audit import computation
 from tests.audit.history import EventLog
-from tests.audit.probes import log_probe
 from tests.audit.scenario import EPOCH_COUNT, Workload
 
 THROTTLE_SECONDS = 12.0
 """Divided by the remaining steps, the delay of each step past the recorder's step limit."""
 SLOW_RANK_FACTOR = 1.6
 PROCESS_ID = secrets.token_hex(4)
-CACHE = {"open_entry_count": 0}
-"""Half filled while the count is not 0, which it is at every step boundary."""
 
 
 def create_loader(workload, directory, batch_size, allow_s3=False):
@@ -59,27 +54,15 @@ def train(worker, prepare=prepare_without_network):
         "enter",
         process=PROCESS_ID,
         pid=os.getpid(),
+        agent_pid=os.getppid(),
         string_hash=hash("stepmark"),
-        is_cache_complete=not CACHE["open_entry_count"],
     )
-    restores = []
-    try:
-        _run_steps(worker, prepare, workload, directory, generation, log, restores)
-    except stepmark.Rollback as rollback:
-        _log_rollback(rollback, has_restored=bool(restores))
-        raise
-
-
-def _run_steps(worker, prepare, workload, directory, generation, log, restores):
-    if (directory / f"block-{PROCESS_ID}").exists():
-        log.append("user_fault", mode="block")
-        threading.Event().wait()
     state = computation.create_state(workload, worker.rank)
     # The generation that computed each step. It affects neither the digest nor the output.
     state["generations"] = np.zeros(workload.step_count, np.int64)
     loader, train_network = prepare(worker, workload, directory, state)
-    batches = worker.steps(state, loader)
-    restores.append(log.append("restore", **describe_state(state)))
+    batches = worker.steps(state, loader, unverified_keys=["generations"])
+    log.append("restore", **describe_state(state))
     for batch in batches:
         with _write_early(workload, worker.rank, generation, batch.step, state):
             _delay_step(directory, workload, worker.rank, batch.step)
@@ -98,17 +81,6 @@ def _run_steps(worker, prepare, workload, directory, generation, log, restores):
     log.append("return", **describe_state(state))
 
 
-def _log_rollback(rollback, has_restored):
-    """An interrupt is raised by a handler that runs on top of the interrupted frames."""
-    frames = traceback.walk_tb(rollback.__traceback__)
-    modules = [frame.f_globals["__name__"] for frame, _ in frames]
-    if modules[-1] == "stepmark.worker.interrupter":
-        interrupted = modules[: modules.index(modules[-1])]
-        log_probe("interrupt", modules=interrupted, has_restored=has_restored)
-    else:
-        log_probe("unwind", has_restored=has_restored)
-
-
 @contextmanager
 def _write_early(workload, rank, generation, step, state):
     """Negate values during the wait only, so that a snapshot with them differs from the model."""
@@ -121,15 +93,6 @@ def _write_early(workload, rank, generation, step, state):
     np.negative(values, out=values)
 
 
-def _wait_in_three_ways(seconds):
-    """Rollback may interrupt only the first: the others are in a library and change a cache."""
-    time.sleep(seconds / 3)
-    threading.Event().wait(seconds / 3)
-    CACHE["open_entry_count"] += 1
-    time.sleep(seconds / 3)
-    CACHE["open_entry_count"] -= 1
-
-
 def _delay_step(directory, workload, rank, step):
     """Past the step limit, keep the job from ending before the fault schedule does."""
     step_count = workload.step_count
@@ -139,7 +102,7 @@ def _delay_step(directory, workload, rank, step):
 
     seconds = min(1.0, THROTTLE_SECONDS / (step_count - step)) * is_past_limit()
     factor = SLOW_RANK_FACTOR if rank == workload.slow_rank else 1.0
-    _wait_in_three_ways(factor * max(seconds, workload.step_seconds))
+    time.sleep(factor * max(seconds, workload.step_seconds))
     while step == step_count - 1 and is_past_limit():
         time.sleep(0.01)
 

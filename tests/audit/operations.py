@@ -42,8 +42,8 @@ def describe_exported_rank(directory, entry):
     }
 
 
-@register_fault(FAULT_WEIGHTS, 4)
-def export(run, rng):
+@register_fault(FAULT_WEIGHTS, 4, "export")
+def export_checkpoint(run, rng):
     """The files are logged whenever a manifest exists, even if the command failed."""
     directory = run.directory / f"export-{rng.getrandbits(32)}"
     event = run.clients.run_command("export", str(directory))

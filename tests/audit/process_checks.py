@@ -1,4 +1,4 @@
-"""More checks that checker.py runs: of interrupts, planned stops, refusals and placement."""
+"""More checks that checker.py runs: of processes, planned stops, refusals and placement."""
 
 import math
 import re
@@ -19,7 +19,6 @@ from tests.audit.timeline import (
 )
 
 DRAINS = ("drain", "terminate_machine")
-FORWARD_PASS_MODULES = ("torch.nn.", "torch.utils._contextlib")
 MAX_COMMITS_DURING_STOP = 2
 """An attempt that was in progress when `stop` arrived, and one that was already permitted."""
 
@@ -78,48 +77,45 @@ def check_void_snapshots_aborted(scenario, history, model):
 
 
 @register_check
-def check_interrupts_safe(scenario, history, model):
-    """No interrupt strikes a library, or leaves a module-level object half changed."""
-    for event in select_events(history, "interrupt"):
-        if any(not m.startswith(("tests.", *FORWARD_PASS_MODULES)) for m in event["modules"]):
-            yield f"Rollback was raised inside a library: {event}"
-    for event in select_events(history, "enter"):
-        if not event["is_cache_complete"]:
-            yield f"a reused process has a half-filled cache: {event}"
+def check_processes_fresh(scenario, history, model):
+    """A process runs one generation, and logs nothing once its agent has started the next."""
+    entries, newest_entries, processes = {}, {}, set()
+    for event in select_events(history, "enter", "restore", "apply", "return"):
+        if event["kind"] == "enter":
+            if event["process"] in processes:
+                yield f"a process entered the function again: {event}"
+            processes.add(event["process"])
+            entries[event["generation"], event["rank"]] = event
+            newest_entries[event["agent_pid"]] = event
+        entry = entries[event["generation"], event["rank"]]
+        if (successor := newest_entries[entry["agent_pid"]]) is not entry:
+            yield f"{event} follows the start of its successor {successor}"
 
 
 @register_check
-def check_processes_alike(scenario, history, model):
-    """All processes hash alike, and one that has run steps is not reused without a checkpoint."""
-    entries = select_events(history, "enter")
-    if len(hashes := {event["string_hash"] for event in entries}) > 1:
+def check_hashes_equal(scenario, history, model):
+    if len(hashes := {event["string_hash"] for event in select_events(history, "enter")}) > 1:
         yield f"the hash of one string has the values {hashes}"
-    if any(event["step"] == 0 for event in select_logged(history, "commit")):
-        return
-    processes = {(event["generation"], event["rank"]): event["process"] for event in entries}
-    used_processes = set()
-    for event in select_events(history, "restore", "apply"):
-        process = processes[event["generation"], event["rank"]]
-        if event["kind"] == "apply":
-            used_processes.add(process)
-        elif event["step"] == 0 and process in used_processes:
-            yield f"a process that had run steps started again from step 0: {event}"
 
 
 @register_check
 def check_planned_stops_exact(scenario, history, model):
-    """After `stop`, `drain` or SIGTERM, no step is repeated."""
-    start_steps, applies = find_start_steps(history), defaultdict(list)
+    """`stop`, `drain` and SIGTERM repeat one step on each rank, or none with --no-replay-check."""
+    start_steps, last_applies = find_start_steps(history), defaultdict(dict)
     for event in select_events(history, "apply"):
-        applies[event["generation"]].append(event)
+        last_applies[event["generation"]][event["rank"]] = event
     for fault in list_undisturbed_stops(history):
-        for generation, events in applies.items():
+        for generation, events in last_applies.items():
             next_step = next((s for g, s in start_steps.items() if g > generation), None)
-            is_during_fault = fault["start"] < events[-1]["time"] < fault["time"]
-            if is_during_fault and next_step is not None and events[-1]["step"] >= next_step:
-                if fault["name"] in DRAINS and is_disturbed_after(history, fault, generation):
-                    continue
-                yield f"step {events[-1]['step']} was repeated from {next_step} after {fault}"
+            end_time = max(event["time"] for event in events.values())
+            if next_step is None or not fault["start"] < end_time < fault["time"]:
+                continue
+            if fault["name"] in DRAINS and is_disturbed_after(history, fault, generation):
+                continue
+            # The recorder blocks the last step, so a stop at its boundary cannot complete it.
+            expected = min(next_step + scenario.has_replay_check, scenario.workload.step_count - 1)
+            if (counts := {event["step"] + 1 for event in events.values()}) != {expected}:
+                yield f"{counts} steps ran, and the job resumed at step {next_step} after {fault}"
 
 
 def is_disturbed_after(history, drain, generation):

@@ -73,6 +73,10 @@ class Scenario(Struct, frozen=True):
     uses_tls: bool = False
     is_network_trusted: bool = False
 
+    @property
+    def has_replay_check(self):
+        return "--no-replay-check" not in self.options
+
 
 def create_workload(seed, world_size, steps_per_epoch=36):
     rng = random.Random(f"workload {seed}")

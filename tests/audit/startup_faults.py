@@ -7,9 +7,11 @@ from functools import partial
 from tests.audit.deployment import send_signal
 from tests.audit.faults import (
     FAULT_WEIGHTS,
+    FAULTS,
     LIFECYCLE_WEIGHTS,
     SIGTERM_SECONDS,
     SUCCESSOR_TIMEOUT_SECONDS,
+    choose_processes,
     find_targets,
     register_fault,
 )
@@ -35,7 +37,7 @@ def kill_entered_worker(run, rng, entries):
 
 @register_fault(LIFECYCLE_WEIGHTS, 3)
 def kill_during_startup(run, rng):
-    """The survivors are interrupted in the first calls of new processes, such as those to S3."""
+    """The other workers are in their first calls then, such as those to S3."""
     run.wait_until_restart_is_tolerated()
     with run.restart_launchers(run.deployment.machines):
         run.deployment.kill(run.deployment.machines)
@@ -50,20 +52,19 @@ def kill_during_startup(run, rng):
     return delays
 
 
-@register_fault(FAULT_WEIGHTS, 1.5)
-def block_reused_worker(run, rng):
-    """One process blocks forever the next time that its function is called."""
-    entries = list_entries(run)[-run.scenario.workload.world_size :]
-    if not entries:
-        return None
-    entry = entries.pop(rng.randrange(len(entries)))
-    (run.directory / f"block-{entry['process']}").touch()
-    return entry["process"] if kill_entered_worker(run, rng, entries) else None
+@register_fault(FAULT_WEIGHTS, 2.5)
+def signal_standby(run, rng):
+    """A standby is killed or suspended, and then a new generation needs it."""
+    chosen = choose_processes(run, rng, "standby")
+    number = rng.choice([signal.SIGKILL, signal.SIGSTOP])
+    send_signal([processes[0] for processes in chosen.values()], number)
+    time.sleep(rng.choice([0, rng.uniform(0, 2)]))
+    return [*chosen, number.name, FAULTS["kill_worker"](run, rng)] if chosen else None
 
 
 @register_fault(FAULT_WEIGHTS, 1.5)
 def terminate_starting_worker(run, rng):
-    """SIGTERM reaches the successor of a killed worker before it has installed a handler."""
+    """SIGTERM reaches the successor of a killed worker while it starts."""
     workers = find_targets(run, "worker")
     if not workers:
         return None

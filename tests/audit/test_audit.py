@@ -1,12 +1,12 @@
-"""Fixed fault schedules keep every promise, and the checker rejects doctored histories."""
+"""Fixed fault schedules keep every promise, and the checker rejects mutated histories."""
 
 import copy
 
 import pytest
 
 from tests.audit.checker import CHECKS, find_violations
-from tests.audit.doctoring import EXPECTED_CHECKS
 from tests.audit.history import read_history, select_events
+from tests.audit.history_mutations import EXPECTED_CHECKS
 from tests.audit.model import compute_model
 from tests.audit.recording import record_scenario
 from tests.audit.scenario import Episode, Scenario, create_workload
@@ -58,12 +58,12 @@ def test_schedule_on_five_machines_keeps_promises(tmp_path):
     assert_promises_kept(*record_run(MACHINES_SCENARIO, tmp_path))
 
 
-def test_each_check_rejects_a_doctored_history(local_run):
+def test_each_check_rejects_a_mutated_history(local_run):
     """One test, so that parallel test processes do not each record the run."""
     scenario, history, model = local_run
     assert set(EXPECTED_CHECKS.values()) == set(CHECKS)
-    for doctor_history, name in EXPECTED_CHECKS.items():
-        doctored = copy.deepcopy(history)
-        doctor_history(doctored)
+    for mutate_history, name in EXPECTED_CHECKS.items():
+        mutated = copy.deepcopy(history)
+        mutate_history(mutated)
         assert not list(CHECKS[name](scenario, history, model))
-        assert list(CHECKS[name](scenario, doctored, model)), doctor_history.__name__
+        assert list(CHECKS[name](scenario, mutated, model)), mutate_history.__name__

@@ -6,16 +6,16 @@ from tests.audit.history import select_events
 from tests.audit.timeline import select_logged
 
 
-def find_last(history, kind):
+def find_last_event(history, kind):
     return select_events(history, kind)[-1]
 
 
 def change_output(history):
-    find_last(history, "output")["digest"] = "0" * 16
+    find_last_event(history, "output")["digest"] = "0" * 16
 
 
 def retract_commit(history):
-    find_last(history, "status")["reply"]["committed_step"] -= 1
+    find_last_event(history, "status")["reply"]["committed_step"] -= 1
 
 
 def report_commit_early(history):
@@ -24,25 +24,25 @@ def report_commit_early(history):
 
 
 def commit_on_corrupt_base(history):
-    event = find_last(history, "commit_after_corruption")
+    event = find_last_event(history, "commit_after_corruption")
     event["corrupt_names"].append(event["reply"]["part_names"][-1][0])
 
 
 def share_base(history):
-    names = find_last(history, "state")["reply"]["part_names"]
+    names = find_last_event(history, "state")["reply"]["part_names"]
     names.append(names[-1][:1])
 
 
 def restore_older_checkpoint(history):
-    find_last(history, "restore").update(step=0, generations=[])
+    find_last_event(history, "restore").update(step=0, generations=[])
 
 
 def restore_wrong_state(history):
-    find_last(history, "restore")["digest"] = "0" * 16
+    find_last_event(history, "restore")["digest"] = "0" * 16
 
 
 def change_step_result(history):
-    find_last(history, "apply")["digest"] = "0" * 16
+    find_last_event(history, "apply")["digest"] = "0" * 16
 
 
 def repeat_record(history):
@@ -55,24 +55,24 @@ def skip_record(history):
 
 
 def save_step_of_old_generation(history):
-    find_last(history, "state")["reply"]["generations"][-1] -= 1
+    find_last_event(history, "state")["reply"]["generations"][-1] -= 1
 
 
 def lose_final_checkpoint(history):
-    history.remove(find_last(history, "state"))
+    history.remove(find_last_event(history, "state"))
 
 
 def change_exported_array(history):
-    find_last(history, "exported")["reply"]["ranks"][0]["array_digest"] = "0" * 16
+    find_last_event(history, "exported")["reply"]["ranks"][0]["array_digest"] = "0" * 16
 
 
 def lose_export_manifest(history):
-    history.remove(find_last(history, "exported"))
+    history.remove(find_last_event(history, "exported"))
 
 
 def insert_rewind(history, is_new_job):
     """Claim a rewind to step 0 at the last launch."""
-    launch = find_last(history, "launch")
+    launch = find_last_event(history, "launch")
     rewind = {"kind": "rewind", "start": launch["time"], "time": launch["time"], "step": 0}
     history.insert(history.index(launch), rewind | {"is_new_job": is_new_job})
     return rewind
@@ -83,7 +83,7 @@ def ignore_rollback(history):
 
 
 def retract_imported_step(history):
-    rewind, status = insert_rewind(history, is_new_job=True), find_last(history, "status")
+    rewind, status = insert_rewind(history, is_new_job=True), find_last_event(history, "status")
     for index, step in enumerate([5, 0], 1):
         time = rewind["time"] + index * 1e-6
         reply = status["reply"] | {"committed_step": step}
@@ -92,79 +92,75 @@ def retract_imported_step(history):
 
 
 def lose_pin(history):
-    del find_last(history, "checkpoints")["reply"][0]
+    del find_last_event(history, "checkpoints")["reply"][0]
 
 
 def fail_verification(history):
-    find_last(history, "verify")["error"] = "1 cannot be read"
+    find_last_event(history, "verify")["error"] = "1 cannot be read"
 
 
 def time_out_command(history):
-    find_last(history, "pin")["error"] = "error: pin is pending after 60 s"
+    find_last_event(history, "pin")["error"] = "error: pin is pending after 60 s"
 
 
 def stop_job(history):
-    find_last(history, "exit")["code"] = 75
+    find_last_event(history, "exit")["code"] = 75
 
 
 def leave_process(history):
-    find_last(history, "end").update(kind="timeout", waiting_for="the end of every process")
+    find_last_event(history, "end").update(kind="timeout", waiting_for="the end of every process")
 
 
 def retract_generation(history):
-    find_last(history, "status")["reply"]["generation"] -= 1
+    find_last_event(history, "status")["reply"]["generation"] -= 1
 
 
 def forget_logged_commit(history):
     """Only the event log shows a commit that the last generation did not restore."""
     commit = select_logged(history, "commit")[0]
-    commit["step"] = find_last(history, "restore")["step"] + 1
+    commit["step"] = find_last_event(history, "restore")["step"] + 1
 
 
 def change_all_output(history):
-    find_last(history, "all_output")["digest"] = "0" * 16
+    find_last_event(history, "all_output")["digest"] = "0" * 16
 
 
 def lower_parity(history):
-    find_last(history, "state")["reply"]["parity_counts"].append(1)
+    find_last_event(history, "state")["reply"]["parity_counts"].append(1)
 
 
 def commit_void_snapshot(history):
     history.append(select_logged(history, "commit")[-1] | {"kind": "void_snapshot"})
 
 
-def interrupt_library(history):
-    history.append({"kind": "interrupt", "modules": ["tests.audit.job", "fsspec.asyn"]})
-
-
-def interrupt_cache_update(history):
-    find_last(history, "enter")["is_cache_complete"] = False
+def apply_step_after_successor(history):
+    first_entry = select_events(history, "enter")[0]
+    find_last_event(history, "enter")["agent_pid"] = first_entry["agent_pid"]
+    history.append(first_entry | {"kind": "apply"})
 
 
 def change_hash_seed(history):
-    find_last(history, "enter")["string_hash"] += 1
+    find_last_event(history, "enter")["string_hash"] += 1
 
 
-def reuse_process_without_checkpoint(history):
-    for event in select_events(history, "enter"):
-        event["process"] = "the same"
-    find_last(history, "restore")["step"] = 0
+def reuse_process(history):
+    find_last_event(history, "enter")["process"] = select_events(history, "enter")[0]["process"]
 
 
-def repeat_step_after_stop(history):
+def repeat_two_steps_after_stop(history):
     """Claim that the kill of every process was a stop, and that it alone struck."""
-    kill, restore = find_last(history, "fault"), find_last(history, "restore")
+    kill, restore = find_last_event(history, "fault"), find_last_event(history, "restore")
     applies = [
         e for e in select_events(history, "apply") if e["generation"] < restore["generation"]
     ]
     history[:] = select_events(history, "apply", "restore")
     history.append(kill | {"name": "stop", "start": 0, "time": restore["time"]})
-    applies[-1]["step"] = restore["step"]
+    applies[-1]["step"] = restore["step"] + 1
 
 
-def repeat_step_after_drain(history):
+def repeat_two_steps_after_drain(history):
     """The drain returns before the next generation starts, and no later fault explains that."""
-    repeat_step_after_stop(history)
+    repeat_two_steps_after_stop(history)
     history[-1]["name"] = "drain"
 
 
@@ -209,12 +205,11 @@ EXPECTED_CHECKS = {
     share_base: "manifests_verified",
     lower_parity: "parity_kept",
     commit_void_snapshot: "void_snapshots_aborted",
-    interrupt_library: "interrupts_safe",
-    interrupt_cache_update: "interrupts_safe",
-    change_hash_seed: "processes_alike",
-    reuse_process_without_checkpoint: "processes_alike",
-    repeat_step_after_stop: "planned_stops_exact",
-    repeat_step_after_drain: "planned_stops_exact",
+    apply_step_after_successor: "processes_fresh",
+    reuse_process: "processes_fresh",
+    change_hash_seed: "hashes_equal",
+    repeat_two_steps_after_stop: "planned_stops_exact",
+    repeat_two_steps_after_drain: "planned_stops_exact",
     ignore_stop: "stops_not_ignored",
     accept_wrong_token: "refusals_hold",
     run_despite_refusal: "refusals_hold",
