@@ -28,7 +28,9 @@ class AgentNode(Node):
             count = config.snapshot_buffers if config.uses_local_snapshots else 2
             host.buffers = [(b"", b"")] * count
         index = host.buffer_index or BufferIndex(contents=(BufferContent(),) * len(host.buffers))
-        self.machine = AgentMachine(self.info, config.failure_timeout, index)
+        self.machine = AgentMachine(
+            self.info, config.failure_timeout, index, config.speed_sample_seconds
+        )
         self.buffers = host.buffers
         """Each holds a part and the output that is sealed with it."""
         self.transfers = Transfers(self)

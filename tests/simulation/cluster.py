@@ -40,6 +40,9 @@ class Settings:
     """False gives the quorums of a cluster in which every host has a storage node."""
     step_count: int = 30
     step_seconds: float = 0.3
+    step_noise: float | None = None
+    """The deviation of a step's log duration. With None, speeds neither differ nor are reported."""
+    rank_weights: dict[int, float] = field(default_factory=dict)
     upload_seconds: float = 0.02
     segment_bytes: int = 16
     options: dict[str, object] = field(default_factory=dict)

@@ -21,6 +21,7 @@ class Disk:
     corrupts_writes: bool = False
     is_failing: bool = False
     sync_seconds: float = 0.01
+    capacity_bytes: int = 1 << 30
 
     def create_image(self) -> "Disk":
         return Disk(self.state, dict(self.fragments), set(self.corrupt))
@@ -41,6 +42,7 @@ class Host:
     buffers: list[tuple[bytes, bytes]] = field(default_factory=list)
     buffer_index: Any = None
     """With the buffers, it outlives an agent, but not a power loss."""
+    slowness: float = 1.0
 
     def find_acceptor(self) -> Any:
         """Return the live process that uses the disk, if there is one."""

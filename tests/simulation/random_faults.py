@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable
+from dataclasses import replace
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
@@ -15,6 +16,8 @@ from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
 FAULT_SECONDS = 10.0
 FIRST_TWO_LEVEL_SEED = 1_000_000
 """From this seed on, jobs take local snapshots, and some make a trial restore."""
+MOVING_SEEDS = range(5_000_000, 6_000_000)
+"""With these seeds, hosts also change their speeds, so ranks move and spares take fragments."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -52,7 +55,20 @@ def create_faulty_cluster(seed: int) -> Cluster:
             snapshot_buffers=rng.choice((2, 3)),
             trial_restore_seconds=rng.choice((None, 1.0)),
         )
+    if seed in MOVING_SEEDS:
+        settings.options["speed_sample_seconds"] = 0.05
+        settings = replace(
+            settings,
+            workers=rng.randint(2, 4),
+            spares=rng.randint(1, 3),
+            step_count=200,
+            step_seconds=0.04,
+            step_noise=0.03,
+        )
     cluster = Cluster(settings, seed)
+    for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
+        host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
+        cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
     RandomFaults(cluster, rng)
     return cluster
 

@@ -22,6 +22,7 @@ class StorageNode(Node):
         self.machine = StorageMachine(
             self.info, disk.state, disk.fragments, config.failure_timeout, role == "witness"
         )
+        self.machine.capacity_bytes = disk.capacity_bytes
         self._leader: Node | None = None
         self._unsynced: AcceptorState | None = None
         self.call_periodically(

@@ -15,7 +15,7 @@ from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation.checker import Violation
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.random_faults import FAULT_KINDS, FIRST_TWO_LEVEL_SEED
+from tests.simulation.random_faults import FAULT_KINDS, FIRST_TWO_LEVEL_SEED, MOVING_SEEDS
 from tests.simulation.sweep import run_seed
 
 SEEDS_PER_TEST = 60
@@ -103,6 +103,12 @@ def test_job_with_local_snapshots_keeps_every_promise_under_random_faults(offset
     events = [event for result in results for event in result.events]
     assert any(event.fields.get("on_demand") for event in events)
     assert any(event.name == "trial" for event in events)
+
+
+def test_job_whose_ranks_move_keeps_every_promise_under_random_faults():
+    results = [run_seed(seed) for seed in MOVING_SEEDS[:SEEDS_PER_TEST]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    assert sum(event.name == "move" for result in results for event in result.events) >= 20
 
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)

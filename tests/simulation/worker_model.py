@@ -5,7 +5,7 @@ WorkerMachine makes the decisions. Each wait is a `yield`, after which its condi
 
 from collections.abc import Callable, Iterator
 from functools import reduce
-from operator import or_
+from operator import add, or_
 
 import msgspec
 
@@ -16,6 +16,7 @@ from stepmark.protocol.agent import (
     Failure,
     Progress,
     Snapshot,
+    StepTotals,
 )
 from stepmark.protocol.worker import Notice, ReferenceDigests, WorkerDirective, WorkerLoaded
 from stepmark.worker.machine import RunBarrier, TakeSnapshot, Wait, WorkerAction, WorkerMachine
@@ -36,6 +37,7 @@ class WorkerProcess(Process):
         self.waiting_for = NOT_WAITING
         self._activity = (0, "idle", 0)
         self._change_count = 0
+        self.totals = StepTotals()
         self._main = self._run()
         if not is_standby:
             self.call_later(0.2 * agent.cluster.rng.random(), agent.send_from_worker, LOADED)
@@ -57,7 +59,12 @@ class WorkerProcess(Process):
         step_count = self.agent.cluster.settings.step_count
         is_suspended = self.is_alive and not self.is_running
         return Progress(
-            *self._activity, step_count, self.waiting_for, self._change_count, is_suspended
+            *self._activity,
+            step_count,
+            self.waiting_for,
+            self._change_count,
+            is_suspended,
+            self.totals,
         )
 
     def _run(self) -> Iterator[None]:
@@ -137,10 +144,12 @@ class Session:
         batch = self._loader.fetch_batch()
         while self.worker.hangs_in_next_step:
             yield
-        seconds = cluster.settings.step_seconds * (0.5 + cluster.rng.random())
+        start_time, seconds = cluster.loop.now, self._draw_work_seconds()
         yield from self._wait_until(lambda _: False, seconds)
         gradient = job.compute_gradient(self._rank, self._state, batch)
         total = yield from self._run_collective(gradient)
+        sample = (1, seconds, 0.0, cluster.loop.now - start_time - seconds)
+        self.worker.totals = StepTotals(*map(add, self.worker.totals, sample))
         self._state, output = job.compute_update(self._rank, self._state, total)
         machine.output.data += output
         if self._expected_states:
@@ -149,6 +158,13 @@ class Session:
             self._reference_states.append(self._state)
             encoded = msgspec.msgpack.encode(self._reference_states)
             self._send(ReferenceDigests(self._generation, machine.pending.attempt, encoded))
+
+    def _draw_work_seconds(self) -> float:
+        settings, rng = self._cluster.settings, self._cluster.rng
+        if settings.step_noise is None:
+            return settings.step_seconds * (0.5 + rng.random())
+        work = self.worker.host.slowness * settings.rank_weights.get(self._rank, 1.0)
+        return settings.step_seconds * work * rng.lognormvariate(0.0, settings.step_noise)
 
     def _execute(self, actions: Iterator[WorkerAction]) -> Iterator[None]:
         for action in actions:

@@ -120,12 +120,13 @@ class BufferState:
         if upload.snapshot.local and (permit.local or not permit.due):  # Its permit may be late.
             return []
         assert directive.placement
+        paced = None if upload.snapshot.held or permit.hold else directive.paced_placement
         self.running_upload = StartUpload(
             upload.snapshot,
             upload.seal,
             self.contents[self._upload_index].rank,
             self._upload_index,
-            directive.placement,
+            paced or directive.placement,
             directive.delta_base,
         )
         return [self.running_upload]

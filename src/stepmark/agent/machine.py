@@ -6,6 +6,7 @@ import signal
 from stepmark.agent.actions import AgentAction, Cancel, KillWorker, StartRewrite
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.buffer_state import BufferState, is_permitted
+from stepmark.agent.step_window import StepWindow
 from stepmark.agent.worker_state import WorkerState, describe_exit
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import (
@@ -18,6 +19,7 @@ from stepmark.protocol.agent import (
     Snapshot,
     Upload,
 )
+from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import (
     Notice,
@@ -36,7 +38,11 @@ KILLED_IMPORT_LIMIT = 5
 
 class AgentMachine:
     def __init__(
-        self, info: NodeInfo, failure_timeout: float, index: BufferIndex | None = None
+        self,
+        info: NodeInfo,
+        failure_timeout: float,
+        index: BufferIndex | None = None,
+        sample_seconds: float = SPEED_SAMPLE_SECONDS,
     ) -> None:
         self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0)
@@ -58,6 +64,7 @@ class AgentMachine:
         self._failure: Failure | None = None
         self._notice = ""
         self._progress = Progress()
+        self._steps = StepWindow(sample_seconds)
         self._progress_time = self._snapshot_time = 0.0
         self._report_count = 0
         self._published: tuple[object, ...] = ()
@@ -150,6 +157,7 @@ class AgentMachine:
         if progress.change_count != self._progress.change_count or self.buffers.running_restore:
             self._progress_time = now
         self._progress = progress
+        self._steps.observe_progress(progress)
         self._published = ()
         return self._reconcile(now)
 
@@ -251,5 +259,6 @@ class AgentMachine:
             local_snapshots=buffers.list_local_snapshots(),
             rewrite=self._rewrite_result,
             idle_seconds=self.idle_seconds,
+            step_times=self._steps.times,
         )
         return [Publish(report)]

@@ -54,7 +54,9 @@ class AgentNode:
         assert config.memory
         self._index_descriptor = config.memory.index
         self._buffers = list(map(SharedBuffer, config.memory.buffers))
-        self._machine = AgentMachine(info, config.job.failure_timeout, self._load_index())
+        self._machine = AgentMachine(
+            info, config.job.failure_timeout, self._load_index(), config.job.speed_sample_seconds
+        )
         self._transfers = Transfers(config, self._buffers)
         self._workers = WorkerSupervisor(config, tasks, self._handle_worker_message)
         # One thread for each kind of task, because a lowered priority cannot be raised again.
@@ -148,7 +150,9 @@ class AgentNode:
                     )
                 case StartUpload():
                     work = partial(transfers.upload, action)
-                    rate = self._pacer.choose_rate(time.monotonic(), action.snapshot)
+                    rate = self._pacer.choose_rate(
+                        time.monotonic(), action.snapshot, action.placement.bytes_per_second
+                    )
                     self._start("upload", work, machine.handle_upload_done, rate)
                 case StartRewrite():
                     rewrite = partial(transfers.rewrite, action)

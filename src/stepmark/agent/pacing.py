@@ -22,7 +22,10 @@ class UploadPacer:
         self._is_automatic = has_spare_core and config.upload_bytes_per_second is None
         self._snapshot_time = float("-inf")
 
-    def choose_rate(self, now: float, snapshot: Snapshot) -> float | None:
+    def choose_rate(
+        self, now: float, snapshot: Snapshot, limit: float | None = None
+    ) -> float | None:
+        """limit is the rate that the receivers allow. The user's rate overrides it."""
         config = self._config
         interval = min(config.get_best_interval(snapshot.cost_seconds), now - self._snapshot_time)
         self._snapshot_time = now
@@ -31,4 +34,6 @@ class UploadPacer:
         if self._is_automatic and interval > 0:
             rate = WIRE_OVERHEAD * snapshot.part_size / (UPLOAD_FRACTION * interval)
             self.bytes_per_second = max(MINIMUM_BYTES_PER_SECOND, rate)
+        if limit and config.upload_bytes_per_second is None:
+            return min(limit, self.bytes_per_second or limit)
         return self.bytes_per_second

@@ -11,9 +11,10 @@ from typing import TextIO
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from stepmark.protocol.control import JobStatus
+from stepmark.protocol.control import JobStatus, RankTimes, TimeProfile
 
 PLAIN_LINE_SECONDS = 2.0
+LISTED_RANKS = 16
 _CONTROL_CHARACTERS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 _FRACTION = re.compile(r" (\d+)/(\d+)$")
 
@@ -48,6 +49,33 @@ def format_status_line(status: JobStatus) -> str:
     if status.seconds_left is not None and status.state == "running":
         fields.append(f"{format_duration(status.seconds_left)} left")
     return ", ".join(fields) + (f"; {message}" if message else "")
+
+
+def format_profile(profile: TimeProfile) -> list[str]:
+    def format_times(times: RankTimes) -> str:
+        return (
+            f"compute {format_seconds(times.compute_seconds)}, "
+            f"input {format_seconds(times.input_seconds)}, "
+            f"exchange {format_seconds(times.exchange_seconds)}"
+        )
+
+    step = format_seconds(profile.step_seconds)
+    lines = [f"step: {step}; median rank: {format_times(profile.median_rank)}"]
+    lines += [
+        f"slow: {slow.machine} ({'heavy ' * slow.is_heavy_rank}rank {slow.rank}) takes "
+        f"{format_seconds(slow.delay_seconds)} longer than the median, "
+        f"{slow.delay_fraction:.0%} of each step"
+        for slow in profile.slowest_machines
+    ]
+    ranks = sorted(profile.ranks, key=lambda times: times.work_seconds, reverse=True)
+    lines += [f"  rank {t.rank} on {t.machine}: {format_times(t)}" for t in ranks[:LISTED_RANKS]]
+    if len(ranks) > LISTED_RANKS:
+        lines.append(f"  --json also lists the {len(ranks) - LISTED_RANKS} faster ranks")
+    return lines
+
+
+def format_seconds(seconds: float) -> str:
+    return f"{seconds * 1000:.1f} ms" if seconds < 1 else f"{seconds:.2f} s"
 
 
 class ProgressDisplay:

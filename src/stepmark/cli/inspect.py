@@ -10,7 +10,12 @@ import msgspec
 import typer
 from typer import Option
 
-from stepmark.cli.display import escape_controls, format_duration, format_status_line
+from stepmark.cli.display import (
+    escape_controls,
+    format_duration,
+    format_profile,
+    format_status_line,
+)
 from stepmark.cli.options import open_job, use_options
 from stepmark.protocol.text import join_names
 from stepmark.reader.job import Job, UnreachableError
@@ -56,6 +61,8 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
             f"{counts['storage']} storage nodes, {counts['coordinator']} coordinators "
             f"(leader: {leaders})"
         )
+    if status.profile:
+        lines += format_profile(status.profile)
     print(escape_controls("\n".join(lines)))
 
 

@@ -2,13 +2,16 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+
+from msgspec.structs import replace
 
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, describe_differences
 from stepmark.protocol.text import get_natural_order
 from stepmark.quorum.record import Checkpoint, Record
+from stepmark.quorum.speeds import Move
 
 DOWNLOAD_BYTES_PER_SECOND = 200e6
 """What a restore achieves on small machines. See journal/recovery.md."""
@@ -53,11 +56,13 @@ def assign_ranks(
     evicted: Collection[int],
     broken_links: Collection[Link],
     busy_machines: Sequence[str] = (),
+    get_slowness: Callable[[str], float] = lambda _machine: 1.0,
 ) -> list[int]:
     """Return the process id for each rank. Needs at least world_size agents.
 
     A rank stays with the agent that holds its part, unless a spare would start sooner or the
-    agent is on one of busy_machines. Of those, the first is avoided most.
+    agent is on one of busy_machines. Of those, the first is avoided most. A vacant rank goes to
+    the spare whose machine is fastest.
     """
     ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
 
@@ -67,14 +72,24 @@ def assign_ranks(
         is_prompt = report.worker_is_ready or _restarts_before_download(report, checkpoint)
         return 0 if is_prompt and report.info.process_id not in evicted else 1
 
-    ordered = sorted(agents, key=lambda r: (get_penalty(r), get_natural_order(r.info.name)))
+    ordered = sorted(
+        agents,
+        key=lambda r: (
+            get_penalty(r),
+            get_slowness(r.info.machine),
+            get_natural_order(r.info.name),
+        ),
+    )
+    fastest = next((get_slowness(r.info.machine) for r in ordered if r.last_rank is None), 1.0)
     chosen: dict[int, int] = {}
     spares: list[int] = []
     for _, group in itertools.groupby(ordered, get_penalty):
         unclaimed = []
         for report in sorted(group, key=lambda report: report.last_rank is None):
             held = (ranks_by_digest[d] for d in report.part_digests if d in ranks_by_digest)
-            rank = next(held, None) if report.last_rank is None else report.last_rank
+            rank = report.last_rank
+            if rank is None and get_slowness(report.info.machine) <= fastest:
+                rank = next(held, None)
             if rank is None or rank in chosen or rank >= world_size:
                 unclaimed.append(report.info.process_id)
             else:
@@ -85,6 +100,20 @@ def assign_ranks(
     return _avoid_links(
         [chosen[rank] for rank in range(world_size)] + spares, world_size, broken_links
     )
+
+
+def apply_moves(agents: Collection[AgentReport], moves: Collection[Move]) -> list[AgentReport]:
+    """Return the reports as if each target had last run its rank, unless the move is obsolete."""
+    reports = {report.info.process_id: report for report in agents}
+    sources = {(report.info.machine, report.last_rank): report for report in agents}
+    targets = {r.info.name: r for r in agents if r.last_rank is None and r.worker_is_ready}
+    for move in moves:
+        source, target = sources.get((move.source, move.rank)), targets.get(move.target)
+        if source:
+            reports[source.info.process_id] = replace(source, last_rank=None, part_digests=())
+        if source and target:
+            reports[target.info.process_id] = replace(target, last_rank=move.rank)
+    return list(reports.values())
 
 
 def _restarts_before_download(report: AgentReport, checkpoint: Checkpoint | None) -> bool:

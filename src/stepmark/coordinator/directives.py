@@ -106,7 +106,7 @@ def _build_directive(
     record, storage = inputs.record, inputs.storage
     checkpoint = record.get_newest_checkpoint()
     assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
-    restore = placement = None
+    restore = placement = paced_placement = None
     if checkpoint and (rank := inputs.restores.get(process_id)) is not None:
         part = checkpoint.parts[rank]
         holders = (node for stored in part.list_objects() for node in stored.holders)
@@ -114,8 +114,12 @@ def _build_directive(
     local_snapshot = inputs.local_snapshots.get(process_id)
     if uploader := assignment or local_snapshot:
         placement = storage.get_placement(machine, uploader.rank / record.world_size)
+        paced_placement = storage.get_paced_placement(machine, uploader.rank, record.world_size)
     elif rewrite:
-        placement = storage.get_placement(machine, rewrite.key.rank / record.world_size)
+        placement = storage.get_paced_placement(machine, rewrite.key.rank, record.world_size)
+        placement = placement or storage.get_placement(
+            machine, rewrite.key.rank / record.world_size
+        )
     is_spare = inputs.assignments and not assignment
     return AgentDirective(
         generation=record.version.generation,
@@ -133,4 +137,5 @@ def _build_directive(
         spare_buffer_size=buffer_size if is_spare else None,
         coordinators=inputs.coordinators,
         is_last=inputs.is_last,
+        paced_placement=paced_placement,
     )

@@ -1,17 +1,22 @@
 """Chooses the agents that run the ranks of a generation."""
 
 from collections.abc import Collection
+from functools import partial
 from typing import NamedTuple
 
-from stepmark.coordinator.assignment import assign_ranks, choose_environment, find_refusal
+from stepmark.coordinator.assignment import (
+    apply_moves,
+    assign_ranks,
+    choose_environment,
+    find_refusal,
+)
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.failures import FailureHistory
+from stepmark.coordinator.spares import get_slowness, list_busy_machines
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
 from stepmark.quorum.record import Record
-
-LARGE_JOB_RANKS = 64
 
 
 class _Candidates(NamedTuple):
@@ -40,7 +45,7 @@ class GroupFormation:
         if len(fit) < record.world_size:
             self._explain_shortage(now, record, agents, refusals)
             return {}
-        busy = self._list_busy_machines(record)
+        busy = list_busy_machines(self._context, record)
         is_loading = len(fit) < len(usable)
         if is_loading and sum(r.info.machine not in busy for r in fit) < record.world_size:
             self._loading_time = self._loading_time or now
@@ -91,15 +96,15 @@ class GroupFormation:
 
     def _choose_ranks(self, now: float, record: Record, fit: list[AgentReport]) -> list[int]:
         checkpoint, history = record.get_newest_checkpoint(), self._history
-        links, busy = history.list_broken_links(now), self._list_busy_machines(record)
-        return assign_ranks(record.world_size, fit, checkpoint, history.evicted, links, busy)
-
-    def _list_busy_machines(self, record: Record) -> list[str]:
-        """A large job's coordinators slow a rank on their machine, and with it every step."""
-        if record.world_size < LARGE_JOB_RANKS:
-            return []
-        standbys = self._context.registry.coordinators.values()
-        return [self._context.info.machine, *(report.info.machine for report in standbys)]
+        return assign_ranks(
+            record.world_size,
+            apply_moves(fit, record.speeds.moves),
+            checkpoint,
+            history.evicted,
+            history.list_broken_links(now),
+            list_busy_machines(self._context, record),
+            partial(get_slowness, record),
+        )
 
     def _explain_shortage(
         self, now: float, record: Record, agents: list[AgentReport], refusals: list[str]

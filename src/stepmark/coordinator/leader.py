@@ -3,6 +3,7 @@
 import enum
 from typing import Literal
 
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import Context
@@ -12,9 +13,13 @@ from stepmark.coordinator.formation import GroupFormation
 from stepmark.coordinator.group import Group
 from stepmark.coordinator.local_sets import SetCommit
 from stepmark.coordinator.membership import Membership, update_node_names
+from stepmark.coordinator.moves import Moves
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.rewrites import Rewrites
+from stepmark.coordinator.spares import list_spares
+from stepmark.coordinator.storage_view import StorageView
+from stepmark.coordinator.time_profile import ProfileLog
 from stepmark.coordinator.trial import TrialPhase
 from stepmark.errors import StepmarkError
 from stepmark.quorum.messages import FragmentsConfirmed
@@ -45,6 +50,7 @@ class Leader:
         self.formation = GroupFormation(context, history)
         self.set_commit = SetCommit(context, self.record, self._allocate_attempt)
         self.rewrites = Rewrites(context, self.generation, self._allocate_attempt)
+        self.moves = Moves(context, history, self.record)
         self.draining: set[int] = set()
         self.storage = StorageMap({}, (), 1, 1)
         self._context = context
@@ -53,7 +59,8 @@ class Leader:
         self._membership = membership
         self._operations = operations
         self._directives = Directives(context)
-        self._storage_inputs: tuple[object, ...] = ()
+        self._storage_view = StorageView(context)
+        self._profile_log = ProfileLog(context)
         self._next_attempt = 1
         self._must_stop = False
         self._outcome: Outcome | None = None
@@ -88,6 +95,9 @@ class Leader:
                 self._write_record(now)
         except StepmarkError as error:
             self._end_job("failed", str(error))
+        if self.group and self.group.is_running:
+            ends = decision is not Decision.CONTINUE or self._outcome is not None
+            self._profile_log.advance(now, self.group.reports, self.moves.speeds.weights, ends)
         if decision is not Decision.HAND_OVER:
             self._send_directives(now, is_last=decision is Decision.START_GENERATION)
         return decision
@@ -113,19 +123,7 @@ class Leader:
         record, registry = self.record, self._context.registry
         draining = self._operations.choose_draining_processes(record)
         self._must_stop, self.draining = draining is None, draining or set()
-        slow_machines = self.group.checkpoints.slow_machines if self.group else frozenset()
-        inputs = (registry.storage_revision, record.parity_count, self.draining, slow_machines)
-        if inputs != self._storage_inputs:
-            self._storage_inputs = inputs
-            width = self._context.config.data_fragments
-            self.storage = StorageMap(
-                registry.storage,
-                self.draining,
-                record.parity_count,
-                width,
-                slow_machines,
-                registry.unreliable_nodes,
-            )
+        self.storage = self._storage_view.get_map(record, self.group, self.draining)
         self._membership.observe(now, record, registry.get_acceptors())
         self.rewrites.plan(record, self.storage, self._membership.recently_absent)
 
@@ -153,7 +151,10 @@ class Leader:
         elif self._must_stop and (is_held or not group.is_running):
             self._end_job("stopped")
         elif is_held:
-            context.log_event("drain", step=group.step)
+            if moves := to_builtins(self.moves.batch):
+                context.log_event("move", step=group.step, moves=moves)
+            if is_moving or not moves:
+                context.log_event("drain", step=group.step)
             is_leaving = context.info.process_id in self.draining
             return Decision.HAND_OVER if is_leaving else Decision.START_GENERATION
         elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step and not self._must_stop:
@@ -164,7 +165,8 @@ class Leader:
         else:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
-            hold = self._must_stop or is_moving
+            self.moves.advance(now, record, group, self.draining)
+            hold = self._must_stop or is_moving or bool(self.moves.batch)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return Decision.CONTINUE
 
@@ -207,7 +209,7 @@ class Leader:
 
     def _list_spares(self) -> list[int]:
         busy = self.draining.union(self.group.assignments if self.group else ())
-        return [key for key in self._context.registry.agents if key not in busy]
+        return list_spares(self._context, self.record, busy)
 
     def _is_restoring(self) -> bool:
         return not self.group.is_running if self.group else self.set_commit.attempt is not None
@@ -215,7 +217,9 @@ class Leader:
     def _advance_rewrites(self, now: float) -> None:
         agents = []
         if not self._is_restoring() and self._outcome is None and self.record.outcome is None:
-            agents = self._list_spares() + list(self.group.assignments if self.group else ())
+            agents = self._list_spares()
+            if self.group and (not agents or self.rewrites.redundancy == 0):
+                agents += self.group.assignments
         self.rewrites.advance(now, self.record, self.storage, agents)
 
     def _write_record(self, now: float) -> None:
@@ -233,7 +237,9 @@ class Leader:
         if group and outcome is None:
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
             if updated is not record:
-                record = replace(updated, environment=group.environment)
+                record = replace(
+                    updated, environment=group.environment, speeds=self.moves.get_speeds(group)
+                )
             if group.trial.phase is TrialPhase.COMPLETE and record.trial_step is None:
                 record = replace(
                     record, trial_step=record.checkpoints[-1].step, running_generation=0

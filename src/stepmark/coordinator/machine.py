@@ -14,7 +14,7 @@ from stepmark.coordinator.leader import Decision, Leader
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.registry import Registry, Report
-from stepmark.coordinator.status import add_leader_status, list_nodes
+from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import (
     Command,
@@ -153,6 +153,8 @@ class CoordinatorMachine:
         )
         if self.leader is None or not status.is_leader:
             return status
+        if include_nodes:
+            status = replace(status, profile=get_profile(self.leader))
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
 
     def _has_quorum(self, now: float) -> bool:

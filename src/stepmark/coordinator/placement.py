@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
+from typing import NamedTuple
 
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.text import get_natural_order
@@ -21,6 +22,16 @@ def choose_parity_count(reports: Iterable[StorageReport]) -> int:
     return 2 if count_domains(reports) >= 5 else 1
 
 
+class SpareStorage(NamedTuple):
+    """The storage nodes on machines without a rank that take the fragments first."""
+
+    nodes: frozenset[int]
+    part_fraction: float
+    """The share of the parts of which each of them takes a fragment."""
+    bytes_per_second: float
+    """The upload rate of each rank that they can receive."""
+
+
 class StorageMap:
     """A view of the live storage nodes. It is rebuilt when they change."""
 
@@ -32,6 +43,7 @@ class StorageMap:
         data_fragments: int,
         slow_machines: Collection[str] = (),
         unreliable_nodes: Collection[int] = (),
+        spare_storage: SpareStorage | None = None,
     ) -> None:
         self.parity_count = parity_count
         self._nodes = dict(nodes)
@@ -54,11 +66,18 @@ class StorageMap:
         rows = itertools.zip_longest(*by_domain.values())
         self._ring = [report for row in rows for report in row if report]
         self._machine_indexes = {r.info.machine: index for index, r in enumerate(self._ring)}
-        self._preferred = [r for r in self._ring if r.info.machine not in slow_machines]
-        self._avoided = [r for r in self._ring if r.info.machine in slow_machines]
+        self._tiers = [
+            [r for r in self._ring if r.info.machine not in slow_machines],
+            [r for r in self._ring if r.info.machine in slow_machines],
+        ]
         self.domain_count = len(by_domain)
         self._width = min(self.domain_count, data_fragments + parity_count + REDIRECT_CANDIDATES)
         self._placements: dict[tuple[int, bool], Placement] = {}
+        self._spare_storage = spare_storage
+        spare_nodes = spare_storage.nodes if spare_storage else frozenset()
+        self._spare_ring = [r for r in self._ring if r.node_id in spare_nodes]
+        self._other_tiers = [[r for r in t if r.node_id not in spare_nodes] for t in self._tiers]
+        self._paced_placements: dict[tuple[str, int], Placement] = {}
 
     def can_store(self) -> bool:
         return self.domain_count > self.parity_count
@@ -68,23 +87,49 @@ class StorageMap:
         start = self._machine_indexes.get(machine, int(ring_fraction * len(self._ring)))
         is_local = machine in self._machine_indexes
         if (start, is_local) not in self._placements:
-            candidates: dict[str, Holder] = {}
-            for report in self._iterate_candidates(start, is_local):
-                holder = Holder(report.node_id, report.info.name, report.info.address)
-                candidates.setdefault(report.info.failure_domain, holder)
-                if len(candidates) == self._width:
-                    break
-            local_node_id = self._ring[start].node_id if is_local else 0
-            self._placements[start, is_local] = Placement(
-                tuple(candidates.values()), self.parity_count, local_node_id
-            )
+            reports = self._iterate_candidates(start, is_local, self._tiers)
+            self._placements[start, is_local] = self._create_placement(reports, is_local)
         return self._placements[start, is_local]
 
-    def _iterate_candidates(self, start: int, is_local: bool) -> Iterator[StorageReport]:
+    def get_paced_placement(self, machine: str, rank: int, world_size: int) -> Placement | None:
+        """After its own node, each rank takes the next few spare nodes, and then the others."""
+        spares, plan = self._spare_ring, self._spare_storage
+        if plan is None or not spares:
+            return None
+        if (machine, rank) not in self._paced_placements:
+            start = self._machine_indexes.get(machine, rank * len(self._ring) // world_size)
+            local = [self._ring[start]] if machine in self._machine_indexes else []
+            count = plan.part_fraction * len(spares)
+            indexes = range(round(rank * count), round((rank + 1) * count))
+            reports = itertools.chain(
+                local,
+                (spares[index % len(spares)] for index in indexes),
+                self._iterate_candidates(start, False, self._other_tiers),
+                spares,
+            )
+            placement = self._create_placement(reports, bool(local), plan.bytes_per_second)
+            self._paced_placements[machine, rank] = placement
+        return self._paced_placements[machine, rank]
+
+    def _create_placement(
+        self, reports: Iterable[StorageReport], is_local: bool, rate: float | None = None
+    ) -> Placement:
+        by_domain: dict[str, Holder] = {}
+        for report in reports:
+            holder = Holder(report.node_id, report.info.name, report.info.address)
+            by_domain.setdefault(report.info.failure_domain, holder)
+            if len(by_domain) == self._width:
+                break
+        holders = tuple(by_domain.values())
+        return Placement(holders, self.parity_count, holders[0].node_id if is_local else 0, rate)
+
+    def _iterate_candidates(
+        self, start: int, is_local: bool, tiers: list[list[StorageReport]]
+    ) -> Iterator[StorageReport]:
         """Scaling start to each part of the ring spreads the fragments evenly over that part."""
         if is_local:
             yield self._ring[start]
-        for reports in (self._preferred, self._avoided):
+        for reports in tiers:
             for offset in range(len(reports)):
                 yield reports[(start * len(reports) // len(self._ring) + offset) % len(reports)]
 

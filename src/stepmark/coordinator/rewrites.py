@@ -88,7 +88,8 @@ class Rewrites:
                 self._fail(now, process_id, error)
         if not self._plans or not storage.can_store():
             return
-        limit = len(agents) if self.import_count else max(2, len(agents) // 8)
+        agent_count = len(self._context.registry.agents)
+        limit = agent_count if self.import_count else max(2, agent_count // 8)
         idle_agents = [
             process_id for process_id in reversed(agents) if process_id not in self.tasks
         ]

@@ -4,8 +4,9 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.leader import Leader
+from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.config import Role
-from stepmark.protocol.control import JobState, JobStatus, NodeStatus
+from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfile
 from stepmark.protocol.text import get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
 
@@ -36,6 +37,11 @@ def add_leader_status(status: JobStatus, now: float, context: Context, leader: L
         draining=tuple(sorted(busy_machines)),
         drained=tuple(sorted(machines - busy_machines)),
     )
+
+
+def get_profile(leader: Leader) -> TimeProfile | None:
+    group, heavy_ranks = leader.group, leader.moves.speeds.weights
+    return create_profile(group.reports, heavy_ranks) if group and group.is_running else None
 
 
 def list_nodes(context: Context, leader: Leader | None) -> tuple[NodeStatus, ...]:

@@ -7,6 +7,8 @@ from typing import Annotated
 import msgspec
 
 from stepmark.errors import UsageError
+from stepmark.protocol.control import TimeProfile
+from stepmark.quorum.speeds import Move
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e10)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
@@ -27,6 +29,11 @@ class Event(msgspec.Struct, frozen=True):
     checkpoint_cost_seconds: Seconds = 0.0
     part_bytes: Count = 0
     held: bool = False
+    on_demand: bool = False
+    snapshot_cost_seconds: Seconds = 0.0
+    seconds: Seconds = 0.0
+    profile: TimeProfile | None = None
+    moves: tuple[Move, ...] = ()
     detection_seconds: Seconds = 0.0
     cause: str = ""
     state: str = ""

@@ -9,7 +9,7 @@ from prometheus_client.registry import Collector, CollectorRegistry
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.config import Role
-from stepmark.protocol.control import JobState, JobStatus
+from stepmark.protocol.control import JobState, JobStatus, TimeProfile
 
 _STATUS_GAUGES = {
     "step": ("step", "Completed steps."),
@@ -36,6 +36,7 @@ _EVENT_COUNTERS = {
     "commit": "Committed checkpoints.",
     "abort": "Aborted checkpoint attempts.",
     "failure": "Failures that ended a generation.",
+    "move": "Batches of slow ranks that moved to spares.",
 }
 
 
@@ -79,10 +80,36 @@ def _convert_status(status: JobStatus) -> Iterator[Metric]:
     for name, description in _COMMIT_GAUGES.items():
         if name in status.counters:
             yield _create_gauge(name, description, status.counters[name])
+    if status.profile:
+        yield from _convert_profile(status.profile)
     if status.is_leader:
         for event, description in _EVENT_COUNTERS.items():
             count = status.counters.get(f"{event}_count", 0)
             yield CounterMetricFamily(f"stepmark_{event}s", description, count)
+
+
+def _convert_profile(profile: TimeProfile) -> Iterator[Metric]:
+    yield _create_gauge("step_seconds", "Mean duration of a recent step.", profile.step_seconds)
+    ranks = GaugeMetricFamily(
+        "stepmark_rank_step_seconds",
+        "Mean time of a rank in each phase of a recent step.",
+        labels=["rank", "machine", "phase"],
+    )
+    for times in profile.ranks:
+        for phase in ("compute", "input", "exchange"):
+            seconds = getattr(times, f"{phase}_seconds")
+            ranks.add_metric([str(times.rank), times.machine, phase], seconds)
+    yield ranks
+    delays = GaugeMetricFamily(
+        "stepmark_machine_delay_seconds",
+        "Work per step of the slowest machines beyond that of the median rank.",
+        labels=["machine"],
+    )
+    for slow in profile.slowest_machines:
+        delays.add_metric([slow.machine], slow.delay_seconds)
+    yield delays
+    fraction = max((slow.delay_fraction for slow in profile.slowest_machines), default=0.0)
+    yield _create_gauge("delay_ratio", "Share of a step lost to the slowest machine.", fraction)
 
 
 def _create_gauge(name: str, description: str, value: float) -> Metric:

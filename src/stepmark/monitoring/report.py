@@ -14,9 +14,16 @@ from stepmark.monitoring.timeline import Interruption, Timeline
 
 MAX_LISTED_INTERRUPTIONS = 100
 MAX_LISTED_ABORT_REASONS = 10
+MAX_LISTED_RANKS = 16
 MAX_MESSAGE_CHARACTERS = 4000
 _SUMMARY_CHARACTERS = 140
-_CAUSE_LABELS = {"lost": "lost node", "exit": "worker exit", "coordinator": "coordinator failover"}
+_CAUSE_LABELS = {
+    "lost": "lost node",
+    "exit": "worker exit",
+    "coordinator": "coordinator failover",
+    "move": "move to faster machines",
+    "trial": "trial restore",
+}
 _LOSS_COLUMNS = ("Detection", "Recovery", "Repeated steps", "Lost")
 
 
@@ -28,6 +35,7 @@ def render_report(timeline: Timeline, name: str, invalid_line_count: int) -> str
         "Timeline": draw_timeline(timeline)
         + "<p>No steps ran in the shaded periods. Downtime between launches is left out.</p>",
         "Lost time by cause": _render_losses(timeline),
+        "Where the time goes": _render_delays(timeline) + _render_profile(timeline),
         "Checkpoints": _render_checkpoints(timeline),
         "Interruptions": _render_interruptions(timeline.interruptions),
     }
@@ -50,6 +58,7 @@ def _render_summary(timeline: Timeline) -> str:
         "Last commit": f"step {timeline.commits[-1][1].step:,}" if timeline.commits else "none",
         "Active time": _format_seconds(timeline.active_seconds),
         "Lost time": _format_share(timeline.get_lost_seconds(), timeline),
+        "Waiting for slow ranks": _format_share(sum(timeline.delay_seconds.values()), timeline),
         "Commits": f"{len(timeline.commits):,}",
         "Failures": f"{len(timeline.failures):,}",
         "Launches": f"{timeline.launch_count:,}",
@@ -69,6 +78,8 @@ def _render_losses(timeline: Timeline) -> str:
         by_cause[interruption.cause].append(interruption)
     totals = {c: sum(i.get_lost_seconds() for i in items) for c, items in by_cause.items()}
     commit_count = f"{len(timeline.commits):,}"
+    if timeline.snapshot_count:
+        commit_count += f" and {timeline.snapshot_count:,} local"
     rows = [render_cause("checkpoints", commit_count, [""] * 3, timeline.checkpoint_seconds)]
     for cause in sorted(totals, key=totals.__getitem__, reverse=True):
         items = by_cause[cause]
@@ -81,6 +92,35 @@ def _render_losses(timeline: Timeline) -> str:
         f"{_format_seconds(startup.get_lost_seconds())} of startup, and "
         f"{_format_seconds(timeline.downtime_seconds)} of downtime between launches.</p>"
     )
+
+
+def _render_delays(timeline: Timeline) -> str:
+    delays = sorted(timeline.delay_seconds.items(), key=lambda item: item[1], reverse=True)
+    rows = [
+        _render_row([*key, _format_seconds(seconds), _format_share(seconds, timeline)])
+        for key, seconds in delays[:MAX_LISTED_RANKS]
+    ]
+    if not rows:
+        return ""
+    return _render_table(("Slowest machine", "Rank", "Wait", "Of active time"), rows) + (
+        "<p>The median rank waited this long for each. It is part of the time of the steps.</p>"
+    )
+
+
+def _render_profile(timeline: Timeline) -> str:
+    if (profile := timeline.profile) is None:
+        return "<p>The log has no times of ranks yet.</p>"
+    columns, rows = ("Machine", "Rank", "Compute", "Input", "Exchange"), []
+    for times in sorted(profile.ranks, key=lambda times: times.work_seconds, reverse=True):
+        phases = (times.compute_seconds, times.input_seconds, times.exchange_seconds)
+        cells = (f"{seconds * 1000:,.1f} ms" for seconds in phases)
+        rows.append(_render_row([times.machine, times.rank, *cells]))
+    html = "<p>The mean step of each rank when last recorded, the slowest first:</p>"
+    html += _render_table(columns, rows[:MAX_LISTED_RANKS])
+    if others := rows[MAX_LISTED_RANKS:]:
+        summary = f"<summary>{len(others):,} faster ranks</summary>"
+        html += f"<details>{summary}{_render_table(columns, others)}</details>"
+    return html
 
 
 def _render_checkpoints(timeline: Timeline) -> str:

@@ -7,7 +7,10 @@ launches. Each second of it belongs to exactly one category.
 from dataclasses import dataclass, field
 from itertools import groupby
 
+from msgspec.structs import replace
+
 from stepmark.monitoring.events import Event
+from stepmark.protocol.control import TimeProfile
 
 STARTUP = "startup"
 RELAUNCH = "relaunch"
@@ -61,6 +64,11 @@ class Timeline:
     failures: list[tuple[float, Event]] = field(default_factory=list)
     interruptions: list[Interruption] = field(default_factory=list)
     """The first one is the startup."""
+    snapshot_count: int = 0
+    profile: TimeProfile | None = None
+    """The last one that has the times of every rank."""
+    delay_seconds: dict[tuple[str, int], float] = field(default_factory=dict)
+    """By machine and rank, how long the median rank waited while that one was the slowest."""
 
     def get_lost_seconds(self) -> float:
         losses = (interruption.get_lost_seconds() for interruption in self.interruptions[1:])
@@ -147,6 +155,18 @@ class _Builder:
                 self._interrupt(event.cause, event, self._time - event.detection_seconds)
             case "drain":
                 self._interrupt("drain", event, self._time)
+            case "move":
+                lines = (f"rank {m.rank} moved from {m.source} to {m.target}" for m in event.moves)
+                self._interrupt("move", replace(event, message="\n".join(lines)), self._time)
+            case "trial":
+                self._step = max(self._step, event.step)
+                self._interrupt("trial", event, self._time)
+            case "snapshot":
+                timeline.snapshot_count += 1
+                self._step = max(self._step, event.step)
+                self._boundary_cost += max(event.snapshot_cost_seconds, event.pause_seconds)
+            case "profile" if event.profile:
+                self._add_profile(event.profile, event.seconds)
             case "assignment":
                 timeline.workers = event.workers
             case "running":
@@ -161,8 +181,18 @@ class _Builder:
             case "outcome":
                 timeline.state, timeline.message = event.state, event.message
 
+    def _add_profile(self, profile: TimeProfile, seconds: float) -> None:
+        delays = self._timeline.delay_seconds
+        if profile.ranks:
+            self._timeline.profile = profile
+        for slow in profile.slowest_machines[:1]:
+            key = (slow.machine, slow.rank)
+            delays[key] = delays.get(key, 0.0) + slow.delay_fraction * seconds
+
     def _add_commit(self, event: Event) -> None:
         self._timeline.commits.append((self._time, event))
+        if event.on_demand:  # It is part of the recovery, and its snapshot has been counted.
+            return
         self._end_interruption()  # The log may lack the "running" event.
         self._step = max(self._step, event.step)
         self._end_span(self._time - event.commit_latency_seconds, event.step)

@@ -4,7 +4,7 @@ Both directions carry complete state and are repeated, so loss and reordering do
 """
 
 import math
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -30,6 +30,8 @@ class Placement(Struct, frozen=True, array_like=True):
     candidates: tuple[Holder, ...]
     parity_count: int
     local_node_id: int = 0
+    bytes_per_second: float | None = None
+    """The highest rate of each rank that overloads no candidate."""
 
 
 class Assignment(Struct, frozen=True, array_like=True):
@@ -107,6 +109,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     coordinators: tuple[Address, ...] = ()
     is_last: bool = False
     """The leader is starting the next generation. Only restores go on during that election."""
+    paced_placement: Placement | None = None
+    """Replaces placement for an upload that the ranks do not wait for."""
 
     @property
     def read_generation(self) -> int:
@@ -192,6 +196,34 @@ class Failure(Struct, frozen=True, tag=True):
     peer_rank: int = NOT_WAITING
 
 
+class StepTotals(NamedTuple):
+    """Sums over completed steps."""
+
+    step_count: int = 0
+    compute_seconds: float = 0.0
+    input_seconds: float = 0.0
+    exchange_seconds: float = 0.0
+
+    @property
+    def work_seconds(self) -> float:
+        return self.compute_seconds + self.input_seconds
+
+
+class StepTimes(Struct, frozen=True, array_like=True):
+    """The mean seconds per step in a worker's recent samples."""
+
+    compute_seconds: float
+    input_seconds: float
+    exchange_seconds: float
+    sample_count: int
+    work_quartiles: tuple[float, float, float]
+    """Of the samples' compute and input seconds per step."""
+
+    @property
+    def step_seconds(self) -> float:
+        return self.compute_seconds + self.input_seconds + self.exchange_seconds
+
+
 class Progress(Struct, frozen=True, array_like=True):
     """A sample of what the worker is doing. change_count grows with each change."""
 
@@ -203,6 +235,7 @@ class Progress(Struct, frozen=True, array_like=True):
     change_count: int = 0
     suspended: bool = False
     """The process is stopped by a signal."""
+    totals: StepTotals = StepTotals()
 
 
 class AgentReport(Struct, frozen=True, tag=True):
@@ -235,3 +268,4 @@ class AgentReport(Struct, frozen=True, tag=True):
     rewrite: RewriteResult | None = None
     idle_seconds: float = math.inf
     """The time since the worker or its descendants last used a CPU."""
+    step_times: StepTimes | None = None

@@ -12,6 +12,7 @@ from stepmark.transport.sockets import Address
 Role = Literal["storage", "coordinator", "agent"]
 EVENT_LOG_NAME = "events.jsonl"
 MINIMUM_VOTERS = 3
+SPEED_SAMPLE_SECONDS = 1.5
 OUTPUT_SEGMENT_BYTES = 1 << 20
 """A rank's last output segment is rewritten with each checkpoint until it has this size."""
 
@@ -58,6 +59,8 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     background_niceness: int = 10
     background_copy: bool = True
     avoid_slow_machines: bool = True
+    speed_sample_seconds: float = SPEED_SAMPLE_SECONDS
+    """It has no option. The simulator shortens it, as it does the steps."""
     delta_uploads: bool = True
     preload_spares: bool = True
     relay_record: bool = True

@@ -37,6 +37,39 @@ class NodeStatus(Struct, frozen=True):
     voter: bool = False
 
 
+class RankTimes(Struct, frozen=True):
+    """The mean seconds of a recent step."""
+
+    rank: int
+    machine: str
+    compute_seconds: float
+    input_seconds: float
+    exchange_seconds: float
+
+    @property
+    def work_seconds(self) -> float:
+        return self.compute_seconds + self.input_seconds
+
+
+class SlowMachine(Struct, frozen=True):
+    machine: str
+    rank: int
+    """The machine's slowest."""
+    delay_seconds: float
+    """By how much that rank's work per step exceeds the median rank's."""
+    delay_fraction: float
+    """The delay's share of a step."""
+    is_heavy_rank: bool
+    """The rank was as slow on another machine."""
+
+
+class TimeProfile(Struct, frozen=True):
+    step_seconds: float
+    median_rank: RankTimes
+    slowest_machines: tuple[SlowMachine, ...]
+    ranks: tuple[RankTimes, ...]
+
+
 class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """docs/commands.md describes the fields."""
 
@@ -63,6 +96,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     coordinators: tuple[Address, ...] = ()
     counters: dict[str, float] = field(default_factory=dict)
     nodes: tuple[NodeStatus, ...] = ()
+    profile: TimeProfile | None = None
 
 
 class StatusRequest(Struct, frozen=True, tag=True):

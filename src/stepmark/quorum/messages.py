@@ -18,6 +18,11 @@ class NodeInfo(Struct, frozen=True, array_like=True):
     pid: int = 0
     data_dir: str = ""
 
+    @property
+    def is_in_local_cluster(self) -> bool:
+        """The nodes of `stepmark run` share one host, but each is named as a machine."""
+        return self.machine == self.name
+
 
 class StorageReport(Struct, frozen=True, tag=True):
     """A node's durable state. It serves as heartbeat, pre-vote, promise and acknowledgement."""
@@ -36,6 +41,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     missing_keys: tuple[ObjectKey, ...] = ()
     is_witness: bool = False
     shutdown_version: Version = NO_VERSION
+    capacity_bytes: int = 0
+    """The free space of the disk, plus what the node's fragments use."""
 
 
 class StorageDirective(Struct, frozen=True, tag=True):

@@ -14,6 +14,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from stepmark.quorum.electorate import Electorate
+from stepmark.quorum.speeds import Speeds
 
 
 class Version(NamedTuple):
@@ -138,6 +139,7 @@ class Record(Struct, frozen=True):
     """Of the failures that ended a running generation, those that lost a rank's memory."""
     witnesses: tuple[int, ...] = ()
     next_witnesses: tuple[int, ...] = ()
+    speeds: Speeds = field(default_factory=Speeds)
 
     def list_electorates(self) -> list[Electorate]:
         current = Electorate(self.voters, self.witnesses)

@@ -78,6 +78,14 @@ class FragmentStore:
     def has_directories(self) -> bool:
         return os.path.isdir(self._incoming_dir) and os.path.isdir(self._fragments_dir)
 
+    def measure_capacity(self) -> int:
+        """Return the free bytes of the disk, plus those of fragments and reusable files."""
+        capacity = shutil.disk_usage(self.data_dir).free
+        for path in (*self._incoming_dir.iterdir(), *self._fragments_dir.iterdir()):
+            with suppress(FileNotFoundError):
+                capacity += path.stat().st_size
+        return capacity
+
     def list_fragments(self) -> list[FragmentId]:
         matches = (_NAME_PATTERN.fullmatch(name) for name in os.listdir(self._fragments_dir))
         return [

@@ -68,7 +68,7 @@ class StorageMachine:
     ) -> None:
         self.acceptor = Acceptor(state, info.process_id)
         self.inventory = set(fragments)
-        self.read_count = 0
+        self.read_count = self.capacity_bytes = 0
         self._info = info
         self._is_witness = is_witness
         self._failure_timeout = failure_timeout
@@ -229,5 +229,6 @@ class StorageMachine:
                 missing_keys=tuple(sorted(f.key for f in self._expected - self.inventory)),
                 is_witness=self._is_witness,
                 shutdown_version=durable.shutdown_version,
+                capacity_bytes=self.capacity_bytes,
             )
         )

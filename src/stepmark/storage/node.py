@@ -45,6 +45,7 @@ from stepmark.transport.sockets import send_message
 from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
 
 logger = logging.getLogger(__name__)
+CAPACITY_SECONDS = 30.0
 
 
 class StorageNode:
@@ -90,6 +91,7 @@ class StorageNode:
 
     async def run(self, listener: socket.socket) -> None:
         self._server.start(listener)
+        self._tasks.create_task(self._measure_capacity())
         await self.send_heartbeats()
 
     async def send_heartbeats(self) -> None:
@@ -104,6 +106,13 @@ class StorageNode:
         if (state := self._machine.acceptor.get_final_state()) != self._machine.acceptor.durable:
             self._write_state(state)
         self._collector.shutdown()
+
+    async def _measure_capacity(self) -> None:
+        while True:
+            with suppress(OSError):
+                measurement = self._collector.submit(self._store.measure_capacity)
+                self._machine.capacity_bytes = await asyncio.wrap_future(measurement)
+            await asyncio.sleep(CAPACITY_SECONDS)
 
     def _exit_if_wiped(self) -> None:
         """The next process reads what is left, and gets a new identity if the vote is gone."""

@@ -22,6 +22,7 @@ from stepmark.worker.cost import CostEstimator
 from stepmark.worker.hashers import StepHashers
 from stepmark.worker.machine import WorkerMachine
 from stepmark.worker.program import Program
+from stepmark.worker.step_timer import StepTimer
 
 ResultT = TypeVar("ResultT")
 
@@ -47,6 +48,7 @@ class Session:
         self.page = ProgressPage(setup.progress_descriptor)
         self.hashers = StepHashers(config.job.replay_check)
         self.cost = CostEstimator(directive.cost_seconds)
+        self.timer = StepTimer()
         self.machine = WorkerMachine(
             config.job, assignment.start_step, lambda: link.directive, time.monotonic
         )
@@ -119,7 +121,7 @@ class Session:
             raise
         finally:
             self.page.set_waiting_for(NOT_WAITING)
-        self.cost.add_collective(time.perf_counter() - start_time)
+        self.timer.add_collective(time.perf_counter() - start_time)
         self.machine.observe_control(control)
         return result, control
 

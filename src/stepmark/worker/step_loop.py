@@ -76,7 +76,9 @@ class StepLoop(Generic[BatchT]):
         session, machine = self._session, self._session.machine
         start_time, overlaps_checkpoint = time.perf_counter(), False
         while not machine.is_at_end():
+            session.timer.begin_step()
             batch = self._source.fetch_batch()
+            session.timer.end_input()
             machine.step_count = self._source.get_step_count()
             session.check_fence()
             self._replay.begin_step(batch)
@@ -91,6 +93,8 @@ class StepLoop(Generic[BatchT]):
             self._check_not_collected(batch)
             self._end_step()
             end_time = time.perf_counter()
+            session.cost.add_collective(session.timer.end_step())
+            session.page.set_totals(session.timer.totals)
             session.cost.add_step(end_time - start_time, overlaps_checkpoint)
             if not machine.is_at_end():
                 self._execute(machine.decide_checkpoint())

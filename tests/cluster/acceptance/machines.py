@@ -21,8 +21,8 @@ class Machines(Control):
         self.hosts = [f"127.{high % 256}.{low}.{first + index}" for index in range(5)]
         self.connection_options = ["--join", ",".join(self.hosts), "--token-file", self.token_file]
 
-    def start(self, indexes, *options, has_target=True):
-        target = [f"{JOB_DIRECTORY}/jobs.py:train", "--workers", WORKERS] if has_target else []
+    def start(self, indexes, *options, has_target=True, job="jobs.py:train"):
+        target = [f"{JOB_DIRECTORY}/{job}", "--workers", WORKERS] if has_target else []
         for index in indexes:
             host = self.hosts[index]
             own = ["--dir", self.root / "{host}", "--host", host, "--bind", host]

@@ -161,3 +161,24 @@ def test_bad_input_is_refused(tmp_path):
     with pytest.raises(UsageError, match="is one of the event logs"):
         write_report(log_path, tmp_path)
     assert not output.exists()
+
+
+def test_commit_on_demand_is_recovery_and_local_snapshots_are_checkpoint_time(tmp_path):
+    log = create_started_log()
+    log.add(41, "snapshot", step=30, snapshot_cost_seconds=0.25)
+    log.add(50, "failure", step=40, cause="exit")
+    log.add(50, "generation", launch_id=1)
+    log.add(54, "commit", step=30, held=True, on_demand=True, commit_latency_seconds=4)
+    log.add(56, "running", step=30)
+    timeline = load_timeline(log, tmp_path)
+    assert list_losses(timeline)[1:] == [("exit", 0, 6, 10, 10)]
+    assert timeline.checkpoint_seconds == (0.5 + 0.25) / 2  # The rest is in the repeated steps.
+    assert timeline.useful_seconds + timeline.get_lost_seconds() == 56 - 10
+
+
+def test_trial_restore_is_its_own_cause_and_no_failure(tmp_path):
+    log = create_started_log()
+    log.add(60, "trial", step=50, restored_step=20)
+    log.start_generation(60, 62, step=20)
+    timeline = load_timeline(log, tmp_path)
+    assert (list_losses(timeline)[1:], timeline.failures) == ([("trial", 0, 2, 30, 30)], [])

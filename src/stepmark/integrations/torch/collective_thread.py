@@ -69,6 +69,7 @@ class CollectiveThread:
 
         # C++ callers see an exception only if a callback raises it.
         work = _FutureWork(self._session, outcome.then(get_result))
+        self._session.timer.begin_background_collective()
         self._executor.submit(run_collective)
         return work
 
@@ -98,6 +99,7 @@ class CollectiveThread:
             raise
         finally:
             session.page.set_waiting_for(NOT_WAITING)
+            session.timer.end_background_collective()
 
 
 class _FutureWork(dist.Work):

@@ -1,0 +1,89 @@
+"""Decides when slow ranks move to spares. See journal/roles-by-speed.md.
+
+A batch of moves is committed with a held checkpoint, so any leader of the next generation
+carries it out and measures its result.
+"""
+
+from stepmark.coordinator.assignment import DOWNLOAD_BYTES_PER_SECOND
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.failures import FailureHistory
+from stepmark.coordinator.group import Group
+from stepmark.coordinator.spares import list_busy_machines
+from stepmark.coordinator.speeds import add_moves, evaluate_moves, measure_ranks, plan_moves
+from stepmark.coordinator.trial import TrialPhase
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import Record
+from stepmark.quorum.speeds import Move, Speeds
+
+INITIAL_BATCHES = 2
+"""One measures the spares, and one corrects for those that proved slow."""
+REPAYMENT_FACTOR = 2
+TRANSFERS_PER_MOVE = 3
+"""In a held checkpoint each machine sends and receives a part. Then the spare downloads one."""
+
+
+class Moves:
+    def __init__(self, context: Context, history: FailureHistory, record: Record) -> None:
+        self.speeds = record.speeds
+        self.batch: list[Move] = []
+        """The moves that wait for a held checkpoint."""
+        self._context = context
+        self._history = history
+        self._check_time = float("-inf")
+        self._lost_seconds = 0.0
+        """What a batch would have saved since one last promised no gain."""
+
+    def advance(self, now: float, record: Record, group: Group, draining: set[int]) -> None:
+        sample_seconds = self._context.config.speed_sample_seconds
+        if group.checkpoints.last_error:  # The ranks would wait for each attempt that fails.
+            self.batch = []
+            return
+        if self.batch or not group.is_running or now - self._check_time < sample_seconds:
+            return
+        self._check_time = now
+        if (measured := measure_ranks(group.reports)) is None:
+            return
+        if self.speeds.moves:
+            self.speeds = evaluate_moves(self.speeds, measured, group.step)
+        targets = self._list_targets(now, record, group, draining)
+        batch, gain = plan_moves(self.speeds, measured, targets, group.step)
+        self._lost_seconds = self._lost_seconds + gain * sample_seconds if batch else 0.0
+        if (
+            group.trial.phase is not TrialPhase.WAITING
+            or group.step <= self._history.trial_end_step
+        ):
+            return
+        required = REPAYMENT_FACTOR * (self._estimate_restart(record) + measured.step_seconds)
+        # A job of unknown length is expected to run as long again.
+        steps_left = group.step if group.step_count is None else group.step_count - group.step
+        is_lasting = self.speeds.batch_count < INITIAL_BATCHES or self._lost_seconds >= required
+        if is_lasting and gain * measured.step_seconds * steps_left >= required:
+            self.batch = batch
+
+    def get_speeds(self, group: Group) -> Speeds:
+        """Return what to commit with the manifest of the group's current attempt."""
+        if self.batch and group.checkpoints.is_held(group.reports):
+            return add_moves(self.speeds, self.batch, group.step)
+        return self.speeds
+
+    def _estimate_restart(self, record: Record) -> float:
+        """Return the seconds from a held snapshot until the next generation runs."""
+        size = max((part.size for c in record.checkpoints[-1:] for part in c.parts), default=0)
+        transfer_seconds = TRANSFERS_PER_MOVE * size / DOWNLOAD_BYTES_PER_SECOND
+        election_seconds = self._context.config.retry_seconds
+        return transfer_seconds + election_seconds + self._history.recovery_seconds
+
+    def _list_targets(
+        self, now: float, record: Record, group: Group, draining: set[int]
+    ) -> list[NodeInfo]:
+        excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
+        busy_machines = list_busy_machines(self._context, record)
+        return [
+            report.info
+            for process_id, report in self._context.registry.agents.items()
+            if process_id not in excluded
+            and report.worker_is_ready
+            and (report.job_id, report.environment) == (record.job_id, group.environment)
+            and report.info.machine not in busy_machines
+            and not report.info.is_in_local_cluster
+        ]

@@ -1,0 +1,81 @@
+"""What the machines without a rank do: replace ranks, repair objects and receive fragments."""
+
+from collections.abc import Collection, Iterable
+
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.group import Group
+from stepmark.coordinator.placement import SpareStorage
+from stepmark.coordinator.speeds import estimate_slowness
+from stepmark.quorum.record import Record, StoredObject
+
+LARGE_JOB_RANKS = 64
+DISK_FRACTION = 0.8
+RECEIVE_BYTES_PER_SECOND = 125e6
+"""Half of what a small machine can receive, so that its heartbeats and votes are not delayed."""
+UPLOAD_INTERVAL_FRACTION = 0.25
+MAX_UPLOAD_SECONDS = 25.0
+"""The upload's duration is added to the rollback after each lost machine."""
+
+
+def list_busy_machines(context: Context, record: Record) -> list[str]:
+    """A large job's coordinators slow a rank on their machine, and with it every step."""
+    if record.world_size < LARGE_JOB_RANKS:
+        return []
+    standbys = context.registry.coordinators.values()
+    return [context.info.machine, *(report.info.machine for report in standbys)]
+
+
+def get_slowness(record: Record, machine: str) -> float:
+    step = record.checkpoints[-1].step if record.checkpoints else 0
+    return estimate_slowness(record.speeds, machine, step)
+
+
+def list_spares(context: Context, record: Record, excluded: Collection[int]) -> list[int]:
+    """Return the process ids of the agents that are not excluded, the fastest first."""
+    busy = list_busy_machines(context, record)
+    order = {
+        process_id: (report.info.machine in busy, get_slowness(record, report.info.machine))
+        for process_id, report in context.registry.agents.items()
+        if process_id not in excluded
+    }
+    return sorted(order, key=order.__getitem__)
+
+
+def plan_spare_storage(
+    context: Context, record: Record, group: Group, step_seconds: float
+) -> SpareStorage | None:
+    """Return None unless machines without a rank can take more than an even share."""
+    config, nodes = context.config, context.registry.storage
+    size = max((_count_stored_bytes(c.list_objects()) for c in record.checkpoints), default=0)
+    rank_machines = {report.info.machine for report in group.reports}
+    width = config.data_fragments + record.parity_count
+    is_colocated = any(report.info.machine in rank_machines for report in nodes.values())
+    if not size or not is_colocated or len(nodes) <= width:
+        return None
+    interval = min(
+        group.checkpoints.get_intervals(record).checkpoint_seconds or float("inf"),
+        config.checkpoint_steps * step_seconds if config.checkpoint_steps else float("inf"),
+    )
+    upload_seconds = min(MAX_UPLOAD_SECONDS, UPLOAD_INTERVAL_FRACTION * interval)
+    max_share = min(1 / width, RECEIVE_BYTES_PER_SECOND * upload_seconds / size)
+    checkpoint_count = config.keep_checkpoints + 1 + len(context.leases)
+    checkpoint_count += sum(checkpoint.pinned for checkpoint in record.checkpoints)
+    retained_bytes = checkpoint_count * size + _count_stored_bytes(record.iterate_output_objects())
+    excluded = rank_machines.union(list_busy_machines(context, record))
+    shares = {
+        node: min(max_share, DISK_FRACTION * report.capacity_bytes / retained_bytes)
+        for node, report in nodes.items()
+        if report.info.machine not in excluded
+    }
+    # The chosen nodes take equal shares, so a small disk is left out if it would limit the rest.
+    ordered = [share for share in sorted(shares.values(), reverse=True) if share > 1 / len(nodes)]
+    if not ordered:
+        return None
+    _, share = max((count * share, share) for count, share in enumerate(ordered, 1))
+    chosen = frozenset(node for node in shares if shares[node] >= share)
+    share = min(share, (width - 1) / width / len(chosen))
+    return SpareStorage(chosen, share * width, RECEIVE_BYTES_PER_SECOND / share / record.world_size)
+
+
+def _count_stored_bytes(objects: Iterable[StoredObject]) -> int:
+    return sum(o.size * len(o.holders) // o.data_count for o in set(objects) if o.holders)

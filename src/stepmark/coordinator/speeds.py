@@ -1,0 +1,136 @@
+"""Estimates the speeds of machines, and which moves of ranks would shorten the step.
+
+A rank's work is its compute and input time per step, as a multiple of the median rank's. It is
+modelled as the rank's weight times its machine's slowness. Both are 1 until a move shows otherwise.
+See journal/roles-by-speed.md.
+"""
+
+import math
+import statistics
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from stepmark.protocol.agent import AgentReport
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.speeds import Move, Speeds
+
+MINIMUM_SAMPLES = 10
+MINIMUM_GAIN = 0.02
+NOISE_STANDARD_ERRORS = 5
+MEDIAN_ERROR_PER_QUARTILE_RANGE = 0.93
+"""The standard error of the median of n normal samples is this times their IQR over sqrt(n)."""
+HALF_LIFE_SECONDS = 1800.0
+
+
+class Measurement(NamedTuple):
+    """The lists are indexed by rank."""
+
+    machines: list[str]
+    work: list[float]
+    persistent_work: list[float]
+    """What the work reached in three quarters of the samples."""
+    standard_error: float
+    """Of a rank's work, as a share of it."""
+    median_seconds: float
+    step_seconds: float
+
+    @property
+    def noise_factor(self) -> float:
+        """Two measurements of equal work may differ by this factor."""
+        return 1 + NOISE_STANDARD_ERRORS * self.standard_error
+
+
+def measure_ranks(reports: Sequence[AgentReport]) -> Measurement | None:
+    """Return None until every rank has MINIMUM_SAMPLES."""
+    times = [report.step_times for report in reports if report.step_times]
+    if len(times) < len(reports) or (count := min(t.sample_count for t in times)) < MINIMUM_SAMPLES:
+        return None
+    quartiles = [t.work_quartiles for t in times]
+    unit = max(1e-6, statistics.median_low(median for _, median, _ in quartiles))
+    quartile_range = statistics.median((q[2] - q[0]) / max(1e-6, q[1]) for q in quartiles)
+    # With few ranks, unit and quartile_range are noisy themselves.
+    quartile_range *= 1 + 4 / len(times)
+    return Measurement(
+        [report.info.machine for report in reports],
+        [median / unit for _, median, _ in quartiles],
+        [lower / unit for lower, _, _ in quartiles],
+        MEDIAN_ERROR_PER_QUARTILE_RANGE * quartile_range / math.sqrt(count),
+        unit,
+        statistics.median(t.step_seconds for t in times),
+    )
+
+
+def estimate_slowness(speeds: Speeds, machine: str, step: int) -> float:
+    """Speeds drift, so an old measurement fades: a small excess soon, a large one in a day."""
+    slowness, measured_step = speeds.machines.get(machine, (1.0, step))
+    age_seconds = max(0, step - measured_step) * speeds.step_seconds
+    return 1 + max(0.0, slowness - 1) / (1 + age_seconds / HALF_LIFE_SECONDS)
+
+
+def plan_moves(
+    speeds: Speeds, measured: Measurement, spares: Sequence[NodeInfo], step: int
+) -> tuple[list[Move], float]:
+    """Pair the slowest ranks with the fastest spares. Also return the share of a step saved."""
+    work = measured.work
+    slowness = {info.machine: estimate_slowness(speeds, info.machine, step) for info in spares}
+    ranks = sorted(range(len(work)), key=work.__getitem__)
+    for rank in ranks:
+        slowness[measured.machines[rank]] = max(1.0, work[rank] / speeds.weights.get(rank, 1.0))
+    targets = sorted(spares, key=lambda i: (slowness[i.machine], i.machine in speeds.machines))
+    moves, expected = [], list(work)
+    for rank in reversed(ranks):
+        source = measured.machines[rank]
+        if target := next((info for info in targets if info.machine != source), None):
+            target_work = speeds.weights.get(rank, 1.0) * slowness[target.machine]
+            if target_work * (1 + MINIMUM_GAIN + measured.standard_error) < work[rank]:
+                moves.append(Move(rank, source, target.name, work[rank], target_work))
+                expected[rank] = target_work
+                targets.remove(target)
+    gain_seconds = (max(measured.persistent_work) - max(expected)) * measured.median_seconds
+    is_noise = max(work) <= max(expected) * measured.noise_factor
+    if is_noise or gain_seconds < MINIMUM_GAIN * measured.step_seconds:
+        return [], 0.0
+    return moves, gain_seconds / measured.step_seconds
+
+
+def add_moves(speeds: Speeds, moves: Sequence[Move], step: int) -> Speeds:
+    """Until its result is known, a move counts against the machine that the rank leaves."""
+    sources = {m.source: (m.work / speeds.weights.get(m.rank, 1.0), step) for m in moves}
+    return replace(
+        speeds,
+        machines=speeds.machines | sources,
+        moves=tuple(moves),
+        batch_count=speeds.batch_count + 1,
+    )
+
+
+def evaluate_moves(speeds: Speeds, measured: Measurement, step: int) -> Speeds:
+    """A rank that gained less than half of what was expected is heavy.
+
+    Where most of a batch gained, such a rank has more likely met a second slow machine, so it
+    counts as heavy only if that happens twice.
+    """
+    work = measured.work
+    moves = [move for move in speeds.moves if measured.machines[move.rank] != move.source]
+    unimproved = {m.rank for m in moves if work[m.rank] > (m.work + m.expected_work) / 2}
+    is_typical = 2 * len(unimproved) > len(moves)
+    weights, machines = dict(speeds.weights), dict(speeds.machines)
+    for move in moves:
+        rank = move.rank
+        if rank in unimproved and (is_typical or rank in speeds.unimproved_ranks):
+            weights[rank] = min(move.work, work[rank]) * measured.noise_factor
+        elif work[rank] < (1 + weights.get(rank, 1.0)) / 2:
+            weights.pop(rank, None)
+        machines[move.source] = (move.work / weights.get(rank, 1.0), step)
+    for machine in measured.machines:
+        machines.pop(machine, None)
+    return replace(
+        speeds,
+        machines=machines,
+        weights=weights,
+        unimproved_ranks=tuple(sorted(unimproved)),
+        moves=(),
+        step_seconds=measured.step_seconds,
+    )

@@ -1,0 +1,44 @@
+"""Keeps a generation's StorageMap current, and rebuilds it only when its inputs change."""
+
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.group import Group
+from stepmark.coordinator.placement import SpareStorage, StorageMap
+from stepmark.coordinator.spares import plan_spare_storage
+from stepmark.quorum.record import Record
+
+
+class StorageView:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._map = StorageMap({}, (), 1, 1)
+        self._map_inputs: tuple[object, ...] = ()
+        self._spare_storage: SpareStorage | None = None
+        self._spare_inputs: tuple[object, ...] = ()
+
+    def get_map(self, record: Record, group: Group | None, draining: set[int]) -> StorageMap:
+        registry = self._context.registry
+        slow_machines = group.checkpoints.slow_machines if group else frozenset()
+        spares = self._get_spare_storage(record, group) if group and group.is_running else None
+        inputs = (registry.storage_revision, record.parity_count, draining, slow_machines, spares)
+        if inputs != self._map_inputs:
+            self._map_inputs = inputs
+            self._map = StorageMap(
+                registry.storage,
+                draining,
+                record.parity_count,
+                self._context.config.data_fragments,
+                slow_machines,
+                registry.unreliable_nodes,
+                spares,
+            )
+        return self._map
+
+    def _get_spare_storage(self, record: Record, group: Group) -> SpareStorage | None:
+        retained = [(checkpoint.step, checkpoint.pinned) for checkpoint in record.checkpoints]
+        inputs = (self._context.registry.storage_revision, retained, len(self._context.leases))
+        if inputs != self._spare_inputs and (times := group.reports[0].step_times):
+            self._spare_inputs = inputs
+            self._spare_storage = plan_spare_storage(
+                self._context, record, group, times.step_seconds
+            )
+        return self._spare_storage
