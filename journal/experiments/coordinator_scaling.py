@@ -20,15 +20,15 @@ from collections import Counter
 import msgspec
 from msgspec.structs import replace
 
-from stepmark.agent.actions import StartRestore, StartUpload
+from stepmark.agent.actions import KillWorker, StartRestore, StartSeal, StartUpload
 from stepmark.agent.machine import AgentMachine
 from stepmark.coordinator import node as production
 from stepmark.coordinator.context import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.actions import Publish, Reply
-from stepmark.protocol.agent import NOT_WAITING, PreparedPart, Progress, Snapshot, Upload
+from stepmark.protocol.agent import NOT_WAITING, PreparedPart, Progress, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.worker import GenerationEntered, WorkerDirective, WorkerLoaded
+from stepmark.protocol.worker import ReferenceDigests, WorkerDirective, WorkerLoaded
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject
@@ -208,6 +208,8 @@ class Agent:
             sizes = (PART_BYTES, 0, 0, step, False, False)
             snapshot = Snapshot(directive.generation, attempt, step, *sizes, FINGERPRINT)
             self._call(self._machine.handle_worker_message, snapshot)
+            reference = ReferenceDigests(directive.generation, attempt, bytes(250))
+            self._call(self._machine.handle_worker_message, reference)
         experiment.schedule(experiment.config.heartbeat_seconds, self.tick)
 
     def receive(self, directive) -> None:
@@ -219,8 +221,13 @@ class Agent:
             if isinstance(action, Publish):
                 experiment.send_to_coordinator(action.message)
             elif isinstance(action, WorkerDirective):
-                self._directive, entered = action, GenerationEntered(action.generation)
-                experiment.schedule(0.001, self._call, machine.handle_worker_message, entered)
+                self._directive = action
+            elif isinstance(action, KillWorker):
+                self._directive, standby = WorkerDirective(), WorkerLoaded(ENVIRONMENT)
+                experiment.schedule(0.05, self._call, machine.handle_worker_exit, -9, 0, standby)
+            elif isinstance(action, StartSeal):
+                sealed = Upload(action.snapshot, seal=Seal(experiment.rng.randbytes(16)))
+                experiment.schedule(0.05, self._call, machine.handle_upload_done, sealed)
             elif isinstance(action, StartUpload):
                 seconds, upload = experiment.rng.uniform(2, 4), self._create_upload(action)
                 experiment.schedule(seconds, self._call, machine.handle_upload_done, upload)
@@ -228,7 +235,7 @@ class Agent:
                 experiment.schedule(0.1, self._call, machine.handle_restore_done, True)
 
     def _create_upload(self, action: StartUpload) -> Upload:
-        snapshot, digest = action.snapshot, self._experiment.rng.randbytes(16)
+        snapshot, digest = action.snapshot, action.seal.part_digest
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
         holders = tuple(holder.node_id for holder in action.placement.candidates)
         base = StoredObject(key, PART_BYTES, digest, 8, holders[:10])
