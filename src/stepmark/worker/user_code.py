@@ -81,7 +81,19 @@ def is_job_module(module_name: str) -> bool:
 def _is_job_code(module_name: str, file: str) -> bool:
     packages = (SCRIPT_MODULE_NAME, *_target_packages)
     is_in_target = any(f"{module_name}.".startswith(f"{package}.") for package in packages)
-    return is_in_target or resolve_uninstalled_source(file) is not None
+    path = resolve_uninstalled_source(file)
+    return is_in_target or bool(
+        path and not any(str(path) in _list_installed_files(parent) for parent in path.parents)
+    )
+
+
+@functools.cache
+def _list_installed_files(directory: Path) -> frozenset[str]:
+    """`pip install --target` puts libraries in any directory."""
+    lines = (
+        line for r in directory.glob("*.dist-info/RECORD") for line in r.read_text().split("\n")
+    )
+    return frozenset(f"{directory}/{line.rsplit(',', 2)[0]}" for line in lines)
 
 
 def get_module_file(module: object) -> str:
