@@ -54,12 +54,16 @@ def describe_callables(owners: dict[str, Any]) -> dict[str, str]:
 def check_callables(saved: dict[str, str], current: dict[str, str]) -> None:
     for path, description in saved.items():
         if current.get(path, "") != description:
-            raise MismatchError(
-                f"the class, hooks or functions of {path!r} changed after the first step, which a "
-                f"resume cannot repeat. The checkpoint has: {description or 'no hook'}. The "
-                f"resumed job has: {current.get(path) or 'no hook'}. Set them up before the loop, "
-                "and let a value in the state switch between them"
-            )
+            raise MismatchError(describe_change(path, description, current.get(path)))
+
+
+def describe_change(path: str, saved: str, initial: str | None) -> str:
+    return (
+        f"the class, hooks or functions of {path!r} changed after the first step, which a resume "
+        f"cannot repeat. The checkpoint has: {saved or 'no hook'}. At its first batch the job has: "
+        f"{initial or 'no hook'}. Set them up before the loop, and let a value in the state "
+        "switch between them, or repeat the change between worker.steps() and the loop"
+    )
 
 
 def _describe_callable(value: Any) -> str:

@@ -7,10 +7,12 @@ from typing import Any
 
 from stepmark.errors import UsageError
 from stepmark.state import frames, iterators
+from stepmark.state.containers import CONTAINERS
 from stepmark.state.format import Change
 from stepmark.state.graph import Graph
-from stepmark.state.inspection import CONTAINERS, Global, Locals, is_resource
+from stepmark.state.inspection import Global, Locals
 from stepmark.state.instances import UnsavedValue
+from stepmark.state.library_objects import is_pure_data, is_resource
 from stepmark.state.variables import (
     BINDING_SUFFIX,
     CHANGED,
@@ -20,16 +22,20 @@ from stepmark.state.variables import (
 )
 
 
+class LibraryChangeError(Exception):
+    """A change inside the library object at path `args[0]` cannot be saved."""
+
+
 class ChangeFinder:
     """Used for one snapshot, whose graph already holds the state."""
 
     def __init__(self, variables: Variables, graph: Graph) -> None:
-        self.has_fields = variables.inspector.has_fields
         self._variables, self._inspector, self._graph = variables, variables.inspector, graph
         self._baselines = variables.baselines
         self._changes: list[Change] = []
         # The owner's path and the name of each value that a resumed job must create again.
         self._lazy_values: list[tuple[str, Any]] = []
+        self._library_path: str | None = None
         self._is_kept: dict[int, bool] = {}
         self._pending: deque[tuple[Baseline, dict[Any, Any], dict[Any, Any]]] = deque()
 
@@ -68,6 +74,11 @@ class ChangeFinder:
         }
         return [c for c in self._changes if (_get_scope(c.path), c.key) not in guards]
 
+    def has_fields(self, value: Any) -> bool:
+        """A resumed job has not imported the libraries that the loop imports."""
+        is_imported = type(value).__module__ in self._variables.module_names
+        return self._inspector.has_fields(value) or (is_imported and is_pure_data(value))
+
     def is_kept(self, value: Any) -> bool:
         """Whether a resumed job has this object already, so that its contents need no copy."""
         identity = id(value)
@@ -102,7 +113,9 @@ class ChangeFinder:
         self, baseline: Baseline, fields: dict[Any, Any], links: dict[Any, Any]
     ) -> None:
         owner, first_index = baseline.value, len(self._changes)
-        unsaved_count = len(self._variables.unsaved)
+        unsaved_count, self._library_path = len(self._variables.unsaved), baseline.library_path
+        if baseline.library_path and baseline.is_opaque:
+            return
         for key, value in fields.items():
             if baseline.fields.get(key, CHANGED) is not value:
                 self._add_assignment(baseline, key, value)
@@ -129,16 +142,19 @@ class ChangeFinder:
         if unsaved:
             self._variables.unsaved[path] = type(unsaved[0]).__name__
         # A resumed job creates its own resources, and fills its own caches.
-        is_constant = any(item is value or item is key for item in unsaved) and not (
+        is_whole = any(item is value or item is key for item in unsaved)
+        is_whole |= bool(unsaved) and not self._inspector.has_fields(value) and is_pure_data(value)
+        is_constant = is_whole and not (
             issubclass(type(value), Iterator | UnsavedValue)
             or self._inspector.compute_digest(value)
         )
         has_resource = any(map(is_resource, unsaved))
         is_lazy = (initial is None or key not in baseline.fields) and has_resource
-        is_lazy |= initial is None and is_constant
-        if (is_lazy or (is_constant and callable(value))) and type(
-            baseline.value
-        ) not in CONTAINERS:
+        if initial is None and is_constant:
+            name = path.rpartition(".")[2] if key == "cell_contents" else key
+            is_lazy |= frames.is_assigned_on_demand(self._variables.code_objects, name)
+        is_named = type(baseline.value) not in CONTAINERS
+        if is_named and (is_lazy or (is_constant and callable(value))):
             self._lazy_values.append((baseline.path, key))
         if is_lazy or has_resource:
             self._changes.pop()
@@ -178,6 +194,8 @@ class ChangeFinder:
             if origins.find_path(item) is None or self._is_kept.get(id(item)) is False:
                 node.kind = "unsaved"
                 unsaved.append(item)
+        if unsaved and self._library_path:
+            raise LibraryChangeError(self._library_path)
         return saved, unsaved
 
 

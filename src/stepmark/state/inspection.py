@@ -19,20 +19,15 @@ import xxhash
 
 from stepmark.state import frames, instances, iterators
 from stepmark.state.callables import list_hooks
-from stepmark.state.containers import COLLECTIONS, MAPPINGS
+from stepmark.state.containers import CONTAINERS
 from stepmark.state.generators import GENERATORS
+from stepmark.state.library_objects import RESOURCE_PACKAGES
 from stepmark.state.range_hasher import RangeHasher
 
 Contents = tuple[dict[Any, Any], dict[Any, Any]]
 MAX_ITEM_COUNT = 256
 """A larger container is compared by one digest, and saved whole if that differs."""
-CONTAINERS = frozenset({*MAPPINGS.values(), *COLLECTIONS.values()})
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
-_RESOURCE_PACKAGES = frozenset(
-    {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
-    | {"concurrent", "multiprocessing", "subprocess"}
-)
-_DATA_TYPES = (instances.UnsavedValue, io.BytesIO, io.StringIO)
 # The attributes through which these types refer to code and data.
 _LINK_NAMES: dict[type, tuple[str, ...]] = {
     types.MethodType: ("__self__", "__func__"),
@@ -61,12 +56,6 @@ class Global:
     name: str
 
 
-def is_resource(value: object) -> bool:
-    """Whether the value belongs to this process, as a log file or a progress bar does."""
-    classes = () if type(value) in _DATA_TYPES else type(value).__mro__
-    return not _RESOURCE_PACKAGES.isdisjoint(map(instances.get_package, classes))
-
-
 def write_field(owner: Any, key: Any, value: object) -> None:
     if type(owner) is Locals:
         frames.write_local(owner.frame, key, value)
@@ -86,6 +75,8 @@ class Inspector:
     def __init__(self, is_job_module: Callable[[str], bool]) -> None:
         self.is_job_module = functools.cache(is_job_module)
         self.state_ids: Container[int] = ()
+        self.library_objects: dict[int, Any] = {}
+        """By id, the library objects whose attributes are compared."""
         self.hasher = RangeHasher()
         self._indexes: dict[int, tuple[list[Any], list[Any], list[Any]]] = {}
         self._globals: dict[tuple[int, str], Global] = {}
@@ -120,7 +111,7 @@ class Inspector:
             members = {} if issubclass(cls, enum.EnumType) else dict(vars(value))
             fields = {k: v for k, v in members.items() if k[:2] != "__" or callable(v)}
             return fields, dict(enumerate(value.__bases__))
-        if self.has_fields(value):
+        if self.has_fields(value) or id(value) in self.library_objects:
             return self._read_instance(value), dict(enumerate([cls, *list_hooks(value)]))
         if frame := self.get_suspended_frame(value):
             fields, links = self._read_frame(frame) if self.is_job_frame(frame) else ({}, {})
@@ -140,7 +131,7 @@ class Inspector:
             return xxhash.xxh3_64_intdigest(pickle.dumps(value))
         if cls is getattr(sys.modules.get("torch"), "Generator", None):
             return self.hasher.hash_array(value.get_state())
-        if self.has_fields(value):
+        if self.has_fields(value) or id(value) in self.library_objects:
             base = instances.find_mutable_base(cls)
             return base and self._hash_deeply(base(value))
         if instances.get_package(cls) == "pandas" and hasattr(cls, "to_csv"):
@@ -150,7 +141,7 @@ class Inspector:
         if hasattr(cls, "hexdigest") and value.digest_size:
             return value.hexdigest()
         frame = self.get_suspended_frame(value)
-        if frame and frames.get_package(frame) not in _RESOURCE_PACKAGES:
+        if frame and frames.get_package(frame) not in RESOURCE_PACKAGES:
             yield_count = frame.f_code.co_code[::2].count(dis.opmap["YIELD_VALUE"])
             values = self._read_frame(frame)[0].values()
             loop_count = len(frames.list_loop_iterators(frame))

@@ -26,7 +26,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state.containers import find_class
+from stepmark.state.containers import CONTAINERS, find_class
 
 INSTANCE_KINDS = frozenset({"instance", "value", "iterator", "enum", "reference", "unsaved"})
 _VALUE_CLASSES: dict[str, Any] = {
@@ -49,6 +49,8 @@ _LIBRARY_BASES = (
     "sklearn.base:BaseEstimator",
     "scipy.sparse._base:_spbase",
 )
+CODE_TYPES = (type, types.ModuleType, types.FunctionType)
+_PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__")
 _MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
 _OPERATORS = (
     "call bool iter next len contains getitem setitem delitem enter hash eq ne lt le gt ge neg abs "
@@ -132,7 +134,8 @@ def build_instance(
     if kind == "enum":
         return cls.__members__.get(items[0]) if isinstance(cls, enum.EnumType) else None
     if kind == "instance":
-        if target is None and isinstance(cls, type) and is_plain_class(cls, name in classes):
+        is_new = target is None and isinstance(cls, type)
+        if is_new and (is_plain_class(cls, name in classes) or has_default_pickling(cls)):
             target = (find_mutable_base(cls) or object).__new__(cls)
         if target is not None:
             _set_fields(target, dict(zip(keys, items, strict=True)))
@@ -148,6 +151,23 @@ def is_plain_class(cls: Any, is_job_class: bool) -> bool:
         return True
     is_selected = is_job_class or not _is_installed(cls) or hasattr(cls, "load_state_dict")
     return is_selected and _has_only_fields(cls)
+
+
+def may_hold_data(cls: type) -> bool:
+    """Excludes what must be released, and tables and arrays, which are compared by a digest."""
+    names = ("__enter__", "__del__", "close", "to_csv", "__array_interface__", "data_ptr")
+    return not (
+        issubclass(cls, (*CODE_TYPES, Iterator, UnsavedValue))
+        or cls in (object, *CONTAINERS)
+        or is_input_source(cls)
+        or any(hasattr(cls, name) for name in names)
+    )
+
+
+def has_default_pickling(cls: type) -> bool:
+    """Whether a library declares, by omission, that the attributes are an instance's state."""
+    methods = [(getattr(cls, name, None), getattr(object, name, None)) for name in _PICKLE_METHODS]
+    return all(method is default for method, default in methods) and may_hold_data(cls)
 
 
 def is_input_source(cls: type) -> bool:

@@ -1,16 +1,17 @@
 """Everything that a job's loop carries from one step to the next. The worker uses only this."""
 
+import sys
 from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
-from stepmark.state.callables import check_callables, describe_callables
+from stepmark.state.callables import check_callables, describe_callables, describe_change
 from stepmark.state.capture import Capture, describe_state
-from stepmark.state.changes import ChangeFinder
+from stepmark.state.changes import ChangeFinder, LibraryChangeError
 from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.origins import Origins, Target
 from stepmark.state.restore import Restore
-from stepmark.state.variables import Variables
+from stepmark.state.variables import Variables, describe_refusal
 
 BatchT = TypeVar("BatchT")
 
@@ -29,6 +30,7 @@ class LoopState:
         self._origins = Origins(state, program)
         self._variables = Variables(state, self._origins, is_job_module)
         self._restore: Restore | None = None
+        self._reported_paths: set[str] = set()
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
 
@@ -53,7 +55,11 @@ class LoopState:
             structure.origins = self._origins.label_nodes(graph)
             return Capture(graph, structure)
         owners = self._origins.list_owners(graph)
-        structure.changes = ChangeFinder(self._variables, graph).find_changes(owners)
+        try:
+            structure.changes = ChangeFinder(self._variables, graph).find_changes(owners)
+        except LibraryChangeError as error:
+            self._variables.ignore_library_object(*error.args)
+            return self.capture(cursor)
         structure.origins = self._origins.label_nodes(graph)
         self._origins.forget_unreachable(graph, self._variables.baselines)
         owners |= self._variables.list_owners()
@@ -61,6 +67,10 @@ class LoopState:
         current = {path: "" for path in (*structure.origins.values(), *owners) if path in initial}
         current |= describe_callables(owners)
         structure.callables = {path: d for path, d in current.items() if d != initial.get(path)}
+        for path, description in structure.callables.items():
+            self._report_refusal(path, describe_change(path, description, initial.get(path)))
+        for change in (change for change in structure.changes if change.action == "refuse"):
+            self._report_refusal(change.path, describe_refusal(change.path, str(change.value)))
         return Capture(graph, structure)
 
     def compute_digests(self, thread_count: int, excluded_paths: Collection[str]) -> dict[str, int]:
@@ -75,6 +85,12 @@ class LoopState:
     def list_unsaved_variables(self) -> list[str]:
         """Describe what the loop may carry and no snapshot holds, as "name (type)"."""
         return self._variables.list_unsaved()
+
+    def _report_refusal(self, path: str, reason: str) -> None:
+        """It is no error yet: the job may never resume, or may repeat the change itself."""
+        if path not in self._reported_paths:
+            self._reported_paths.add(path)
+            print(f"warning: this checkpoint may not resume: {reason}", file=sys.stderr)
 
     @suspend_garbage_collection()
     def _start_loop(self) -> None:

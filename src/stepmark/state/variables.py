@@ -15,16 +15,11 @@ from typing import Any
 from stepmark.errors import MismatchError
 from stepmark.state import frames, iterators
 from stepmark.state.callables import list_hooks
+from stepmark.state.containers import CONTAINERS
 from stepmark.state.graph import Graph
-from stepmark.state.inspection import (
-    CONTAINERS,
-    Global,
-    Inspector,
-    Locals,
-    is_resource,
-    write_field,
-)
+from stepmark.state.inspection import Global, Inspector, Locals, write_field
 from stepmark.state.instances import get_class_name, get_package, is_immutable
+from stepmark.state.library_objects import has_data_fields, is_resource
 from stepmark.state.origins import Origins, find_address
 
 CHANGED = object()
@@ -40,6 +35,8 @@ class Baseline:
     links: dict[Any, Any]
     digest: object = None
     is_opaque: bool = False
+    library_path: str | None = None
+    """The path of the library object without which the job's variables do not reach this one."""
 
 
 class Variables:
@@ -56,7 +53,7 @@ class Variables:
         """The type of each value that the last snapshot lacks, by path."""
         self.running_packages: set[str] = set()
         self.code_objects: set[types.CodeType] = set()
-        self._module_names = set(sys.modules)
+        self.module_names = set(sys.modules)
         self._state_code: dict[str, Any] = {}
         self._locals: dict[str, Locals] = {}
         graph = origins.target.graph
@@ -127,7 +124,7 @@ class Variables:
         return [
             (module_name, name, value)
             for module_name, module in sys.modules.copy().items()
-            if module_name not in self._module_names and self.inspector.is_job_module(module_name)
+            if module_name not in self.module_names and self.inspector.is_job_module(module_name)
             for name, value in vars(module).copy().items()
             if not name.startswith("__")
         ]
@@ -144,7 +141,7 @@ class Variables:
         """Each change has the fields of a Change, with the key and value as objects."""
         for action, path, key, value in changes:
             if action == "refuse":
-                raise MismatchError(_describe_refusal(path, value))
+                raise MismatchError(describe_refusal(path, value))
             if action == "import":
                 setattr(sys.modules[path], key, value)
             if action in ("advance", "import") or (baseline := self.by_path.get(path)) is None:
@@ -161,7 +158,7 @@ class Variables:
             if iterators.describe_iterator(iterator).startswith(description):
                 iterators.write_position(iterator, position, zips)
             else:
-                raise MismatchError(_describe_refusal(path, description.partition("[")[0]))
+                raise MismatchError(describe_refusal(path, description.partition("[")[0]))
 
     def list_unsaved(self) -> list[str]:
         opaque = {
@@ -172,8 +169,30 @@ class Variables:
         }
         return [f"{path} ({name})" for path, name in (self.unsaved | opaque).items()]
 
+    def ignore_library_object(self, library_path: str) -> None:
+        """Some of its changes cannot be saved, and the others alone would leave it inconsistent."""
+        for baseline in self.baselines.values():
+            if baseline.library_path == library_path:
+                baseline.fields, baseline.links = {}, {}
+                baseline.is_opaque, baseline.digest = True, None
+
     def _walk_objects(self, roots: dict[str, Any], origin_prefix: str) -> None:
-        pending = list(roots.items())[::-1]
+        """Library objects come last, so that they own only what the job reaches in no other way."""
+        self.inspector.library_objects.clear()
+        opaque = self._add_baselines(roots, origin_prefix, None)
+        for baseline in opaque:
+            path, value = baseline.path, baseline.value
+            is_loaded = hasattr(type(value), "load_state_dict")
+            if not is_loaded and has_data_fields(value, self.inspector.is_job_module):
+                self.inspector.library_objects[id(value)] = self.baselines.pop(id(value)).value
+                library_path = baseline.library_path or path
+                opaque += self._add_baselines({path: value}, origin_prefix, library_path)
+
+    def _add_baselines(
+        self, roots: dict[str, Any], origin_prefix: str, library_path: str | None
+    ) -> list[Baseline]:
+        """Return those of the opaque objects."""
+        pending, opaque = list(roots.items())[::-1], []
         while pending:
             path, value = pending.pop()
             if type(value) is Global:
@@ -182,6 +201,9 @@ class Variables:
                 path += BINDING_SUFFIX
             if id(value) not in self.baselines:
                 self.baselines[id(value)] = baseline = self._create_baseline(path, value)
+                baseline.library_path = library_path
+                if baseline.is_opaque:
+                    opaque.append(baseline)
                 children = [*baseline.links.items(), *baseline.fields.items()]
                 for index, (key, child) in reversed(list(enumerate(children))):
                     if not is_immutable(child):
@@ -189,6 +211,7 @@ class Variables:
             self.by_path[path] = self.baselines[id(value)]
             if id(value) not in self.inspector.state_ids and type(value) not in (Locals, Global):
                 self.origins.add_object(origin_prefix + path, value)
+        return opaque
 
     def _create_baseline(self, path: str, value: Any) -> Baseline:
         if id(value) in self.inspector.state_ids:
@@ -229,7 +252,7 @@ def join_variable_path(owner: Baseline, key: object, index: int = 0) -> str:
     return f"{owner.path}[{repr(key) if type(key) in (str, int) else f'<key {index}>'}]"
 
 
-def _describe_refusal(path: str, type_name: str) -> str:
+def describe_refusal(path: str, type_name: str) -> str:
     return (
         f"the loop had advanced or changed {path} ({type_name}), which a resume cannot repeat; "
         "keep its position in the state, and compute each item from that"

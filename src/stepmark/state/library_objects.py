@@ -1,0 +1,75 @@
+"""Tells the library objects that hold data from those that belong to this process."""
+
+import gc
+import io
+import queue
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from stepmark.state import instances
+from stepmark.state.containers import CONTAINERS
+from stepmark.state.generators import GENERATORS
+from stepmark.state.instances import CODE_TYPES, may_hold_data
+from stepmark.state.memory import describe_array
+
+RESOURCE_PACKAGES = frozenset(
+    {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
+    | {"concurrent", "multiprocessing", "subprocess"}
+)
+_DATA_TYPES = (instances.UnsavedValue, io.BytesIO, io.StringIO)
+_MAX_OBJECT_COUNT = 5000
+"""A larger graph, such as a figure's or a tokenizer's, is not compared at each snapshot."""
+
+
+def is_resource(value: object) -> bool:
+    """Whether the value belongs to this process, as a log file or a progress bar does."""
+    classes = () if type(value) in _DATA_TYPES else type(value).__mro__
+    return not RESOURCE_PACKAGES.isdisjoint(map(instances.get_package, classes))
+
+
+def has_data_fields(value: Any, is_job_module: Callable[[str], bool]) -> bool:
+    """Whether a restore may repeat assignments to the attributes of this initial object."""
+    cls = type(value)
+    if issubclass(cls, queue.Queue):  # Its locks matter only if another thread uses it.
+        threads = set(threading.enumerate()) - {threading.current_thread()}
+        targets = [getattr(thread, "_target", None) or thread for thread in threads]
+        return not any(is_job_module(getattr(target, "__module__", "")) for target in targets)
+    has_attributes = cls.__dictoffset__ or hasattr(cls, "__slots__")
+    # An object that is hashed by value is constant, apart from caches such as that of its hash.
+    if not (has_attributes and cls.__hash__ in (None, object.__hash__) and may_hold_data(cls)):
+        return False
+    return _check_reachable(value, lambda item: not is_resource(item))
+
+
+def is_pure_data(value: Any) -> bool:
+    """Whether a restore can create this object, and all that it refers to, from attributes."""
+    return _has_only_attributes(value) and _check_reachable(
+        value, lambda v: type(v) in CONTAINERS or _is_data_leaf(v) or _has_only_attributes(v)
+    )
+
+
+def _has_only_attributes(value: Any) -> bool:
+    try:
+        is_default = instances.has_default_pickling(type(value)) and not is_resource(value)
+        return is_default and bool(value.__reduce_ex__(2))
+    except TypeError:  # A base class keeps data in C fields.
+        return False
+
+
+def _is_data_leaf(value: Any) -> bool:
+    is_generator = type(value) in GENERATORS.values()
+    return is_generator or instances.is_immutable(value) or describe_array(value) is not None
+
+
+def _check_reachable(root: Any, is_accepted: Callable[[Any], bool]) -> bool:
+    pending, visited = [root], {id(root)}
+    for value in pending:
+        if len(pending) > _MAX_OBJECT_COUNT or not is_accepted(value):
+            return False
+        if not (issubclass(type(value), CODE_TYPES) or _is_data_leaf(value)):
+            for item in gc.get_referents(value):
+                if not (id(item) in visited or item is type(value) or instances.is_immutable(item)):
+                    visited.add(id(item))
+                    pending.append(item)
+    return True
