@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import MismatchError, UsageError
-from stepmark.state import containers, instances
+from stepmark.state import containers, instances, jax_values
 from stepmark.state.format import Array, Composite, Scalar, Structure
 from stepmark.state.generators import GENERATORS, build_generator
 from stepmark.state.graph import KINDS, STATE_DICT_KINDS
@@ -137,6 +137,8 @@ class Builder:
             if target is None:
                 return instances.UnsavedValue(self._paths.get(index, ""), detail)
             return target
+        if kind == jax_values.KIND:
+            return items[0] if self._classes is None else jax_values.build_array(*items)
         if kind == "bytes":
             return b"".join(items)
         if kind == "bytearray":

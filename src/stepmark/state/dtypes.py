@@ -1,6 +1,7 @@
 """Text encoding of NumPy dtypes, and the location of their padding bytes."""
 
 import functools
+import importlib
 import json
 import re
 from typing import Any
@@ -9,6 +10,8 @@ import numpy as np
 
 _SIMPLE_DTYPE = re.compile(r"[<>|][biufcmMSUV]\d+(\[\w+\])?")
 _BUILTIN_DTYPES = {char: np.dtype(char).str for char in np.typecodes["All"] + "c"}
+EXTENSION_PREFIX = "ml_dtypes."
+"""Starts the name of a dtype that JAX adds to NumPy, such as bfloat16."""
 # The x87 extended format has 63 mantissa bits and uses 10 bytes of a 12- or 16-byte slot.
 _LONG_DOUBLE_BYTES = 10 if np.finfo(np.longdouble).nmant == 63 else np.longdouble().itemsize
 
@@ -34,6 +37,8 @@ def decode_dtype(text: str) -> np.dtype[Any]:
 
 
 def _describe_dtype(dtype: np.dtype[Any]) -> Any:
+    if dtype.type.__module__ == "ml_dtypes":
+        return EXTENSION_PREFIX + dtype.type.__name__
     if dtype.hasobject or dtype.metadata or dtype.isbuiltin == 2:
         raise UnsupportedValueError(
             f"dtype {dtype} holds Python objects, has metadata or is not part of NumPy"
@@ -61,6 +66,11 @@ def _build_dtype(description: Any) -> np.dtype[Any]:
         formats = [_build_dtype(field) for field in description["formats"]]
         fields: Any = {**description, "formats": formats}
         dtype = np.dtype(fields)
+    elif description.startswith(EXTENSION_PREFIX):
+        importlib.import_module("ml_dtypes")  # Registers the names with NumPy.
+        dtype = np.dtype(description.removeprefix(EXTENSION_PREFIX))
+        if dtype.type.__module__ != "ml_dtypes":
+            raise ValueError(f"invalid dtype {description!r}")
     elif _SIMPLE_DTYPE.fullmatch(description):
         dtype = np.dtype(description)
     else:

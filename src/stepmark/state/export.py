@@ -102,7 +102,7 @@ def _extract_bytes(array: Any) -> tuple[str, Any]:
 def _choose_stored_dtype(dtype: np.dtype[Any]) -> tuple[str, np.dtype[Any]]:
     """Cached because NumPy takes 6 us to compute `dtype.name`."""
     if dtype.name in _SAFETENSORS_DTYPES:
-        return dtype.name, dtype.newbyteorder("<")
+        return dtype.name, dtype if dtype.isnative else dtype.newbyteorder("<")
     return encode_dtype(dtype), dtype
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state import containers, instances
+from stepmark.state import containers, instances, jax_values
 from stepmark.state.dtypes import UnsupportedValueError
 from stepmark.state.format import Array, Composite, Node, Value
 from stepmark.state.generators import GENERATORS, split_generator
@@ -21,6 +21,7 @@ KINDS: dict[type, str] = {
 }
 _IMMUTABLE_KINDS = frozenset(
     {"tuple", "frozenset", "namedtuple", "bytes", "torch.Size", "torch.dtype", "torch.device"}
+    | {jax_values.KIND}
 )
 _IN_PROGRESS = (-1,)
 
@@ -184,7 +185,8 @@ class Graph:
         if kind in ("instance", "enum"):
             self.classes[type_name] = type(value)
         outer_ids = self._owner_ids
-        if type_name.startswith("sklearn."):  # Like a module, an estimator holds compiled helpers.
+        # Like a module, an estimator holds compiled helpers, and a pytree static functions.
+        if type_name.startswith("sklearn.") or jax_values.is_pytree_class(type(value)):
             self._owner_ids = outer_ids | {id(value)}
         node = self._describe_container(kind, *instances.split_instance(kind, value), type_name)
         self._owner_ids = outer_ids
@@ -227,6 +229,8 @@ class Graph:
             return self._describe_parts("bytes", [np.frombuffer(value, np.uint8)])
         if scalar := encode_scalar(value):
             return scalar
+        if jax_values.is_array_class(value_type):
+            return self._describe_parts(jax_values.KIND, jax_values.split_array(value))
         if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
             if self.variables:
                 raise UnsupportedValueError("it is saved by its fields")

@@ -10,6 +10,7 @@ reference   An object that existed before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
 """
 
+import dataclasses
 import datetime
 import decimal
 import enum
@@ -27,6 +28,7 @@ import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.state.containers import CONTAINERS, find_class
+from stepmark.state.jax_values import is_array_class, is_pytree_class
 
 INSTANCE_KINDS = frozenset({"instance", "value", "iterator", "enum", "reference", "unsaved"})
 _VALUE_CLASSES: dict[str, Any] = {
@@ -149,6 +151,12 @@ def is_plain_class(cls: Any, is_job_class: bool) -> bool:
         return False
     if get_class_name(cls) in _LIBRARY_INSTANCES or _is_subclass(cls, _LIBRARY_BASES):
         return True
+    if (
+        is_pytree_class(cls)
+        and not issubclass(cls, (tuple, types.NoneType))
+        and cls not in CONTAINERS
+    ):
+        return dataclasses.is_dataclass(cls) or _has_only_fields(cls)
     is_selected = is_job_class or not _is_installed(cls) or hasattr(cls, "load_state_dict")
     return is_selected and _has_only_fields(cls)
 
@@ -177,7 +185,8 @@ def is_input_source(cls: type) -> bool:
 
 
 def is_immutable(value: object) -> bool:
-    return type(value) in _IMMUTABLE_CLASSES or issubclass(type(value), np.generic)
+    cls = type(value)
+    return cls in _IMMUTABLE_CLASSES or issubclass(cls, np.generic) or is_array_class(cls)
 
 
 def _is_subclass(cls: type, base_names: tuple[str, ...]) -> bool:

@@ -30,7 +30,7 @@ def is_resource(value: object) -> bool:
 
 def has_data_fields(value: Any, is_job_module: Callable[[str], bool]) -> bool:
     """Whether a restore may repeat assignments to the attributes of this initial object."""
-    cls = type(value)
+    cls: Any = type(value)
     if issubclass(cls, queue.Queue):  # Its locks matter only if another thread uses it.
         threads = set(threading.enumerate()) - {threading.current_thread()}
         targets = [getattr(thread, "_target", None) or thread for thread in threads]

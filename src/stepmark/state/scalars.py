@@ -25,7 +25,7 @@ def encode_scalar(value: Any) -> Scalar | None:
         return Scalar("numpy.str", value.encode("utf-8", "surrogatepass"))
     if value_type is np.bytes_:
         return Scalar("numpy.bytes", bytes(memoryview(value)))
-    if isinstance(value, np.generic) and value_type.__module__ == "numpy":
+    if isinstance(value, np.generic) and value_type.__module__ in ("numpy", "ml_dtypes"):
         dtype = encode_dtype(value.dtype)
         data = value.tobytes()
         if (ranges := find_data_ranges(dtype)) is not None:

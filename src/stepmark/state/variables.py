@@ -217,7 +217,8 @@ class Variables:
         if id(value) in self.inspector.state_ids:
             return Baseline(path, value, {}, {}, CHANGED)
         if issubclass(type(value), type):
-            self.origins.classes[get_class_name(value)] = value
+            # The methods of a dataclass with slots refer to a discarded class of the same name.
+            self.origins.classes.setdefault(get_class_name(value), value)
         elif type(value) is types.FunctionType:
             self.code_objects.add(value.__code__)
         fields, links = (contents := self.inspector.read_contents(value)) or ({}, {})

@@ -1,0 +1,76 @@
+"""Tests of JAX arrays and pytrees, which test_jax.py runs."""
+
+import dataclasses
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import optax
+import pytest
+import safetensors
+
+from stepmark.errors import UsageError
+from stepmark.state import capture_state, compute_state_digests, encode_safetensors, read_state
+from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
+
+
+def test_round_trip():
+    state = {
+        "half": jnp.arange(6, dtype=jnp.bfloat16).reshape(2, 3),
+        "quarter": jnp.ones(2, jnp.float8_e4m3fn),
+        "weak": jnp.full(3, 0.5),
+        "empty": jnp.zeros((0, 2), bool),
+        "committed": jax.device_put(jnp.int32(3), jax.devices()[0]),
+        "keys": jax.random.split(jax.random.key(1, impl="rbg")),
+        "host": np.ones(2, jnp.bfloat16),
+    }
+    restored = restore_copy(state)
+    assert repr(restored) == repr(state)
+    assert restored["committed"].committed and not restored["half"].committed
+    assert (restored["weak"] * restored["half"]).dtype == jnp.bfloat16
+    assert compute_state_digests(restored) == compute_state_digests(state)
+    assert list(compute_state_digests(state)) == list(state)
+    strong = state["weak"].astype(jnp.float32)
+    assert compute_state_digests([strong]) != compute_state_digests([state["weak"]])
+
+
+def test_export():
+    params = {"w": jnp.arange(3, dtype=jnp.bfloat16)}
+    state = {"params": params, "moments": optax.adam(0.1).init(params), "key": jax.random.key(7)}
+    loaded = read_state(take_snapshot(state))
+    assert loaded["key"].tolist() == [0, 7]
+    exported = dict(safetensors.deserialize(encode_safetensors(loaded)))
+    assert exported["moments[0]/mu/w"]["dtype"] == "BF16"
+    assert exported["params/w"]["data"] == params["w"].tobytes()
+
+
+def test_resume():
+    @jax.tree_util.register_dataclass
+    @dataclasses.dataclass(frozen=True, slots=True)
+    class Model:
+        params: dict
+        moments: tuple
+        optimizer: tuple = dataclasses.field(metadata={"static": True})
+
+    def run_step(model, key):
+        gradients = {"w": jax.random.normal(key, (1 << 15,))}
+        updates, moments = model.optimizer.update(gradients, model.moments)
+        return Model(optax.apply_updates(model.params, updates), moments, model.optimizer)
+
+    def train(worker):
+        params, key = {"w": jnp.ones(1 << 15)}, jax.random.key(0)
+        state = [Model(params, optimizer.init(params), optimizer)]
+        for step in worker.steps(state):
+            key, previous = jax.random.fold_in(key, step), state[0].params["w"]
+            state[0] = run_compiled(state[0], key)
+            assert previous.is_deleted(), "a snapshot must not prevent the donation"
+        return state[0].params["w"].tobytes()
+
+    optimizer, run_compiled = optax.adam(0.1), jax.jit(run_step, donate_argnums=0)
+    check_job(train, step_count=3)
+
+
+def test_deleted_array():
+    (array := jnp.ones(2)).delete()
+    with pytest.raises(UsageError, match=r"state\['w'\].*donated"):
+        capture_state({"w": array})
