@@ -9,6 +9,7 @@ from stepmark.agent.actions import (
     StartRestore,
     StartRewrite,
     StartSeal,
+    StartUnitListing,
     StartUpload,
 )
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
@@ -95,6 +96,9 @@ class AgentNode(Node):
                     self.host.buffer_index = action
                 case StartSeal():
                     self._start("upload", transfers.seal(action), machine.handle_upload_done)
+                case StartUnitListing():
+                    work = transfers.list_unit_ids(action)
+                    self._start("upload", work, machine.handle_upload_done)
                 case StartUpload():
                     if local := machine.directive.local_snapshot:
                         self.cluster.checker.observe_set_upload(

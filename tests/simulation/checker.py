@@ -22,6 +22,7 @@ from stepmark.quorum.record import (
 )
 from tests.simulation import job
 from tests.simulation.event_loop import Disk, EventLoop
+from tests.simulation.sharing_model import assemble_part, list_shared_objects
 
 MAX_SEGMENTS_PER_RANK = 40
 
@@ -177,6 +178,7 @@ class Checker:
             require(2 * count > len(voters), "durable", message)
         self._check_history(record, content)
         objects = {stored.key: stored for stored in record.iterate_objects()}
+        objects |= {stored.key: stored for stored in list_shared_objects(record)}
         for key in sorted(objects.keys() - self._checked_keys):
             self._check_redundancy(objects[key], self._prepare_times[key[:2]])
         self._checked_keys.update(objects)
@@ -250,8 +252,9 @@ class Checker:
             data = self._contents[part.base.key]
             if part.delta:
                 data = data[: job.SLOW_BLOCK_BYTES] + self._contents[part.delta.key]
-            content = job.decode_part(data)
-            if job.compute_digest(data) != part.digest or content[:2] != (rank, step):
+            data = assemble_part(data, part, checkpoint.get_shared_contents(rank), self._contents)
+            content = job.compute_digest(data) == part.digest and job.decode_part(data)
+            if not content or content[:2] != (rank, step):
                 raise Violation("complete", f"step {step} lacks the part of rank {rank}")
             if (content.state, content.cursor) != (self._reference.states[step][rank], step):
                 raise Violation("exactly_once", f"step {step} was saved as {content}")

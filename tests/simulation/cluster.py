@@ -45,6 +45,7 @@ class Settings:
     rank_weights: dict[int, float] = field(default_factory=dict)
     upload_seconds: float = 0.02
     segment_bytes: int = 16
+    has_common_content: bool = False
     options: dict[str, object] = field(default_factory=dict)
     """Fields of JobConfig."""
 

@@ -11,6 +11,9 @@ PREFETCH_COUNT = 8
 SLOW_BLOCK_BYTES = 8
 SLOW_BLOCK_STEPS = 12
 """A part's first block changes once in this many steps. In between, a delta leaves it out."""
+UNIT_BYTES = 16
+"""Each byte of a unit stands for one block."""
+_UNIT_MARKER = b"<start of the units>"
 
 
 class PartContent(NamedTuple):
@@ -31,8 +34,23 @@ def encode_part(content: PartContent) -> bytes:
 
 def decode_part(data: bytes) -> PartContent | None:
     """Return None if the two blocks are of different steps."""
+    data, _ = split_units(data)
     content = _PART_DECODER.decode(data[SLOW_BLOCK_BYTES:])
     return content if data.startswith(_create_slow_block(content.step)) else None
+
+
+def append_units(data: bytes, rank: int, step: int) -> bytes:
+    """Add arrays that are equal on all ranks, on every second rank, or on none."""
+    names = [("own", rank, step, index) for index in range(rank % 3)]
+    names += [("frozen", step // SLOW_BLOCK_STEPS, index) for index in range(5)]
+    names.append(("trained", step, rank == step % 5))
+    names += [("group", rank % 2, step, index) for index in range(2)]
+    return data + _UNIT_MARKER + b"".join(xxhash.xxh3_128_digest(repr(n).encode()) for n in names)
+
+
+def split_units(data: bytes) -> tuple[bytes, list[bytes]]:
+    head, _, units = data.partition(_UNIT_MARKER)
+    return head, [units[start : start + UNIT_BYTES] for start in range(0, len(units), UNIT_BYTES)]
 
 
 def _create_slow_block(step: int) -> bytes:

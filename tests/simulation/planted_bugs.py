@@ -11,14 +11,16 @@ from stepmark.coordinator import local_sets
 from stepmark.coordinator.attempt import CheckpointAttempt
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.confirmation import HolderConfirmation
+from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import Phase, Proposer
 from stepmark.quorum.record import NO_VERSION, Record
 from stepmark.storage.machine import StorageMachine
+from tests.simulation import sharing_model
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
-from tests.simulation.job import PrefetchingLoader
+from tests.simulation.job import UNIT_BYTES, PrefetchingLoader, split_units
 from tests.simulation.transfer_model import Transfers
 
 
@@ -202,6 +204,46 @@ def plant_unchecked_seal() -> AbstractContextManager:
     return patch.object(Transfers, "_matches_seal", lambda *_: True)
 
 
+def plant_equal_unit_ids() -> AbstractContextManager:
+    """One unit counts as common even where it differs. The commit's check still holds."""
+
+    def encode_unit_ids(original, part) -> bytes:
+        units = split_units(part)[1]
+        start = len(part) - 3 * UNIT_BYTES
+        return original(part[:start] + bytes(UNIT_BYTES) + b"".join(units[-2:]))
+
+    return _wrap_method(sharing_model, "encode_unit_ids", encode_unit_ids)
+
+
+@contextmanager
+def plant_differing_common_block() -> Iterator[None]:
+    with plant_equal_unit_ids(), patch.object(attempts, "matches_shares", lambda *_: True):
+        yield
+
+
+@contextmanager
+def plant_share_without_upload() -> Iterator[None]:
+    def send_fragments(original, transfers, task, data, streams) -> Iterator[float]:
+        return original(transfers, task, data, [s for s in streams if s[0].key.kind != "share"])
+
+    def list_objects(original, prepared) -> list:
+        return original(replace(prepared, shares=()))
+
+    with (
+        _wrap_method(Transfers, "_send_fragments", send_fragments),
+        _wrap_method(PreparedPart, "list_objects", list_objects),
+    ):
+        yield
+
+
+def plant_collected_share() -> AbstractContextManager:
+    def iterate_objects(original, record) -> Iterator:
+        older = tuple(replace(checkpoint, shared=()) for checkpoint in record.checkpoints[:-1])
+        return original(replace(record, checkpoints=older + record.checkpoints[-1:]))
+
+    return _wrap_method(Record, "iterate_objects", iterate_objects)
+
+
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
     def initialize(original, acceptor, state, process_id) -> None:
         original(acceptor, state, process_id)
@@ -231,5 +273,8 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "mixed_steps": plant_mixed_steps,
     "any_generation": plant_any_generation,
     "unchecked_seal": plant_unchecked_seal,
+    "differing_common_block": plant_differing_common_block,
+    "share_without_upload": plant_share_without_upload,
+    "collected_share": plant_collected_share,
     "absent_as_wiped": plant_absent_as_wiped,
 }

@@ -18,6 +18,8 @@ FIRST_TWO_LEVEL_SEED = 1_000_000
 """From this seed on, jobs take local snapshots, and some make a trial restore."""
 MOVING_SEEDS = range(5_000_000, 6_000_000)
 """With these seeds, hosts also change their speeds, so ranks move and spares take fragments."""
+SHARING_SEEDS = range(7_000_000, 8_000_000)
+"""With these seeds, ranks have common content, which is stored once."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -65,6 +67,9 @@ def create_faulty_cluster(seed: int) -> Cluster:
             step_seconds=0.04,
             step_noise=0.03,
         )
+    if seed in SHARING_SEEDS:
+        settings.options["checkpoint_steps"] = rng.choice((1, 2, 5, 12))
+        settings = replace(settings, workers=rng.randint(2, 5), has_common_content=True)
     cluster = Cluster(settings, seed)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])

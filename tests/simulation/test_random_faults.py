@@ -13,9 +13,15 @@ from tests.simulation import test_damage_scenarios as damage
 from tests.simulation import test_election_scenarios as elections
 from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_restart_scenarios as restarts
+from tests.simulation import test_sharing_scenarios as sharing
 from tests.simulation.checker import Violation
 from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.random_faults import FAULT_KINDS, FIRST_TWO_LEVEL_SEED, MOVING_SEEDS
+from tests.simulation.random_faults import (
+    FAULT_KINDS,
+    FIRST_TWO_LEVEL_SEED,
+    MOVING_SEEDS,
+    SHARING_SEEDS,
+)
 from tests.simulation.sweep import run_seed
 
 SEEDS_PER_TEST = 60
@@ -82,6 +88,9 @@ CATCHING_SCENARIOS = {
         local_sets.test_fenced_worker_that_writes_to_a_buffer_voids_the_set,
         "complete",
     ),
+    "differing_common_block": (sharing.test_common_content_is_stored_once, "complete"),
+    "share_without_upload": (sharing.test_common_content_is_stored_once, "durable"),
+    "collected_share": (sharing.test_common_content_is_stored_once, "collection"),
     "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "fencing"),
 }
 
@@ -109,6 +118,14 @@ def test_job_whose_ranks_move_keeps_every_promise_under_random_faults():
     results = [run_seed(seed) for seed in MOVING_SEEDS[:SEEDS_PER_TEST]]
     assert {result.seed: result.error for result in results if result.error} == {}
     assert sum(event.name == "move" for result in results for event in result.events) >= 20
+
+
+def test_job_with_common_content_keeps_every_promise_under_random_faults():
+    results = [run_seed(seed) for seed in SHARING_SEEDS[:SEEDS_PER_TEST]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    fields = [event.fields for result in results for event in result.events]
+    assert any(event.get("on_demand") for event in fields)
+    assert any(event.get("kind") == "share" for event in fields)
 
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)

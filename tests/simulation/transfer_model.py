@@ -1,11 +1,21 @@
 """A model of stepmark.agent.transfers. Each generator yields the seconds that its I/O takes."""
 
 from collections.abc import Iterable, Iterator
+from itertools import chain
 
-from stepmark.agent.actions import StartRestore, StartRewrite, StartSeal, StartUpload
+from stepmark.agent.actions import (
+    StartRestore,
+    StartRewrite,
+    StartSeal,
+    StartUnitListing,
+    StartUpload,
+)
+from stepmark.parts.blocks import combine_digests, encode_bitmap, find_changed_blocks
+from stepmark.parts.units import sample_digests
 from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResult, Seal, Upload
-from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, StoredObject
-from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest
+from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, Share, StoredObject
+from tests.simulation import sharing_model
+from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest, split_units
 
 
 class TransferFailed(Exception):
@@ -25,6 +35,7 @@ class Transfers:
         self._holders: dict[int, Holder] = {}
         self._slow_blocks: dict[bytes, bytes] = {}
         """The first block of each base that a delta may refer to, by the base's digest."""
+        self._share_bases: dict[bytes, bytes] = {}
 
     def update_holders(self, holders: Iterable[Holder]) -> None:
         self._holders.update((holder.node_id, holder) for holder in holders)
@@ -32,6 +43,13 @@ class Transfers:
     def seal(self, action: StartSeal) -> Iterator[float]:
         yield self._draw_seconds(0.002)
         return Upload(action.snapshot, seal=self._compute_seal(action.buffer_index))
+
+    def list_unit_ids(self, action: StartUnitListing) -> Iterator[float]:
+        yield self._draw_seconds(0.002)
+        if not self._matches_seal(action):
+            return Upload(action.snapshot, error="the local snapshot changed after it was sealed")
+        unit_ids = sharing_model.encode_unit_ids(self._agent.buffers[action.buffer_index][0])
+        return Upload(action.snapshot, seal=action.seal, unit_ids=unit_ids)
 
     def upload(self, action: StartUpload) -> Iterator[float]:
         buffers = self._agent.buffers
@@ -58,6 +76,12 @@ class Transfers:
                 data = base = yield from self._download(part.base)
                 if part.delta:
                     data = base[:SLOW_BLOCK_BYTES] + (yield from self._download(part.delta))
+                objects = {}
+                for share in chain(*action.restore.contents):
+                    for stored in share.list_objects():
+                        objects[stored.key] = yield from self._download(stored)
+                    self._share_bases[share.base.digest] = objects[share.base.key]
+                data = sharing_model.assemble_part(data, part, action.restore.contents, objects)
             except ObjectLost as error:
                 return False, str(error)
             except TransferFailed:
@@ -79,7 +103,9 @@ class Transfers:
         return RewriteResult(rewrite.key, stored)
 
     def _compute_seal(self, buffer_index: int) -> Seal:
-        return Seal(*map(compute_digest, self._agent.buffers[buffer_index]))
+        part, output = self._agent.buffers[buffer_index]
+        sample = sample_digests(split_units(part)[1])
+        return Seal(compute_digest(part), compute_digest(output), sample)
 
     def _matches_seal(self, action: StartUpload) -> bool:
         return self._compute_seal(action.buffer_index) == action.seal
@@ -99,6 +125,18 @@ class Transfers:
         snapshot, placement = action.snapshot, action.placement
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
         digest, base, delta, segment = compute_digest(part), action.delta_base, None, None
+        references, shared_digests, shares = [], [], []
+        for plan in action.sharing.contents if action.sharing else ():
+            reference, slices = sharing_model.slice_content(part, plan)
+            references.append(reference)
+            shared_digests.append(combine_digests(list(map(compute_digest, slices))))
+            if plan.share_index is not None:
+                share_key = key._replace(rank=plan.key_number, kind="share")
+                share = yield from self._store_share(
+                    slices[plan.share_index], share_key, plan.delta_base, placement
+                )
+                shares.append((plan.content_index, plan.share_index, share))
+        part = sharing_model.extract_remainder(part, references)
         base_block = base and self._slow_blocks.get(base.digest)
         if self._cluster.config.delta_uploads and base_block == part[:SLOW_BLOCK_BYTES]:
             delta = yield from self._store("upload", part[SLOW_BLOCK_BYTES:], key, placement)
@@ -110,7 +148,29 @@ class Transfers:
                 "upload", output, key._replace(kind="output"), placement
             )
             segment = OutputSegment(snapshot.output_offset, len(output), stored)
-        return PreparedPart(digest, base, delta, output=segment)
+        return PreparedPart(
+            digest,
+            base,
+            delta,
+            output=segment,
+            shared=tuple(references),
+            shared_digests=tuple(shared_digests),
+            shares=tuple(shares),
+        )
+
+    def _store_share(
+        self, data: bytes, key: ObjectKey, base: StoredObject | None, placement: Placement
+    ) -> Iterator[float]:
+        digest, delta = compute_digest(data), None
+        base_data = self._share_bases.get(base.digest, b"") if base else b""
+        changed = find_changed_blocks(base_data, data)
+        if not self._cluster.config.delta_uploads or 2 * len(changed) > len(data):
+            base = yield from self._store("upload", data, key, placement)
+            self._share_bases[digest] = data
+        elif changed:
+            changed_bytes = bytes(data[index] for index in changed)
+            delta = yield from self._store("upload", changed_bytes, key, placement)
+        return Share(len(data), digest, base, delta, encode_bitmap(changed) if delta else b"")
 
     def _store(
         self, task: str, data: bytes, key: ObjectKey, placement: Placement

@@ -221,6 +221,8 @@ class Session:
         part = job.encode_part(
             job.PartContent(self._rank, action.step, self._state, cursor, tail, size)
         )
+        if self._cluster.settings.has_common_content:
+            part = job.append_units(part, self._rank, action.step)
         buffer_index = self.worker.directive.free_buffer_index
         self.worker.agent.buffers[buffer_index] = (part, bytes(output.data))
         self._reference_states = []

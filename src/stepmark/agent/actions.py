@@ -5,7 +5,7 @@ from typing import Literal
 
 from stepmark.agent.buffer_content import BufferIndex
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.agent import Placement, Restore, Rewrite, Seal, Snapshot
+from stepmark.protocol.agent import Placement, Restore, Rewrite, Seal, SharingPlan, Snapshot
 from stepmark.protocol.worker import WorkerDirective
 from stepmark.quorum.record import StoredObject
 
@@ -16,6 +16,16 @@ class StartSeal:
 
     snapshot: Snapshot
     buffer_index: int
+
+
+@dataclass(frozen=True)
+class StartUnitListing:
+    """Compute the ids of a sealed part's units. It is answered, and may fail, as a StartUpload."""
+
+    snapshot: Snapshot
+    seal: Seal
+    buffer_index: int
+    stride: int
 
 
 @dataclass(frozen=True)
@@ -31,6 +41,7 @@ class StartUpload:
     buffer_index: int
     placement: Placement
     delta_base: StoredObject | None
+    sharing: SharingPlan | None = None
 
 
 @dataclass(frozen=True)
@@ -68,6 +79,7 @@ AgentAction = (
     | WorkerDirective
     | BufferIndex
     | StartSeal
+    | StartUnitListing
     | StartUpload
     | StartRestore
     | StartRewrite

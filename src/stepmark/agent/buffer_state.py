@@ -10,7 +10,14 @@ Invariants:
 
 from msgspec.structs import replace
 
-from stepmark.agent.actions import AgentAction, Cancel, StartRestore, StartSeal, StartUpload
+from stepmark.agent.actions import (
+    AgentAction,
+    Cancel,
+    StartRestore,
+    StartSeal,
+    StartUnitListing,
+    StartUpload,
+)
 from stepmark.agent.buffer_content import BufferContent
 from stepmark.protocol.agent import (
     AgentDirective,
@@ -32,7 +39,7 @@ class BufferState:
         self.restored: RestoredPart | None = None
         self.upload: Upload | None = None
         """The snapshot of the current attempt, and its result once there is one."""
-        self.running_upload: StartSeal | StartUpload | None = None
+        self.running_upload: StartSeal | StartUnitListing | StartUpload | None = None
         self.running_restore: StartRestore | None = None
         self._upload_index = self._committed_index = 0
         self._restored_digest = b""
@@ -77,7 +84,7 @@ class BufferState:
         return self.running_upload
 
     def finish_upload(self, upload: Upload) -> None:
-        """Take the result of a StartSeal or a StartUpload."""
+        """Take the result of running_upload."""
         started, self.running_upload = self.running_upload, None
         if isinstance(started, StartSeal):
             index = started.buffer_index
@@ -91,7 +98,7 @@ class BufferState:
         assert started
         part, index = started.restore.part, started.buffer_index
         self.contents[index] = BufferContent(seal=Seal(part.digest) if verified else None)
-        if directive.restore is None or directive.restore.part != part:
+        if directive.restore is None or not directive.restore.has_same_objects(started.restore):
             return False
         if verified:
             self._retain_buffer(index, is_committed=True)
@@ -119,6 +126,15 @@ class BufferState:
             return []
         if upload.snapshot.local and (permit.local or not permit.due):  # Its permit may be late.
             return []
+        sharing = directive.sharing
+        if upload.seal.sample and (sharing is None or sharing.contents is None):
+            if sharing is None or upload.unit_ids:
+                return []
+            self.running_upload = StartUnitListing(
+                upload.snapshot, upload.seal, self._upload_index, sharing.stride
+            )
+            return [self.running_upload]
+        self.upload = replace(upload, unit_ids=b"")
         assert directive.placement
         paced = None if upload.snapshot.held or permit.hold else directive.paced_placement
         self.running_upload = StartUpload(
@@ -128,6 +144,7 @@ class BufferState:
             self._upload_index,
             paced or directive.placement,
             directive.delta_base,
+            sharing,
         )
         return [self.running_upload]
 
@@ -140,7 +157,7 @@ class BufferState:
         if running := self.running_restore:
             # Until the ranks are assigned, a preload is likely to be needed.
             is_current = (
-                restore.part == running.restore.part if restore else not directive.has_group
+                restore.has_same_objects(running.restore) if restore else not directive.has_group
             )
             return [] if is_current else [Cancel("restore")]
         if restore is None or self.restored or (restore, directive.assignment) == self._damaged:

@@ -20,6 +20,7 @@ from stepmark.agent.actions import (
     StartRestore,
     StartRewrite,
     StartSeal,
+    StartUnitListing,
     StartUpload,
 )
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
@@ -148,6 +149,9 @@ class AgentNode:
                     self._start(
                         "upload", partial(transfers.seal, action), machine.handle_upload_done
                     )
+                case StartUnitListing():
+                    work = partial(transfers.list_unit_ids, action)
+                    self._start("upload", work, machine.handle_upload_done)
                 case StartUpload():
                     work = partial(transfers.upload, action)
                     rate = self._pacer.choose_rate(

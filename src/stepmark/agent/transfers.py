@@ -1,23 +1,30 @@
 """The agent's bulk I/O. Each method runs in its own thread."""
 
+from collections import ChainMap
 from collections.abc import Callable
 from pathlib import Path
 
-from stepmark.agent.actions import StartRestore, StartRewrite, StartSeal, StartUpload
+from stepmark.agent.actions import (
+    StartRestore,
+    StartRewrite,
+    StartSeal,
+    StartUnitListing,
+    StartUpload,
+)
+from stepmark.agent.part_upload import PartUpload
 from stepmark.agent.workspaces import BufferWorkspace, Spool, SpoolView
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
-from stepmark.parts.blocks import BlockView, combine_digests, encode_bitmap, find_changed_blocks
+from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.download import download_object, download_part, get_buffer_size, matches_digest
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.parts.shared_buffer import SharedBuffer
+from stepmark.parts.units import MINIMUM_PART_BYTES, list_units, sample_digests
 from stepmark.parts.upload import Transfer, TransferError, Uploader
-from stepmark.protocol.agent import PreparedPart, Rewrite, RewriteResult, Seal, Snapshot, Upload
+from stepmark.protocol.agent import Rewrite, RewriteResult, Seal, Snapshot, Upload
 from stepmark.protocol.config import NodeConfig
-from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject
 
-MAX_DELTA_FRACTION = 0.5
 KNOWN_BASE_COUNT = 4
 """The two bases that checkpoints alternate between, and those of aborted attempts."""
 
@@ -30,8 +37,8 @@ class Transfers:
         self._buffers = buffers
         self._uploader = Uploader(config.credentials, config.job)
         self._rewrite_uploader = Uploader(config.credentials, config.job)
-        self._base_digests: dict[bytes, list[bytes]] = {}
-        """Block digests by the digest of their object, least recently used first."""
+        self._known_bases: list[dict[bytes, list[bytes]]] = []
+        """For each recent part, the block digests of its bases; least recently used first."""
         self._sealed: tuple[Snapshot, list[bytes]] | None = None
         """The last snapshot that was sealed, and the digests of its part's blocks."""
 
@@ -41,38 +48,48 @@ class Transfers:
             return Upload(action.snapshot, error=action.snapshot.error)
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
         self._sealed = (action.snapshot, BlockView(part).compute_block_digests())
-        digests = (self._sealed[1], BlockView(output).compute_block_digests())
-        return Upload(action.snapshot, seal=Seal(*map(combine_digests, digests)))
+        digests = self._sealed[1]
+        is_compared = self._job.deduplicate and len(part) >= MINIMUM_PART_BYTES
+        seal = Seal(
+            combine_digests(digests),
+            combine_digests(BlockView(output).compute_block_digests()),
+            sample_digests(digests) if is_compared else b"",
+        )
+        return Upload(action.snapshot, seal=seal)
+
+    def list_unit_ids(self, action: StartUnitListing, transfer: Transfer) -> Upload:
+        part, _ = self._split_buffer(action.snapshot, action.buffer_index)
+        try:
+            units = list_units(part, self._get_sealed_digests(action, transfer), action.stride)
+        except TransferError as error:
+            return Upload(action.snapshot, error=str(error))
+        return Upload(action.snapshot, seal=action.seal, unit_ids=b"".join(units))
 
     def upload(self, action: StartUpload, transfer: Transfer) -> Upload:
-        snapshot, seal = action.snapshot, action.seal
-        is_sealed = self._sealed and self._sealed[0] == snapshot
-        if (
-            not is_sealed
-            and self.seal(StartSeal(snapshot, action.buffer_index), transfer).seal != seal
-        ):
-            return Upload(snapshot, error="the local snapshot changed after it was sealed")
-        assert self._sealed
+        part, output = self._split_buffer(action.snapshot, action.buffer_index)
+        known_bases = ChainMap(*(self._known_bases if self._job.delta_uploads else ()))
         try:
-            return Upload(
-                snapshot, self._prepare_part(action, self._sealed[1], transfer), seal=seal
-            )
+            digests = self._get_sealed_digests(action, transfer)
+            upload = PartUpload(action, part, digests, self._uploader, transfer, known_bases)
+            prepared = upload.prepare_part(output)
         except TransferError as error:
-            return Upload(snapshot, error=str(error))
+            return Upload(action.snapshot, error=str(error))
+        self._remember_bases(upload.used_bases)
+        return Upload(action.snapshot, prepared, seal=action.seal)
 
     def restore(
         self, action: StartRestore, transfer: Transfer, report_wait: Callable[[str], object]
     ) -> tuple[bool, str | None]:
         """Return whether the buffer holds the part, and the damage if it never can."""
-        part = action.restore.part
-        buffer = self._buffers[action.buffer_index].get_view(get_buffer_size(part))
+        part, contents = action.restore.part, action.restore.contents
+        buffer = self._buffers[action.buffer_index].get_view(get_buffer_size(part, contents))
         if not action.download:
             return matches_digest(buffer[: part.size], part.digest), None
         delay, workspace = 0.01, BufferWorkspace(self._buffers[1 - action.buffer_index])
         self.source.timeout_seconds = self._job.failure_timeout / 2
         while not transfer.cancelled.is_set():
             try:
-                digests = download_part(self.source, part, buffer, transfer, workspace)
+                digests = download_part(self.source, part, buffer, transfer, workspace, contents)
             except CorruptionError as error:
                 return False, str(error)
             except TransferError as error:
@@ -82,7 +99,7 @@ class Transfers:
                 self.source.timeout_seconds = min(1.5 * self.source.timeout_seconds, 60.0)
                 transfer.cancelled.wait(delay)
             else:
-                self._remember_base(part.base, digests)
+                self._remember_bases(digests)
                 return True, None
         return False, None
 
@@ -106,42 +123,20 @@ class Transfers:
         buffer = self._buffers[buffer_index].get_view(max(snapshot.part_size, output_end))
         return buffer[: snapshot.part_size], buffer[snapshot.output_start : output_end]
 
-    def _prepare_part(
-        self, action: StartUpload, digests: list[bytes], transfer: Transfer
-    ) -> PreparedPart:
-        snapshot, placement, digest = action.snapshot, action.placement, action.seal.part_digest
-        part, output_bytes = self._split_buffer(snapshot, action.buffer_index)
-        key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
-        base, delta, output = action.delta_base, None, None
-        base_digests = self._base_digests.get(base.digest, []) if base else []
-        changed = find_changed_blocks(base_digests, digests)
-        is_sparse = 0 < len(changed) <= MAX_DELTA_FRACTION * len(digests)
-        if base and is_sparse and self._job.delta_uploads:
-            delta_digest = combine_digests([digests[index] for index in changed])
-            view = BlockView(part, changed)
-            delta = self._uploader.upload(view, key, delta_digest, placement, transfer)
-        else:
-            base = self._uploader.upload(BlockView(part), key, digest, placement, transfer)
-            base_digests = digests
-        self._remember_base(base, base_digests)
-        if output_bytes:
-            view, output_digest = BlockView(output_bytes), action.seal.output_digest
-            output_key = key._replace(kind="output")
-            stored = self._uploader.upload(view, output_key, output_digest, placement, transfer)
-            output = OutputSegment(snapshot.output_offset, view.size, stored)
-        return PreparedPart(
-            digest,
-            base,
-            delta,
-            changed_blocks=encode_bitmap(changed) if delta else b"",
-            output=output,
-            sent_bytes=transfer.remote_bytes,
-            stored_bytes=transfer.total_bytes,
-        )
+    def _get_sealed_digests(
+        self, action: StartUnitListing | StartUpload, transfer: Transfer
+    ) -> list[bytes]:
+        """An earlier generation's snapshot is digested again. Raises TransferError."""
+        is_sealed = self._sealed and self._sealed[0] == action.snapshot
+        start_seal = StartSeal(action.snapshot, action.buffer_index)
+        if not is_sealed and self.seal(start_seal, transfer).seal != action.seal:
+            raise TransferError("the local snapshot changed after it was sealed")
+        assert self._sealed
+        return self._sealed[1]
 
-    def _remember_base(self, base: StoredObject, block_digests: list[bytes]) -> None:
-        others = [item for item in self._base_digests.items() if item[0] != base.digest]
-        self._base_digests = dict([*others, (base.digest, block_digests)][-KNOWN_BASE_COUNT:])
+    def _remember_bases(self, bases: dict[bytes, list[bytes]]) -> None:
+        others = [known for known in self._known_bases if known.keys() != bases.keys()]
+        self._known_bases = [*others, bases][-KNOWN_BASE_COUNT:]
 
     def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> BlockView:
         """Concatenate the sources in a temporary file."""

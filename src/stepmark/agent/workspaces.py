@@ -3,7 +3,6 @@
 import mmap
 import os
 import tempfile
-from collections.abc import Iterator
 from pathlib import Path
 
 from stepmark.parts.blocks import BlockView
@@ -59,8 +58,3 @@ class SpoolView(BlockView):
     def list_ranges(self, start: int, end: int) -> list[memoryview]:
         self._spool.count_access(max(0, end - start))
         return super().list_ranges(start, end)
-
-    def _iterate_blocks(self) -> Iterator[memoryview]:
-        for block in super()._iterate_blocks():
-            self._spool.count_access(len(block))
-            yield block

@@ -138,6 +138,9 @@ def create_job_config(
         bool,
         Option(help="Send only changed blocks if most are unchanged.", rich_help_panel="Tuning"),
     ] = True,
+    deduplicate: Annotated[
+        bool, Option(help="Store bytes that ranks have in common once.", rich_help_panel="Tuning")
+    ] = True,
     preload_spares: Annotated[
         bool, Option(help="Load a part before its rank is assigned.", rich_help_panel="Tuning")
     ] = True,
@@ -175,6 +178,7 @@ def create_job_config(
         background_copy=background_copy,
         avoid_slow_machines=avoid_slow_machines,
         delta_uploads=delta_uploads,
+        deduplicate=deduplicate,
         preload_spares=preload_spares,
         relay_record=relay_record,
         scrub_seconds=scrub_seconds,

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
+from stepmark.coordinator.sharing import SharingPlanner, collect_shares, matches_shares
 from stepmark.errors import MismatchError
 from stepmark.protocol.agent import AgentReport, Snapshot, Upload
 from stepmark.protocol.fingerprint import describe_differences
@@ -31,6 +32,7 @@ class CheckpointAttempt:
         """Without it, the manifest may be committed as unverified."""
         self.is_local = False
         """Unless the job requested the snapshot, the attempt ends once every rank has sealed it."""
+        self.sharing = SharingPlanner()
         self._context = context
         self._generation = generation
         self._timeout = timeout
@@ -54,10 +56,13 @@ class CheckpointAttempt:
     ) -> Record:
         snapshot = self.uploads[0].snapshot
         parts, outputs = [], dict(record.outputs)
+        shared = collect_shares([upload.prepared for upload in self.uploads if upload.prepared])
         for rank, (upload, report) in enumerate(zip(self.uploads, reports, strict=True)):
             prepared, output_size = upload.prepared, upload.snapshot.output_size
             assert prepared
             _check_same_boundary(rank, upload.snapshot, snapshot)
+            if not matches_shares(prepared, shared):
+                raise AttemptFailed(f"the shared objects differ from the snapshot of rank {rank}")
             if segment := prepared.output:
                 outputs[rank] = (*truncate_output(outputs.get(rank, ()), segment.offset), segment)
             if sum(segment.size for segment in outputs.get(rank, ())) != output_size:
@@ -71,10 +76,13 @@ class CheckpointAttempt:
                     prepared.changed_blocks,
                     output_size,
                     reference=report.reference if self._is_own(report.upload) else b"",
+                    shared=prepared.shared,
                 )
             )
         self._check_earlier_objects(replace(record, outputs=outputs), storage)
-        added = Checkpoint(snapshot.step, self._generation, self.number, unix_time, tuple(parts))
+        added = Checkpoint(
+            snapshot.step, self._generation, self.number, unix_time, tuple(parts), shared=shared
+        )
         checkpoints = (*record.checkpoints, added)
         first_kept = len(checkpoints) - self._context.config.keep_checkpoints
         kept = (
@@ -147,7 +155,8 @@ class CheckpointAttempt:
             is_new = stored.key[:2] == (self._generation, self.number)
             if not is_new and not (stored in reusable and storage.may_reuse(stored)):
                 raise AttemptFailed(
-                    f"rank {stored.key.rank} reused an object that was replaced or lost a fragment"
+                    f"rank {stored.key.rank % record.world_size} "
+                    "reused an object that was replaced or lost a fragment"
                 )
         for segments in record.outputs.values():
             for segment in segments:
@@ -162,6 +171,7 @@ class CheckpointAttempt:
 
     def _collect_uploads(self, now: float, reports: list[AgentReport]) -> None:
         prepared: dict[int, Upload] = {}
+        sealed: dict[int, Upload] = {}
         started_count = transferred_bytes = 0
         for rank, report in enumerate(reports):
             upload = report.upload
@@ -174,17 +184,24 @@ class CheckpointAttempt:
                 self.snapshot_time = now - report.snapshot_age_seconds
             started_count += 1
             transferred_bytes += report.transferred_bytes
+            if upload.seal:
+                sealed[rank] = upload
             if upload.seal if self.is_local else upload.prepared:
                 prepared[rank] = upload
+        if len(sealed) == len(reports) and not self.is_local and not self.sharing.is_complete:
+            self.sharing.advance(list(sealed.values()))
         missing_ranks = [rank for rank in range(len(reports)) if rank not in prepared]
+        progress = (started_count, len(prepared), transferred_bytes, self.sharing.round_count)
         if not missing_ranks:
             has_next_step = self.needs_references and not prepared[0].snapshot.final
             if has_next_step and not all(report.reference for report in reports):
                 return  # A step that never ends is the failure detector's to find.
             self.uploads = list(prepared.values())
-        elif (progress := (started_count, len(prepared), transferred_bytes)) != self._progress:
+        elif progress != self._progress:
             self._progress, self._progress_time = progress, now
         elif started_count and now - self._progress_time > self._timeout:
+            waiting = {r for r, upload in sealed.items() if self.sharing.is_waiting(r, upload)}
+            missing_ranks = [rank for rank in missing_ranks if rank not in waiting]
             raise AttemptFailed(
                 f"no progress for {self._timeout:g} s; missing ranks: {join_names(missing_ranks)}"
             )

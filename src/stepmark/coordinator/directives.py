@@ -11,12 +11,14 @@ from stepmark.protocol.agent import (
     AgentDirective,
     AgentReport,
     Assignment,
+    Holder,
     LocalSnapshot,
     Permit,
     Restore,
     Rewrite,
+    SharingPlan,
 )
-from stepmark.quorum.record import Record, StoredObject
+from stepmark.quorum.record import Record, SharedContent, StoredObject
 from stepmark.transport.sockets import Address
 
 
@@ -37,6 +39,8 @@ class DirectiveInputs:
     local_attempt: int
     local_snapshots: Mapping[int, LocalSnapshot]
     """The snapshot of an earlier generation that each agent must upload."""
+    sharing_plans: Mapping[int, SharingPlan]
+    """By rank."""
 
 
 class Directives:
@@ -70,9 +74,18 @@ class Directives:
         checkpoint = inputs.record.get_newest_checkpoint()
         buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
         bases = _choose_delta_bases(inputs.record, inputs.storage)
+        restores, plans = _build_restores(inputs), _add_share_bases(inputs)
         previous, self._directives = self._directives, {}
         for process_id, report in self._context.registry.agents.items():
-            built = _build_directive(inputs, process_id, report.info.machine, buffer_size, bases)
+            built = _build_directive(
+                inputs,
+                process_id,
+                report.info.machine,
+                buffer_size,
+                bases,
+                plans,
+                restores.get(process_id),
+            )
             directive = previous.get(process_id)
             if directive is None or replace(built, sequence=directive.sequence) != directive:
                 directive = replace(built, sequence=self._sequence)
@@ -96,21 +109,60 @@ def _choose_delta_bases(record: Record, storage: StorageMap) -> dict[int, Stored
     }
 
 
+def _add_share_bases(inputs: DirectiveInputs) -> Mapping[int, SharingPlan]:
+    """Give each share the newest base that it may reuse."""
+    plans = dict(inputs.sharing_plans)
+    if not any(plan.contents for plan in plans.values()):
+        return plans
+    reusable = inputs.record.find_reusable_objects()
+    bases: dict[tuple[int, int | None], StoredObject] = {
+        (content_index, share_index): share.base
+        for checkpoint in inputs.record.checkpoints
+        for content_index, content in enumerate(checkpoint.shared)
+        for share_index, share in enumerate(content)
+        if share.base in reusable and inputs.storage.may_reuse(share.base)
+    }
+    for rank, plan in plans.items():
+        contents = plan.contents and tuple(
+            replace(content, delta_base=bases.get((content.content_index, content.share_index)))
+            for content in plan.contents
+        )
+        plans[rank] = replace(plan, contents=contents)
+    return plans
+
+
+def _build_restores(inputs: DirectiveInputs) -> dict[int, Restore]:
+    """Return the restore of each agent that has one, by its process id."""
+    if not inputs.restores or (checkpoint := inputs.record.get_newest_checkpoint()) is None:
+        return {}
+
+    def resolve_holders(shares: SharedContent) -> tuple[Holder, ...]:
+        objects = (stored for share in shares for stored in share.list_objects())
+        node_ids = (node_id for stored in objects for node_id in stored.holders)
+        return inputs.storage.resolve_holders(inputs.record, node_ids)
+
+    shared_holders, restores = list(map(resolve_holders, checkpoint.shared)), {}
+    for process_id, rank in inputs.restores.items():
+        part, contents = checkpoint.parts[rank], checkpoint.get_shared_contents(rank)
+        holders = resolve_holders((part,))
+        for reference in part.shared:
+            holders += shared_holders[reference.content_index]
+        restores[process_id] = Restore(rank, checkpoint.step, part, holders, contents)
+    return restores
+
+
 def _build_directive(
     inputs: DirectiveInputs,
     process_id: int,
     machine: str,
     buffer_size: int,
     delta_bases: Mapping[int, StoredObject],
+    sharing_plans: Mapping[int, SharingPlan],
+    restore: Restore | None,
 ) -> AgentDirective:
     record, storage = inputs.record, inputs.storage
-    checkpoint = record.get_newest_checkpoint()
     assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
-    restore = placement = paced_placement = None
-    if checkpoint and (rank := inputs.restores.get(process_id)) is not None:
-        part = checkpoint.parts[rank]
-        holders = (node for stored in part.list_objects() for node in stored.holders)
-        restore = Restore(rank, checkpoint.step, part, storage.resolve_holders(record, holders))
+    placement = paced_placement = None
     local_snapshot = inputs.local_snapshots.get(process_id)
     if uploader := assignment or local_snapshot:
         placement = storage.get_placement(machine, uploader.rank / record.world_size)
@@ -133,6 +185,7 @@ def _build_directive(
         committed_attempt=inputs.committed_attempt,
         placement=placement,
         delta_base=delta_bases.get(uploader.rank) if uploader else None,
+        sharing=sharing_plans.get(uploader.rank) if uploader else None,
         rewrite=rewrite,
         spare_buffer_size=buffer_size if is_spare else None,
         coordinators=inputs.coordinators,

@@ -277,6 +277,7 @@ class Leader:
         group, tasks = self.group, {} if is_last else self.rewrites.tasks
         committed = group and group.checkpoints.committed
         permit = group.checkpoints.permit if group else self.set_commit.get_permit()
+        attempt = (group.checkpoints if group else self.set_commit).attempt
         inputs = DirectiveInputs(
             self.record,
             self.storage,
@@ -289,5 +290,6 @@ class Leader:
             is_last,
             group.checkpoints.local_attempt if group else 0,
             self.set_commit.snapshots,
+            attempt.sharing.plans if attempt else {},
         )
         self._directives.send(now, inputs)

@@ -10,9 +10,10 @@ from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
 from stepmark.parts.archive import OBJECT_DIRECTORY, RECORD_NAME, get_object_name
 from stepmark.parts.blocks import BlockView, combine_digests
+from stepmark.parts.extents import find_remainder, locate_shares
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import ObjectKey, OutputSegment, Part, Record, StoredObject
+from stepmark.quorum.record import ObjectKey, OutputSegment, Part, Record, Share, StoredObject
 
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{32}")
 
@@ -22,13 +23,14 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> R
     with reader.hold_lease():
         directory = open_destination(url, overwrite)
         copies = reader.map_ranks(_RankArchiver(reader, directory).copy_rank, reader.list_ranks())
-    source = reader.record
+    source, parts = reader.record, tuple(part for part, _ in copies)
+    shared = tuple(tuple(map(_flatten_share, content)) for content in reader.checkpoint.shared)
     record = Record(
         job_id=source.job_id,
         version=source.version,
         world_size=source.world_size,
         voters=(),
-        checkpoints=(replace(reader.checkpoint, parts=tuple(part for part, _ in copies)),),
+        checkpoints=(replace(reader.checkpoint, parts=parts, shared=shared),),
         outputs={rank: segments for rank, (_, segments) in enumerate(copies) if segments},
         environment=source.environment,
         input_fingerprint=source.input_fingerprint,
@@ -43,6 +45,11 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> R
     return record
 
 
+def _flatten_share(share: Share) -> Share:
+    key = (share.delta or share.base).key
+    return Share(share.size, share.digest, StoredObject(key, share.size, share.digest, 1, ()))
+
+
 class _RankArchiver:
     def __init__(self, reader: CheckpointReader, directory: ExternalDirectory) -> None:
         self._reader = reader
@@ -51,24 +58,31 @@ class _RankArchiver:
         self._lock = threading.Lock()
 
     def copy_rank(self, rank: int) -> tuple[Part, tuple[OutputSegment, ...]]:
-        """A part is stored whole, with its delta applied."""
-        base = self._store_object(self._reader.read_part(rank), 0, rank, "part")
+        """Each share and the part's remainder are stored whole, with their deltas applied."""
+        checkpoint = self._reader.checkpoint
+        part, buffer = checkpoint.parts[rank], self._reader.read_part(rank)
+        for share, extents in locate_shares(part, checkpoint.get_shared_contents(rank)):
+            self._write_once(_flatten_share(share).base, extents.create_view(buffer))
+        remainder = find_remainder(part.size, part.shared).create_view(buffer)
+        base = self._store_object(remainder, 0, rank, "part")
         segments, offset = [], 0
         for index, data in enumerate(self._reader.iterate_output(rank)):
-            stored = self._store_object(data, index, rank, "output")
+            stored = self._store_object(BlockView(data), index, rank, "output")
             segments.append(OutputSegment(offset, stored.size, stored))
             offset += stored.size
-        part = replace(self._reader.checkpoint.parts[rank], base=base, delta=None)
-        return replace(part, changed_blocks=b""), tuple(segments)
+        return replace(part, base=base, delta=None, changed_blocks=b""), tuple(segments)
 
     def _store_object(
-        self, data: memoryview, index: int, rank: int, kind: Literal["part", "output"]
+        self, view: BlockView, index: int, rank: int, kind: Literal["part", "output"]
     ) -> StoredObject:
-        digest = combine_digests(BlockView(data).compute_block_digests())
-        stored = StoredObject(ObjectKey(0, index, rank, kind), len(data), digest, 1, ())
-        with self._lock:  # Ranks with equal output share a file, which only one may write.
-            is_new = digest not in self._claimed_digests
-            self._claimed_digests.add(digest)
-        if is_new:
-            self._directory.write(get_object_name(stored), data)
+        digest = combine_digests(view.compute_block_digests())
+        stored = StoredObject(ObjectKey(0, index, rank, kind), view.size, digest, 1, ())
+        self._write_once(stored, view)
         return stored
+
+    def _write_once(self, stored: StoredObject, view: BlockView) -> None:
+        with self._lock:  # Ranks with equal objects share a file, which only one may write.
+            is_new = stored.digest not in self._claimed_digests
+            self._claimed_digests.add(stored.digest)
+        if is_new:
+            self._directory.write(get_object_name(stored), view.read_range(0, view.size))

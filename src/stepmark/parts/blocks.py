@@ -1,6 +1,6 @@
 """An object as a sequence of blocks in a buffer: digests, and the blocks that changed."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import xxhash
 
@@ -8,33 +8,26 @@ BLOCK_BYTES = 256 << 10
 
 
 class BlockView:
-    """The concatenation of the blocks of buffer that indexes selects; by default all of them."""
+    """The bytes of an object in memory: here, all of buffer."""
 
-    def __init__(self, buffer: memoryview, indexes: Sequence[int] | None = None) -> None:
+    def __init__(self, buffer: memoryview) -> None:
         self._buffer = buffer
-        self._indexes = indexes
-        self.size = len(buffer) if indexes is None else sum(map(len, self._iterate_blocks()))
+        self.size = len(buffer)
 
     def list_ranges(self, start: int, end: int) -> list[memoryview]:
         """Return the memory that holds bytes start to end. Bytes past `size` are left out."""
-        end = min(end, self.size)
-        if self._indexes is None:
-            return [self._buffer[start:end]] if start < end else []
-        ranges = []
-        while start < end:
-            position, offset = divmod(start, BLOCK_BYTES)
-            first = self._indexes[position] * BLOCK_BYTES + offset
-            ranges.append(self._buffer[first : first + min(end - start, BLOCK_BYTES - offset)])
-            start += len(ranges[-1])
-        return ranges
+        return [self._buffer[start:end]] if start < min(end, self.size) else []
+
+    def read_range(self, start: int, end: int) -> memoryview:
+        """Return bytes start to end, which are copied only if they are scattered."""
+        ranges = self.list_ranges(start, end)
+        return ranges[0] if len(ranges) == 1 else memoryview(b"".join(ranges))
 
     def compute_block_digests(self) -> list[bytes]:
-        return [xxhash.xxh3_128_digest(block) for block in self._iterate_blocks()]
-
-    def _iterate_blocks(self) -> Iterator[memoryview]:
-        all_indexes = range(-(-len(self._buffer) // BLOCK_BYTES))
-        for index in all_indexes if self._indexes is None else self._indexes:
-            yield self._buffer[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES]
+        return [
+            xxhash.xxh3_128_digest(self.read_range(start, start + BLOCK_BYTES))
+            for start in range(0, self.size, BLOCK_BYTES)
+        ]
 
 
 def combine_digests(block_digests: Sequence[bytes]) -> bytes:

@@ -63,11 +63,11 @@ class Code:
             chunks = [headers[number] + self._read_chunk(number, offset) for number in present]
             chunks += [headers[number] + data[offset:end] for number, data in parity.items()]
             for number, chunk in zip(missing, driver.reconstruct(chunks, missing), strict=True):
+                data = memoryview(chunk)[len(headers[0]) :]
                 for target in self.list_data_ranges(number, offset, end):
-                    target[:] = memoryview(chunk)[len(headers[0]) :][: len(target)]
+                    target[:], data = data[: len(target)], data[len(target) :]
 
     def _read_chunk(self, number: int, offset: int) -> bytes | memoryview:
-        # A block holds whole chunks, so a chunk is at most one range.
         ranges = self.list_data_ranges(number, offset, offset + CHUNK_BYTES)
         if ranges and len(ranges[0]) == CHUNK_BYTES:
             return ranges[0]

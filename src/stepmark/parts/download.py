@@ -2,7 +2,7 @@
 
 import mmap
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 
 import xxhash
@@ -10,11 +10,12 @@ import xxhash
 from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BlockView, combine_digests, decode_bitmap
 from stepmark.parts.coding import Code
+from stepmark.parts.extents import ExtentList, find_remainder, locate_shares
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.messages import Refusal, RefusedError
 from stepmark.parts.upload import Transfer, TransferError
 from stepmark.protocol.limits import describe_allocation
-from stepmark.quorum.record import Part, StoredObject
+from stepmark.quorum.record import Part, SharedContent, StoredObject
 
 READ_BYTES = 1 << 20
 SLOW_READ_SECONDS = 1.0
@@ -44,8 +45,11 @@ class Workspace:
 _ANONYMOUS_MEMORY = Workspace()
 
 
-def get_buffer_size(part: Part) -> int:
-    return max(part.size, part.base.size)
+def get_buffer_size(part: Part, contents: Sequence[SharedContent] = ()) -> int:
+    """A base that is longer than its current content overflows past the end of the part."""
+    overflows = [share.base.size - share.size for content in contents for share in content]
+    overflows.append(part.base.size - find_remainder(part.size, part.shared).size)
+    return part.size + max(0, *overflows)
 
 
 def download_part(
@@ -54,15 +58,23 @@ def download_part(
     buffer: memoryview,
     transfer: Transfer,
     workspace: Workspace = _ANONYMOUS_MEMORY,
-) -> list[bytes]:
-    """Fill buffer[:part.size]. Return the block digests of the part's base."""
-    view = BlockView(buffer[: part.base.size])
-    base_digests = download_object(source, part.base, view, transfer, workspace)
-    if part.delta:
-        view = BlockView(buffer[: part.size], decode_bitmap(part.changed_blocks))
-        download_object(source, part.delta, view, transfer, workspace)
-        if not matches_digest(buffer[: part.size], part.digest):
-            raise CorruptionError(f"{describe_object(part.delta)} does not match its digest")
+    contents: Sequence[SharedContent] = (),
+) -> dict[bytes, list[bytes]]:
+    """Fill buffer[:part.size]. Return the block digests of each base, by the base's digest."""
+    shares = [(part, find_remainder(part.size, part.shared)), *locate_shares(part, contents)]
+    first = int.from_bytes(part.digest) % len(shares)  # Ranks start at different storage nodes.
+    base_digests = {}
+    for share, extents in shares[first:] + shares[:first]:
+        padded = ExtentList([*extents.extents, (part.size, len(buffer))])
+        base, view = share.base, padded.select_range(0, share.base.size).create_view(buffer)
+        base_digests[base.digest] = download_object(source, base, view, transfer, workspace)
+        if share.delta:
+            view = extents.select_blocks(decode_bitmap(share.changed_blocks)).create_view(buffer)
+            download_object(source, share.delta, view, transfer, workspace)
+    is_verified = part.base.digest == part.digest and not (part.delta or part.shared)
+    if not is_verified and not matches_digest(buffer[: part.size], part.digest):
+        subject = describe_object(part.delta or part.base)
+        raise CorruptionError(f"{subject} does not match its digest")
     return base_digests
 
 
@@ -183,7 +195,8 @@ def is_lost(error: BaseException) -> bool:
 
 def describe_object(stored: StoredObject) -> str:
     generation, attempt, rank, kind = stored.key
-    return f"the {kind} of rank {rank} (generation={generation}, attempt={attempt})"
+    name = f"the shared object {rank}" if kind == "share" else f"the {kind} of rank {rank}"
+    return f"{name} (generation={generation}, attempt={attempt})"
 
 
 def _create_error(

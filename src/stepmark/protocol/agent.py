@@ -9,7 +9,16 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ObjectKey, OutputSegment, Part, StoredObject
+from stepmark.quorum.record import (
+    Extent,
+    ObjectKey,
+    OutputSegment,
+    Part,
+    Share,
+    SharedContent,
+    SharedReference,
+    StoredObject,
+)
 from stepmark.transport.sockets import Address
 
 Activity = Literal["idle", "starting", "stepping", "holding", "finishing", "returned"]
@@ -53,6 +62,11 @@ class Restore(Struct, frozen=True, array_like=True):
     step: int
     part: Part
     holders: tuple[Holder, ...]
+    contents: tuple[SharedContent, ...] = ()
+    """The content of each reference in part.shared."""
+
+    def has_same_objects(self, other: "Restore") -> bool:
+        return (self.part, self.contents) == (other.part, other.contents)
 
 
 class Permit(Struct, frozen=True, array_like=True):
@@ -86,6 +100,26 @@ class Rewrite(Struct, frozen=True, array_like=True):
     archive_url: str | None
 
 
+class ContentPlan(Struct, frozen=True, array_like=True):
+    """A rank's view of content that it has in common with other ranks."""
+
+    content_index: int
+    unit_ranges: tuple[Extent, ...]
+    """Ranges of indexes of the rank's units, whose concatenation is the content."""
+    share_size: int
+    share_index: int | None
+    """The share that this rank uploads."""
+    key_number: int
+    delta_base: StoredObject | None = None
+
+
+class SharingPlan(Struct, frozen=True, array_like=True):
+    stride: int
+    """The mean number of blocks in a unit."""
+    contents: tuple[ContentPlan, ...] | None
+    """None requests the ids of the part's units."""
+
+
 class AgentDirective(Struct, frozen=True, tag=True):
     generation: int
     sequence: int = 0
@@ -111,6 +145,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """The leader is starting the next generation. Only restores go on during that election."""
     paced_placement: Placement | None = None
     """Replaces placement for an upload that the ranks do not wait for."""
+    sharing: SharingPlan | None = None
+    """For the permit's attempt. The upload of a part whose seal has a sample waits for it."""
 
     @property
     def read_generation(self) -> int:
@@ -157,6 +193,8 @@ class Snapshot(Struct, frozen=True, tag=True):
 class Seal(Struct, frozen=True, array_like=True):
     part_digest: bytes
     output_digest: bytes = b""
+    sample: bytes = b""
+    """Of the part's block digests. Empty if the part is not compared with those of other ranks."""
 
 
 class PreparedPart(Struct, frozen=True, array_like=True):
@@ -169,10 +207,16 @@ class PreparedPart(Struct, frozen=True, array_like=True):
     output: OutputSegment | None = None
     sent_bytes: int = 0
     stored_bytes: int = 0
+    shared: tuple[SharedReference, ...] = ()
+    shared_digests: tuple[bytes, ...] = ()
+    """For each reference, the combined digests of its shares, as this rank's buffer has them."""
+    shares: tuple[tuple[int, int, Share], ...] = ()
+    """Each share that this rank stored, after the index of its content and its own index."""
 
     def list_objects(self) -> list[StoredObject]:
         objects = (self.base, self.delta, self.output and self.output.stored)
-        return [stored for stored in objects if stored]
+        shared = [stored for _, _, share in self.shares for stored in share.list_objects()]
+        return [stored for stored in objects if stored] + shared
 
 
 class Upload(Struct, frozen=True, array_like=True):
@@ -180,6 +224,8 @@ class Upload(Struct, frozen=True, array_like=True):
     prepared: PreparedPart | None = None
     error: str | None = None
     seal: Seal | None = None
+    unit_ids: bytes = b""
+    """Reported only from their request until the plan arrives."""
 
 
 class RewriteResult(Struct, frozen=True, array_like=True):

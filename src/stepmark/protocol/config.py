@@ -62,6 +62,7 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     speed_sample_seconds: float = SPEED_SAMPLE_SECONDS
     """It has no option. The simulator shortens it, as it does the steps."""
     delta_uploads: bool = True
+    deduplicate: bool = True
     preload_spares: bool = True
     relay_record: bool = True
     scrub_seconds: float = 600.0

@@ -8,7 +8,8 @@ Invariants:
 """
 
 from collections.abc import Collection, Iterator, Mapping
-from typing import Literal, NamedTuple
+from itertools import chain
+from typing import Literal, NamedTuple, Self
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -29,7 +30,8 @@ class ObjectKey(NamedTuple):
     generation: int
     attempt: int
     rank: int
-    kind: Literal["part", "output"]
+    """For a share: the rank that uploaded it, plus a multiple of the world size."""
+    kind: Literal["part", "share", "output"]
 
 
 class FragmentId(NamedTuple):
@@ -57,22 +59,45 @@ class StoredObject(Struct, frozen=True, array_like=True):
         ]
 
 
-class Part(Struct, frozen=True, array_like=True):
-    """One rank's snapshot: base, overlaid with the blocks in delta that changed_blocks marks."""
+class Share(Struct, frozen=True, array_like=True):
+    """What one rank stored: base, overlaid with the blocks in delta that changed_blocks marks."""
 
     size: int
     digest: bytes
     base: StoredObject
     delta: StoredObject | None = None
     changed_blocks: bytes = b""
+
+    def list_objects(self) -> list[StoredObject]:
+        return [self.base] if self.delta is None else [self.base, self.delta]
+
+    def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> Self:
+        delta = self.delta and replacements.get(self.delta.key, self.delta)
+        return replace(self, base=replacements.get(self.base.key, self.base), delta=delta)
+
+
+SharedContent = tuple[Share, ...]
+"""Bytes that several ranks hold: the concatenation of its shares."""
+Extent = tuple[int, int]
+"""A start and an exclusive end."""
+
+
+class SharedReference(Struct, frozen=True, array_like=True):
+    """The concatenation of these extents of a part is Checkpoint.shared[content_index]."""
+
+    content_index: int
+    extents: tuple[Extent, ...]
+
+
+class Part(Share, frozen=True, array_like=True):
+    """One rank's snapshot. size and digest cover all of it; base and delta leave out `shared`."""
+
     output_size: int = 0
     unused: tuple[tuple[int, int], ...] = ()
     """Format version 1 has digests here that cover neither state nor batches."""
     reference: bytes = b""
     """The digests of the steps after the boundary. Empty in an unverified manifest."""
-
-    def list_objects(self) -> list[StoredObject]:
-        return [self.base] if self.delta is None else [self.base, self.delta]
+    shared: tuple[SharedReference, ...] = ()
 
 
 class OutputSegment(Struct, frozen=True, array_like=True):
@@ -92,6 +117,7 @@ class Checkpoint(Struct, frozen=True):
     unix_time: float
     parts: tuple[Part, ...]
     pinned: bool = False
+    shared: tuple[SharedContent, ...] = ()
 
     @property
     def is_verified(self) -> bool:
@@ -99,7 +125,12 @@ class Checkpoint(Struct, frozen=True):
         return all(part.reference for part in self.parts)
 
     def list_objects(self) -> list[StoredObject]:
-        return [stored for part in self.parts for stored in part.list_objects()]
+        shares = chain(self.parts, *self.shared)
+        return [stored for share in shares for stored in share.list_objects()]
+
+    def get_shared_contents(self, rank: int) -> tuple[SharedContent, ...]:
+        """Return the content of each reference in the rank's part."""
+        return tuple(self.shared[reference.content_index] for reference in self.parts[rank].shared)
 
 
 class Outcome(Struct, frozen=True):
@@ -179,12 +210,15 @@ class Record(Struct, frozen=True):
         return attempt < self.next_attempt and attempt not in self.open_attempts
 
     def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "Record":
-        def replace_in_part(part: Part) -> Part:
-            delta = part.delta and replacements.get(part.delta.key, part.delta)
-            return replace(part, base=replacements.get(part.base.key, part.base), delta=delta)
-
         checkpoints = tuple(
-            replace(checkpoint, parts=tuple(map(replace_in_part, checkpoint.parts)))
+            replace(
+                checkpoint,
+                parts=tuple(part.replace_objects(replacements) for part in checkpoint.parts),
+                shared=tuple(
+                    tuple(share.replace_objects(replacements) for share in content)
+                    for content in checkpoint.shared
+                ),
+            )
             for checkpoint in self.checkpoints
         )
         outputs = {

@@ -41,9 +41,9 @@ class CommittedView:
     def read_part(self, rank: int, step: int | None = None) -> memoryview:
         checkpoint = self.find_checkpoint(step)
         self.check_rank(rank)
-        part = checkpoint.parts[rank]
-        buffer = allocate_buffer(get_buffer_size(part))
-        download_part(self.source, part, buffer, Transfer(self.record.job_id))
+        part, contents = checkpoint.parts[rank], checkpoint.get_shared_contents(rank)
+        buffer = allocate_buffer(get_buffer_size(part, contents))
+        download_part(self.source, part, buffer, Transfer(self.record.job_id), contents=contents)
         return buffer[: part.size]
 
     def read_output(self, rank: int, offset: int) -> memoryview:

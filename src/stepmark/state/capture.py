@@ -1,7 +1,7 @@
 """Lays out a live state and copies it into a snapshot buffer."""
 
 import ctypes
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable
 
 import msgspec
@@ -24,6 +24,10 @@ from stepmark.state.memory import (
 from stepmark.state.origins import Origins
 
 _PAGE_BYTES = 4096
+_BLOCK_BYTES = 256 << 10
+"""The granularity at which snapshots are compared."""
+_MINIMUM_ANCHORED_BYTES = 4 * _BLOCK_BYTES
+_MAX_ANCHOR_COUNT = 32
 
 
 class Region(msgspec.Struct, gc=False):
@@ -49,20 +53,24 @@ class Capture:
         self._strided_copies: list[tuple[Array, int, int, tuple[int, ...]]] = []
         self._zero_ranges: list[tuple[int, int]] = []
         self._end = HEADER.size
-        regions = group_regions(graph)
-        # Large regions come first, so that no change of a small value moves them.
-        regions.sort(key=lambda r: (r.end - r.start < LARGE_COPY_BYTES, min(r.members)))
-        for region in regions:
-            structure.regions.append(self._add_region(region, len(structure.regions)))
+        for regions, is_anchored in _arrange_regions(graph):
+            if is_anchored:
+                self._add_padding((_PAGE_BYTES - self._end) % _BLOCK_BYTES)
+            for region in regions:
+                structure.regions.append(self._add_region(region, len(structure.regions)))
         self._encoded_structure = msgspec.msgpack.encode(structure)
         self.size_bytes = self._end + len(self._encoded_structure)
 
+    def _add_padding(self, size: int) -> None:
+        if size:
+            self._zero_ranges.append((self._end, size))
+            self._end += size
+
     def _add_region(self, region: Region, region_index: int) -> tuple[int, int]:
         size = region.end - region.start
+        if size >= LARGE_COPY_BYTES:
+            self._add_padding(-self._end % _PAGE_BYTES)
         offset = self._end
-        if size >= LARGE_COPY_BYTES and (padding := -offset % _PAGE_BYTES):
-            self._zero_ranges.append((offset, padding))
-            offset += padding
         for index in region.members:
             node = self._graph.nodes[index]
             assert isinstance(node, Array)
@@ -122,6 +130,24 @@ def _subtract_copies(copies: list[Copy], skipped: deque[Copy]) -> list[Copy]:
         else:
             remaining.append((destination, source, size))
     return remaining
+
+
+def _arrange_regions(graph: Graph) -> list[tuple[list[Region], bool]]:
+    """Return groups of regions of one size, and whether each starts at a fixed offset in a block.
+
+    An array whose size depends on the rank then shifts an anchored group by whole blocks, which
+    stay equal on all ranks. Gradients are apart, as they may differ where parameters do not.
+    """
+    arrays = map(graph.nodes.__getitem__, graph.addresses)
+    gradients = {node.grad for node in arrays if isinstance(node, Array)}
+    groups: dict[tuple[int, bool], list[Region]] = defaultdict(list)
+    for region in sorted(group_regions(graph), key=lambda region: min(region.members)):
+        groups[region.end - region.start, (region.members[0],) in gradients].append(region)
+    sizes = {key: key[0] * len(regions) for key, regions in groups.items()}
+    threshold = max(_MINIMUM_ANCHORED_BYTES, sum(sizes.values()) // _MAX_ANCHOR_COUNT)
+    # Small groups come last, so that no change of a small value moves the others.
+    keys = sorted(groups, key=lambda k: (k[0] < LARGE_COPY_BYTES, sizes[k] < LARGE_COPY_BYTES))
+    return [(groups[key], sizes[key] >= threshold) for key in keys]
 
 
 def group_regions(graph: Graph) -> list[Region]:

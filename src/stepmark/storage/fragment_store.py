@@ -31,7 +31,7 @@ BLOCK_BYTES = 4096
 IO_BYTES = 1 << 20
 RESERVED_BYTES = 32 << 20
 """Free space that fragments leave for the control record, without which nothing is deleted."""
-_NAME_PATTERN = re.compile(r"g(\d+)-a(\d+)-r(\d+)\.(part|output)\.k(\d+)-(\d+)")
+_NAME_PATTERN = re.compile(r"g(\d+)-a(\d+)-r(\d+)\.(part|share|output)\.k(\d+)-(\d+)")
 
 
 def get_fragment_path(data_dir: Path, fragment: FragmentId) -> Path:

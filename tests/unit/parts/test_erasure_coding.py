@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, decode_bitmap, encode_bitmap
 from stepmark.parts.coding import CHUNK_BYTES, Code, choose_data_count
+from stepmark.parts.extents import ExtentList
 
 
 def check_erasure_patterns(size, data_count, parity_count):
@@ -53,6 +54,7 @@ def test_width_never_lowers_redundancy(size, node_count, parity_count, maximum):
 def test_view_is_the_concatenation_of_its_blocks(indexes, start, length):
     data = random.Random(0).randbytes(5 * BLOCK_BYTES + 17)
     expected = b"".join(data[i * BLOCK_BYTES :][:BLOCK_BYTES] for i in sorted(indexes))
-    view = BlockView(memoryview(data), decode_bitmap(encode_bitmap(sorted(indexes))))
+    decoded = decode_bitmap(encode_bitmap(sorted(indexes)))
+    view = ExtentList([(0, len(data))]).select_blocks(decoded).create_view(memoryview(data))
     assert view.size == len(expected)
     assert b"".join(view.list_ranges(start, start + length)) == expected[start : start + length]

@@ -14,6 +14,7 @@ from stepmark.parts import download as download_module
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, encode_bitmap, find_changed_blocks
 from stepmark.parts.coding import CHUNK_BYTES
 from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
+from stepmark.parts.extents import ExtentList
 from stepmark.parts.upload import Transfer, TransferError
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import NO_VERSION, Checkpoint, Part, Record
@@ -93,7 +94,8 @@ def test_delta_restores_a_part_that_grew_or_shrank(storage, base_size, size, blo
     view = BlockView(memoryview(new))
     changed = find_changed_blocks(old.compute_block_digests(), view.compute_block_digests())
     base = storage.upload(old, storage.holders[:5], 2)
-    delta = storage.upload(BlockView(memoryview(new), changed), storage.holders[:5], 2)
+    delta_view = ExtentList([(0, size)]).select_blocks(changed).create_view(memoryview(new))
+    delta = storage.upload(delta_view, storage.holders[:5], 2)
     part = Part(size, compute_digest(view), base, delta, encode_bitmap(changed))
     buffer = allocate_buffer(get_buffer_size(part))
     source = storage.create_source([unreachable + 1, 1])

@@ -1,0 +1,101 @@
+"""Uploads one sealed snapshot: its shares of common content, its remainder and its output."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from stepmark.agent.actions import StartUpload
+from stepmark.parts.blocks import (
+    BLOCK_BYTES,
+    BlockView,
+    combine_digests,
+    encode_bitmap,
+    find_changed_blocks,
+)
+from stepmark.parts.extents import ExtentList, find_remainder
+from stepmark.parts.units import list_units
+from stepmark.parts.upload import Transfer, Uploader
+from stepmark.protocol.agent import ContentPlan, PreparedPart
+from stepmark.quorum.record import ObjectKey, OutputSegment, Share, SharedReference, StoredObject
+
+MAX_DELTA_FRACTION = 0.5
+
+
+@dataclass
+class PartUpload:
+    action: StartUpload
+    part: memoryview
+    digests: Sequence[bytes]
+    """Of the part's blocks."""
+    uploader: Uploader
+    transfer: Transfer
+    known_bases: Mapping[bytes, list[bytes]]
+    """Block digests by the digest of their object."""
+    used_bases: dict[bytes, list[bytes]] = field(default_factory=dict)
+
+    def prepare_part(self, output: memoryview) -> PreparedPart:
+        """Raises TransferError."""
+        action, snapshot = self.action, self.action.snapshot
+        key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
+        references, shared_digests, shares = [], [], []
+        for plan, content in self._locate_contents():
+            references.append(SharedReference(plan.content_index, content.extents))
+            shared_digests.append(self._compute_content_digest(content, plan.share_size))
+            if (index := plan.share_index) is not None:
+                share = self._store_extents(
+                    content.select_range(index * plan.share_size, (index + 1) * plan.share_size),
+                    key._replace(rank=plan.key_number, kind="share"),
+                    plan.delta_base,
+                )
+                shares.append((plan.content_index, index, share))
+        remainder = find_remainder(len(self.part), references)
+        own, segment = self._store_extents(remainder, key, action.delta_base), None
+        if output:
+            output_key = key._replace(kind="output")
+            stored = self._upload_object(BlockView(output), output_key, action.seal.output_digest)
+            segment = OutputSegment(snapshot.output_offset, len(output), stored)
+        return PreparedPart(
+            action.seal.part_digest,
+            own.base,
+            own.delta,
+            own.changed_blocks,
+            output=segment,
+            sent_bytes=self.transfer.remote_bytes,
+            stored_bytes=self.transfer.total_bytes,
+            shared=tuple(references),
+            shared_digests=tuple(shared_digests),
+            shares=tuple(shares),
+        )
+
+    def _locate_contents(self) -> list[tuple[ContentPlan, ExtentList]]:
+        if not (sharing := self.action.sharing) or not sharing.contents:
+            return []
+        units = list(list_units(self.part, self.digests, sharing.stride).values())
+        return [
+            (plan, ExtentList(unit for start, end in plan.unit_ranges for unit in units[start:end]))
+            for plan in sharing.contents
+        ]
+
+    def _compute_content_digest(self, content: ExtentList, share_size: int) -> bytes:
+        digests = content.derive_block_digests(self.part, self.digests)
+        count = share_size // BLOCK_BYTES
+        starts = range(0, len(digests), count)
+        return combine_digests([combine_digests(digests[i : i + count]) for i in starts])
+
+    def _store_extents(
+        self, extents: ExtentList, key: ObjectKey, base: StoredObject | None
+    ) -> Share:
+        digests = extents.derive_block_digests(self.part, self.digests)
+        digest, delta = combine_digests(digests), None
+        base_digests = self.known_bases.get(base.digest, []) if base else []
+        changed = find_changed_blocks(base_digests, digests)
+        if base is None or len(changed) > MAX_DELTA_FRACTION * len(digests):
+            base = self._upload_object(extents.create_view(self.part), key, digest)
+            base_digests = digests
+        elif changed:
+            view = extents.select_blocks(changed).create_view(self.part)
+            delta = self._upload_object(view, key, combine_digests([digests[i] for i in changed]))
+        self.used_bases[base.digest] = base_digests
+        return Share(extents.size, digest, base, delta, encode_bitmap(changed) if delta else b"")
+
+    def _upload_object(self, view: BlockView, key: ObjectKey, digest: bytes) -> StoredObject:
+        return self.uploader.upload(view, key, digest, self.action.placement, self.transfer)
