@@ -51,6 +51,8 @@ class Reference(msgspec.Struct, array_like=True):
     program: int
     input: int
     steps: list[StepDigests]
+    generation: int
+    """The one that ran them. A later generation commits a set of local snapshots."""
 
 
 class DigestLog:
@@ -63,15 +65,15 @@ class DigestLog:
         self._identity: list[int] = []
         self._size = 0
 
-    def open(self, identity: list[int], checkpoint_generation: int | None) -> None:
+    def open(self, identity: list[int], snapshot_generation: int | None) -> None:
         """Adopt the last worker's steps if it had this rank and these fingerprints.
 
-        A generation before the checkpoint's may have run another history.
+        A generation before the one that took the restored snapshot may have run another history.
         """
         self._identity, frames = identity, self._read_frames()
-        if checkpoint_generation is not None and (header := next(frames, None)):
+        if snapshot_generation is not None and (header := next(frames, None)):
             earlier_identity, generation = msgspec.msgpack.decode(header)
-            if earlier_identity == identity and generation >= checkpoint_generation:
+            if earlier_identity == identity and generation >= snapshot_generation:
                 entries = map(msgspec.msgpack.Decoder(StepDigests).decode, frames)
                 self.steps = {entry.step: entry for entry in entries}
 

@@ -49,12 +49,20 @@ class ReplayCheck:
         self._state = state
         self._unverified_keys = unverified_keys
         self._batch_digest = 0
-        assignment, accepted = session.assignment, set(session.list_accepted_changes())
+        assignment = session.assignment
         self._next_reference = own = reference = Reference(
-            _hash_settings(assignment.environment), _hash_settings(assignment.input_fingerprint), []
+            _hash_settings(assignment.environment),
+            _hash_settings(assignment.input_fingerprint),
+            [],
+            session.generation,
         )
         if assignment.reference and session.config.job.replay_check:
             reference = msgspec.msgpack.decode(assignment.reference, type=Reference)
+        self._snapshot_generation: int | None = None
+        if (committing := assignment.checkpoint_generation) is not None:
+            # An archive's reference has a generation of the job that the archive was made from.
+            self._snapshot_generation = min(committing, reference.generation)
+        accepted = set(session.list_accepted_changes(self._snapshot_generation))
         input_settings = {"dataset", *assignment.input_fingerprint}
         self.is_input_changed = bool(accepted & input_settings) or reference.input != own.input
         self._is_program_changed = "code" in accepted or reference.program != own.program
@@ -66,7 +74,7 @@ class ReplayCheck:
     def open_log(self, input_fingerprint: dict[str, str]) -> None:
         own, assignment = self._next_reference, self._session.assignment
         own.input = _hash_settings(input_fingerprint)
-        self._log.open([assignment.rank, own.program, own.input], assignment.checkpoint_generation)
+        self._log.open([assignment.rank, own.program, own.input], self._snapshot_generation)
 
     def begin_step(self, batch: object) -> None:
         if self._session.config.job.replay_check:

@@ -78,10 +78,9 @@ class Session:
     def step(self) -> int:
         return self.machine.step
 
-    def list_accepted_changes(self) -> tuple[str, ...]:
-        """--allow-change does not apply to a checkpoint that this launch has written."""
-        generations = range(self.link.directive.first_generation, self.generation)
-        is_own = self.assignment.checkpoint_generation in generations
+    def list_accepted_changes(self, snapshot_generation: int | None) -> tuple[str, ...]:
+        """--allow-change does not apply to a snapshot that this launch has taken."""
+        is_own = snapshot_generation in range(self.link.directive.first_generation, self.generation)
         return () if is_own else self.config.job.allowed_changes
 
     def is_fenced(self) -> bool:

@@ -65,6 +65,22 @@ def test_killed_worker_leaves_the_digests_of_all_its_steps(job):
     assert "step 6 ran again, and on rank 1 " in job.cluster.wait(1).read_log()
 
 
+@pytest.mark.parametrize(("offset", "allowed_changes"), [(0, ["replay"]), (8, [])])
+def test_resume_from_local_snapshots_checks_every_repeated_step(job, offset, allowed_changes):
+    """The manifest covers the step at offset 0. Only the agent's log covers the one at offset 8."""
+    target = "verified_jobs.py:differ_after_crash"
+    options = {"checkpoint_seconds": 3600, "snapshot_seconds": 4, "allow_change": allowed_changes}
+    job.start(target=target, workers=1, **options)
+    snapshots = wait_until(lambda: job.cluster.read_events("snapshot"), job.cluster.read_log)
+    step = snapshots[0]["step"] + offset
+    job.set_flag(f"defect-{step}")
+    wait_until(lambda: job.list_executed_steps()[-1] > step)
+    job.set_flag("crash")
+    assert f"step {step} ran again" in job.cluster.wait(1).read_log()
+    [commit] = job.cluster.read_events("commit")
+    assert commit["on_demand"] and commit["step"] == step - offset
+
+
 def test_stop_raises_rollback_and_its_resume_is_verified(job):
     job.set_flag("slow")
     job.start("process", **COUNTING)

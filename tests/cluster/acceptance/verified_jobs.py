@@ -48,6 +48,17 @@ def count_steps(worker):
         raise
 
 
+def differ_after_crash(worker):
+    for step in worker.steps({}, range(10**6)):
+        append_line("executed", worker.generation, worker.rank, step)
+        if worker.generation == 1 and (CONTROL / "crash").exists():
+            os._exit(1)
+        if worker.generation > 1 and (CONTROL / f"defect-{step}").exists():
+            worker.emit(b"difference")
+            worker.finish()
+        time.sleep(0.02)
+
+
 def leave_descendants(worker):
     command = [sys.executable, "-c", "import os, time; os.fork(); time.sleep(600)"]
     append_line("children", subprocess.Popen(command).pid)

@@ -26,7 +26,7 @@ def descriptor():
 
 
 @pytest.mark.parametrize(
-    ("identity", "checkpoint_generation", "is_adopted"),
+    ("identity", "snapshot_generation", "is_adopted"),
     [
         (IDENTITY, 1, True),
         (IDENTITY, 2, True),
@@ -36,10 +36,10 @@ def descriptor():
     ],
 )
 def test_only_steps_of_the_same_history_are_adopted(
-    descriptor, identity, checkpoint_generation, is_adopted
+    descriptor, identity, snapshot_generation, is_adopted
 ):
     log = DigestLog(descriptor, generation=4)
-    log.open(identity, checkpoint_generation)
+    log.open(identity, snapshot_generation)
     assert list(log.steps) == list(range(4, 10)) * is_adopted
 
 
