@@ -1,11 +1,17 @@
 """Reference digests, the step after a stop's snapshot, and the trial restore."""
 
+from functools import partial
+
 import pytest
+from msgspec.structs import replace
 
 from stepmark.coordinator.trial import TRIAL_STEPS, TrialPhase
+from stepmark.protocol.agent import Snapshot
 from stepmark.protocol.control import Command
+from tests.simulation import worker_model
 from tests.simulation.cluster import Cluster, Settings
 from tests.simulation.scenario_steps import assert_no_commit, find_agent, start_cluster
+from tests.simulation.worker_model import WorkerProcess
 
 
 def get_machine(cluster, rank):
@@ -62,6 +68,29 @@ def test_stop_commits_its_snapshot_and_marks_it_if_the_next_step_does_not_end(fa
     cluster.run_to_end()
 
 
+def test_stop_is_verified_although_every_step_outlasts_the_timeout(monkeypatch):
+    monkeypatch.setattr(worker_model, "Snapshot", partial(Snapshot, work_seconds=10.0))
+    cluster = Cluster(
+        Settings(step_seconds=10.0, step_noise=0.0, options={"checkpoint_steps": 100})
+    )
+    cluster.run_until(lambda: cluster.list_events("running"))
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert cluster.checker.newest.checkpoints[-1].is_verified
+
+
+def test_hung_step_after_a_held_snapshot_times_out_although_the_drain_is_suspended():
+    cluster = Cluster(Settings(spares=1, options={"checkpoint_steps": 100}))
+    cluster.run_until(lambda: cluster.list_events("running"))
+    hosts = [find_agent(cluster, rank).host for rank in range(2)]
+    [spare] = set(cluster.list_hosts("agent")) - set(hosts)
+    cluster.send_command(Command("drain", machine=hosts[0].name))
+    step = hang_after_next_snapshot(cluster, 1)
+    cluster.destroy(spare)
+    cluster.run_to_end()
+    assert list(cluster.checker.start_steps.values()) == [0, step]
+
+
 def start_long_job(step_count=200, **options):
     options = {"trial_restore_seconds": 15.0, **options}
     return Cluster(Settings(step_count=step_count, step_seconds=0.2, options=options))
@@ -81,6 +110,16 @@ def test_long_job_repeats_about_thirty_steps_once_and_counts_no_failure(checkpoi
     assert abs(trial["step"] - trial["restored_step"] - TRIAL_STEPS) <= 3
     assert cluster.checker.start_steps == {1: 0, 2: cluster.checker.newest.trial_step}
     assert not cluster.list_events("failure")
+
+
+def test_job_of_unknown_length_has_a_trial(monkeypatch):
+    read_progress = WorkerProcess.read_progress
+    monkeypatch.setattr(
+        WorkerProcess, "read_progress", lambda worker: replace(read_progress(worker), step_count=0)
+    )
+    cluster = start_long_job()
+    cluster.run_to_end()
+    assert len(cluster.list_events("trial")) == 1
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from stepmark.quorum.record import Record
 
 PROGRESS_TIMEOUTS = 4
 STOP_TIMEOUTS = 4
-"""A stop or a move waits this many failure timeouts for the step after a snapshot."""
+"""In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
 
 
 class Checkpoints:
@@ -89,8 +89,7 @@ class Checkpoints:
             timeout *= 2 ** min(self._abort_count, 6)
             number = self._allocate_attempt()
             self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
-        self._hold_time = (self._hold_time or now) if hold and self.has_snapshot() else None
-        if now - (self._hold_time or now) >= STOP_TIMEOUTS * self._context.config.failure_timeout:
+        if self._is_reference_overdue(now, reports, hold):
             self.attempt.needs_references = False
         attempt, permit = self.attempt, self.permit
         due = due or hold or self._is_retry_due
@@ -139,6 +138,16 @@ class Checkpoints:
         self.boundary_time = self.local_time = attempt.snapshot_time
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
         self._close_attempt()
+
+    def _is_reference_overdue(self, now: float, reports: list[AgentReport], hold: bool) -> bool:
+        """A held snapshot ends the generation even if hold has been withdrawn since."""
+        if not (self.has_snapshot() and (hold or self.is_held(reports))):
+            self._hold_time = None
+            return False
+        self._hold_time = self._hold_time or now
+        step_seconds = max(r.upload.snapshot.work_seconds if r.upload else 0.0 for r in reports)
+        timeout = step_seconds + STOP_TIMEOUTS * self._context.config.failure_timeout
+        return now - self._hold_time >= timeout
 
     def _complete_local_attempt(self, attempt: CheckpointAttempt) -> None:
         assert attempt.snapshot_time is not None

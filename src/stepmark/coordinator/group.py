@@ -1,5 +1,6 @@
 """Follows the ranks of one generation until it ends."""
 
+import math
 from collections.abc import Callable, Collection
 
 from stepmark.coordinator.assignment import find_refusal
@@ -91,9 +92,10 @@ class Group:
             report.progress.activity == "holding" and not checkpoints.is_held([report])
             for report in reports
         )
+        is_length_unknown = self.is_running and self.step_count is None
         trial.advance(
             now - self._start_time,
-            self.get_seconds_left(now) or 0.0,
+            math.inf if is_length_unknown else self.get_seconds_left(now) or 0.0,
             self.step,
             checkpoints.committed.step if checkpoints.committed else -1,
             is_allowed=not (due or hold or is_at_end),

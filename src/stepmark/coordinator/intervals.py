@@ -36,8 +36,8 @@ def choose_intervals(config: JobConfig, record: Record, gauges: Mapping[str, flo
     share, local_seconds = estimate_machine_loss_share(record), config.snapshot_seconds
 
     def compute_checkpoint_seconds(share: float) -> float:
-        best = min(MAX_CHECKPOINT_SECONDS, config.get_best_interval(cost / share))
-        return max(MINIMUM_INTERVAL_SECONDS, LATENCY_FACTOR * latency, best)
+        best = max(LATENCY_FACTOR * latency, config.get_best_interval(cost / share))
+        return min(MAX_CHECKPOINT_SECONDS, max(MINIMUM_INTERVAL_SECONDS, best))
 
     if local_seconds is None and 0 < MINIMUM_COST_RATIO * local_cost <= cost:
         best = max(MINIMUM_INTERVAL_SECONDS, config.get_best_interval(local_cost / (1 - share)))

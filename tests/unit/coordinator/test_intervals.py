@@ -26,3 +26,8 @@ def test_intervals(options, cost, failures, expected):
     gauges = {"checkpoint_cost_seconds": cost, "snapshot_cost_seconds": 0.04}
     intervals = choose_intervals(JobConfig(**options), record, gauges)
     assert tuple(seconds and round(seconds, 1) for seconds in intervals) == expected
+
+
+def test_commit_that_waited_for_a_long_step_keeps_the_interval_within_its_limit():
+    gauges = {"checkpoint_cost_seconds": 1.0, "commit_latency_seconds": 500.0}
+    assert choose_intervals(JobConfig(), RECORD, gauges).checkpoint_seconds == 600.0
