@@ -95,7 +95,8 @@ def test_malformed_record_stops_the_job(cluster, tmp_path):
     assert [event["cause"] for event in cluster.read_events("failure")] == ["fatal"]
 
 
-def test_shard_changed_during_the_run_stops_the_job(cluster, tmp_path):
+@pytest.mark.parametrize("has_recovery", [False, True])
+def test_shard_changed_during_the_run_stops_the_job(cluster, tmp_path, has_recovery):
     path = tmp_path / "shard.jsonl"
     content = encode_jsonl(range(20_000), padding=4000)  # Exceeds what a rank reads at once.
     path.write_bytes(content)
@@ -105,7 +106,10 @@ def test_shard_changed_during_the_run_stops_the_job(cluster, tmp_path):
     with path.open("r+b") as shard:
         shard.seek(offset)
         shard.write(b"1234")
-    (run.directory / "open").touch()
+    if has_recovery:
+        cluster.kill_node(rank=1)
+    else:
+        (run.directory / "open").touch()
     log = cluster.wait(exit_code=1).read_log()
     match = re.search(rf"DataError: .*{path}.*bytes (\d+)\D+(\d+)", log)
     assert match, log

@@ -1,5 +1,6 @@
 """Races in checkpoints and recovery. The cluster checks every promise while it runs."""
 
+import msgspec
 import pytest
 
 from stepmark.protocol.agent import Failure
@@ -211,7 +212,8 @@ def test_hung_worker_is_killed_when_its_generation_ends():
 
 def test_manifest_carries_the_digests_of_steps_that_ran_during_the_upload():
     cluster = start_cluster(upload_seconds=1.0)
-    assert all(part.reference for part in cluster.checker.newest.checkpoints[-1].parts)
+    parts = cluster.checker.newest.checkpoints[-1].parts
+    assert all(len(msgspec.msgpack.decode(part.reference)) > 1 for part in parts)
 
 
 def test_replay_mismatch_is_stored_and_blocks_a_resume_until_it_is_overridden():
