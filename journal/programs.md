@@ -64,3 +64,28 @@ job's global generators, which changed 5 results.
 The 122 programs use 2,700 CPU seconds, and take 278 s with `--jobs 10`. A NumPy program takes about
 10 s, a PyTorch program 30 s and a `transformers` program 45 s, because each of five launches imports
 the libraries.
+
+## Second round (measured)
+
+Another model wrote 46 programs from the documentation and the design, without reading the worker. It
+aimed at the documented limits, so the failure rate is not that of typical jobs. `c78ec48` accepts no
+`range` as a source, so 13 programs ran there with a `Loader` of the same length.
+
+| Version | Identical | Refused | Wrongly refused | Failed | Silently different |
+|---|---|---|---|---|---|
+| `c78ec48` | 19 | 0 | 5 | 0 | 22 |
+| The redesign, first run | 19 | 6 | 6 | 5 | 10 |
+
+A failing program joins `tests/programs` with its fix. The 21 failures were of these kinds:
+
+| Kind | Programs | Values |
+|---|---|---|
+| Exact at `c78ec48`, but a restored variable describes a resource of the old process | 10 | A logging handler, a constant SQLite table, the default dtype, a hook, pending futures, a factorization, a cache's eviction order, a profiler, a rotated log, temporary files |
+| A change inside a library object or setting was lost silently | 7 | A Pydantic model, a sparse matrix, a `PriorityQueue`, a frozen distribution's generator, `functools.cache`, an SQLite table, the default dtype |
+| The loop's change to its dataset or sampler was lost silently | 2 | Pseudo-labels, sampling weights |
+| A library object assigned under `if best is None or ...` was lost silently | 1 | A `Polynomial` |
+| A value in `state` was refused | 1 | The optimizer inside an `MLPClassifier` |
+
+A wrong guess: three programs derive a local from `state` after `worker.steps`, such as a start step
+that is added to an `enumerate` index. A saved index could have counted the steps twice. All three were
+identical.
