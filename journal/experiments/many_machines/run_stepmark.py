@@ -1,0 +1,181 @@
+"""Runs one machine's share of the synthetic job, and injects that machine's faults.
+
+Usage, with the same arguments on every machine apart from --host:
+    python run_stepmark.py --results DIR --dir DIR --join HOSTS --token-file FILE [FAULT_FLAGS] \
+        NODE_FLAGS -- JOB_FLAGS
+
+All machines derive one schedule from --seed. A fault names a rank, and the machine that has that
+rank kills its own processes. A fault that is due during a recovery waits for the rank's first step.
+"""
+
+import argparse
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from stepmark.bench import timing
+from stepmark.protocol.process import list_children
+
+KINDS = ("kill-worker", "kill-agent", "lose-machine")
+KIND_WEIGHTS = (3, 3, 2)
+OUTAGE_SECONDS = 10
+DEFERRAL_SECONDS = 30
+ORIGIN_SKEW_SECONDS = 3
+POLL_SECONDS = 0.2
+STEPMARK = (sys.executable, "-m", "stepmark")
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    add = parser.add_argument
+    add("--results", type=Path, required=True)
+    add("--dir", type=Path, required=True)
+    add("--join", required=True)
+    add("--token-file", required=True)
+    add("--workers", type=int, required=True)
+    add("--read-output", action="store_true", help="for one machine")
+    add("--linger-seconds", type=float, default=6, help="to serve the reader of the output")
+    add("--timeout-seconds", type=float, default=3600)
+    add("--seed", type=int, default=0)
+    add("--origin-time", type=float, help="the Unix time from which the fault times count")
+    add("--origin-step", type=int, default=1, help="or the step from which they count")
+    add("--fault", action="append", default=[], help="KIND:MIN:MAX, in seconds after the last")
+    add("--mean-fault-seconds", type=float, help="exponential gaps, with random kinds")
+    add("--last-fault-seconds", type=float, default=1800)
+    separator = sys.argv.index("--")
+    arguments, node_flags = parser.parse_known_args(sys.argv[1:separator])
+    return arguments, node_flags + sys.argv[separator:]
+
+
+def create_schedule(arguments):
+    """Return (seconds after the origin, kind, rank) for each fault."""
+    generator, seconds, schedule = random.Random(arguments.seed), 0.0, []
+    for kind, minimum, maximum in (text.split(":") for text in arguments.fault):
+        seconds += generator.uniform(float(minimum), float(maximum))
+        schedule.append((seconds, KINDS[KINDS.index(kind)], generator.randrange(arguments.workers)))
+    while arguments.mean_fault_seconds:
+        seconds += generator.expovariate(1 / arguments.mean_fault_seconds)
+        if seconds > arguments.last_fault_seconds:
+            break
+        [kind] = generator.choices(KINDS, KIND_WEIGHTS)
+        schedule.append((seconds, kind, generator.randrange(arguments.workers)))
+    return schedule
+
+
+def read_used_bytes():
+    """Return the machine's anonymous and shared memory, which omits the page cache."""
+    values = re.findall(r"^(?:AnonPages|Shmem): +(\d+)", Path("/proc/meminfo").read_text(), re.M)
+    return 1024 * sum(map(int, values))
+
+
+class Machine:
+    def __init__(self, command, results):
+        self.command, self.results = command, results
+        self.offsets, self.assignment_time = {}, 0.0
+        self.start_launcher()
+
+    def start_launcher(self):
+        self.rank = self.worker_pid = None
+        environment = os.environ | {timing.DIRECTORY_VARIABLE: str(self.results)}
+        with (self.results / "log").open("ab") as log:
+            self.launcher = subprocess.Popen(self.command, env=environment, stdout=log, stderr=log)
+
+    def kill_launcher(self):
+        if self.launcher.poll() is None:
+            self.launcher.send_signal(signal.SIGSTOP)  # It must not restart or reap a node.
+            for pid in list_children(self.launcher.pid):
+                with suppress(ProcessLookupError):
+                    os.killpg(pid, signal.SIGKILL)
+            self.launcher.kill()
+            self.launcher.wait()
+
+    def read_new_entries(self):
+        for path in self.results.glob(timing.TIMING_PATTERN):
+            with path.open("rb") as file:
+                file.seek(self.offsets.setdefault(path, 0))
+                lines = file.read().split(b"\n")[:-1]
+            self.offsets[path] += sum(len(line) + 1 for line in lines)
+            for entry in map(json.loads, lines):
+                if entry["type"] == "start":
+                    if entry["rank"] != self.rank:
+                        self.assignment_time = entry["time"]
+                    self.rank, self.worker_pid = entry["rank"], int(path.stem.rpartition("-")[2])
+
+    def find_agent(self):
+        """Return the agent's process id if its worker has begun a step and still runs."""
+        with suppress(FileNotFoundError):
+            nodes = list_children(self.launcher.pid)
+            return next((pid for pid in nodes if self.worker_pid in list_children(pid)), None)
+
+    def inject_fault(self, kind, rank):
+        if time.time() < self.assignment_time + ORIGIN_SKEW_SECONDS:
+            return  # The rank's previous machine may have had this fault.
+        deadline = time.monotonic() + DEFERRAL_SECONDS
+        while self.rank == rank and time.monotonic() < deadline:
+            if agent_pid := self.find_agent():
+                timing.append_entry(self.results, timing.Fault(kind, time.time(), rank))
+                if kind == "kill-worker":
+                    os.kill(self.worker_pid, signal.SIGKILL)
+                elif kind == "kill-agent":
+                    os.killpg(agent_pid, signal.SIGKILL)
+                else:
+                    self.kill_launcher()
+                    time.sleep(OUTAGE_SECONDS)
+                    self.start_launcher()
+                self.worker_pid = None
+                return
+            time.sleep(POLL_SECONDS)
+            self.read_new_entries()
+
+    def has_reached(self, step):
+        """The launcher prints the job's step every few seconds, also on a spare."""
+        steps = re.findall(rb"running: step (\d+)", (self.results / "log").read_bytes()[-1000:])
+        return any(int(text) >= step for text in steps)
+
+    def has_ended(self):
+        log = (self.results / "log").read_bytes()
+        return self.launcher.poll() is not None or re.search(rb"^(finished|failed)", log, re.M)
+
+
+def main():
+    arguments, flags = parse_arguments()
+    results, schedule = arguments.results, create_schedule(arguments)
+    results.mkdir(parents=True)
+    access = ["--join", arguments.join, "--token-file", arguments.token_file]
+    command = [*STEPMARK, "node", "stepmark.bench.job:train", *access, "--create", "--keep-serving"]
+    command += ["--dir", str(arguments.dir), "--workers", str(arguments.workers), *flags]
+    idle_bytes, used_megabytes = read_used_bytes(), {}
+    deadline = time.monotonic() + arguments.timeout_seconds
+    machine, origin = Machine(command, results), arguments.origin_time
+    try:
+        while not machine.has_ended() and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS)
+            machine.read_new_entries()
+            second, megabytes = int(time.time()), (read_used_bytes() - idle_bytes) // 10**6
+            used_megabytes[second] = max(megabytes, used_megabytes.get(second, 0))
+            if not origin and machine.has_reached(arguments.origin_step):
+                origin = time.time()
+            if origin and schedule and time.time() >= origin + schedule[0][0]:
+                machine.inject_fault(*schedule.pop(0)[1:])
+        (results / "memory.json").write_text(json.dumps(used_megabytes))
+        end_time = time.monotonic() + arguments.linger_seconds
+        if arguments.read_output:
+            with (results / "output").open("wb") as output:
+                subprocess.run([*STEPMARK, "output", *access], stdout=output, timeout=120)
+        time.sleep(max(0, end_time - time.monotonic()))
+    finally:
+        machine.kill_launcher()
+        with suppress(FileNotFoundError):  # Only a coordinator's machine has it.
+            shutil.copy(arguments.dir / "events.jsonl", results)
+
+
+if __name__ == "__main__":
+    main()
