@@ -19,6 +19,7 @@ from stepmark.state.settings import Setting
 _CLASS_NAMES = {
     "ndarray": "numpy:ndarray",
     "strings": "numpy:ndarray",
+    "objects": "numpy:ndarray",
     "bytearray": "builtins:bytearray",
     "tensor": "torch:Tensor",
     "parameter": "torch.nn.parameter:Parameter",
@@ -135,7 +136,7 @@ class Builder:
                 return dict(zip(keys, items, strict=True)) if keys else next(iter(items), None)
             target = instances.build_instance(kind, detail, keys, items, target, self._classes)
             if target is None:
-                return instances.UnsavedValue(self._paths.get(index, ""), detail)
+                return instances.create_placeholder(self._paths.get(index, ""), detail)
             return target
         if kind == jax_values.KIND:
             return items[0] if self._classes is None else jax_values.build_array(*items)
@@ -145,8 +146,9 @@ class Builder:
             data = bytearray() if target is None else target
             data[:] = memoryview(items[0])
             return data
-        if kind == "strings":
-            strings = np.array(list(map(str, items[1])), np.dtypes.StringDType()).reshape(items[0])
+        if kind in ("strings", "objects"):
+            dtype = "T" if kind == "strings" else "O"
+            strings = np.fromiter(items[1], object).astype(dtype).reshape(items[0])
             if target is None or target.shape != strings.shape or not target.flags.writeable:
                 return strings
             target[...] = strings

@@ -60,9 +60,9 @@ def check_callables(saved: dict[str, str], current: dict[str, str]) -> None:
 def describe_change(path: str, saved: str, initial: str | None) -> str:
     return (
         f"the class, hooks or functions of {path!r} changed after the first step, which a resume "
-        f"cannot repeat. The checkpoint has: {saved or 'no hook'}. At its first batch the job has: "
+        f"cannot repeat. The checkpoint has: {saved or 'no hook'}. The new process has: "
         f"{initial or 'no hook'}. Set them up before the loop, and let a value in the state "
-        "switch between them, or repeat the change between worker.steps() and the loop"
+        "switch between them, or repeat the change in the first step after a resume"
     )
 
 

@@ -1,12 +1,14 @@
 """Compares the job's variables with their baseline, and adds what differs to a snapshot's graph."""
 
 import itertools
+import re
 from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
 from stepmark.errors import UsageError
-from stepmark.state import frames, iterators
+from stepmark.state import guards, iterators
+from stepmark.state.accessors import get_accessors
 from stepmark.state.containers import CONTAINERS
 from stepmark.state.format import Change
 from stepmark.state.graph import Graph
@@ -20,6 +22,12 @@ from stepmark.state.variables import (
     Variables,
     join_variable_path,
 )
+
+_PROFILER_METHODS = ("start", "stop", "enable", "disable", "__enter__", "__exit__")
+_HOOK_METHODS = [
+    f"register_{event}hook"
+    for event in ("", "forward_", "forward_pre_", "full_backward_", "step_pre_", "step_post_")
+]
 
 
 class LibraryChangeError(Exception):
@@ -66,13 +74,16 @@ class ChangeFinder:
                 self._inspector.forget_object(baseline.value)
                 baseline.value, baseline.fields, baseline.links = None, {}, {}
         self._inspector.hasher.end_snapshot()
-        guards = {
+        omitted = {
             (_get_scope(path), guard)
             for path, name in self._lazy_values
-            for code in variables.code_objects
-            for guard in frames.find_guard_names(code, name)
+            for guard in guards.find_guard_names(variables.code_objects, {f"{name}="})
         }
-        return [c for c in self._changes if (_get_scope(c.path), c.key) not in guards]
+        return [
+            change
+            for change in self._changes
+            if (_get_scope(change.path), _get_name(change.path, change.key)) not in omitted
+        ]
 
     def has_fields(self, value: Any) -> bool:
         """A resumed job has not imported the libraries that the loop imports."""
@@ -116,7 +127,10 @@ class ChangeFinder:
         unsaved_count, self._library_path = len(self._variables.unsaved), baseline.library_path
         if baseline.library_path and baseline.is_opaque:
             return
+        accessors = get_accessors(owner)  # Each returns a new object, so equality counts.
         for key, value in fields.items():
+            if accessors and baseline.fields[key] == value:
+                continue
             if baseline.fields.get(key, CHANGED) is not value:
                 self._add_assignment(baseline, key, value)
             elif id(value) in self._baselines and not self.is_kept(value):
@@ -148,14 +162,14 @@ class ChangeFinder:
             issubclass(type(value), Iterator | UnsavedValue)
             or self._inspector.compute_digest(value)
         )
+        name = _get_name(baseline.path, key)
         has_resource = any(map(is_resource, unsaved))
         is_lazy = (initial is None or key not in baseline.fields) and has_resource
         if initial is None and is_constant:
-            name = path.rpartition(".")[2] if key == "cell_contents" else key
-            is_lazy |= frames.is_assigned_on_demand(self._variables.code_objects, name)
+            is_lazy |= guards.is_assigned_on_demand(self._variables.code_objects, name)
         is_named = type(baseline.value) not in CONTAINERS
-        if is_named and (is_lazy or (is_constant and callable(value))):
-            self._lazy_values.append((baseline.path, key))
+        if is_named and (is_lazy or is_constant):
+            self._lazy_values.append((baseline.path, name))
         if is_lazy or has_resource:
             self._changes.pop()
         elif key in baseline.fields and initial is not state:
@@ -197,6 +211,26 @@ class ChangeFinder:
         if unsaved and self._library_path:
             raise LibraryChangeError(self._library_path)
         return saved, unsaved
+
+
+def omit_setup_flags(changes: list[Change], variables: Variables, code: list[str]) -> list[Change]:
+    """Leave out the flags that record a log handler, a started profiler, or a hook or class.
+
+    `code` describes the hooks and classes that a resumed job must install again.
+    """
+    effects = {"addHandler", "basicConfig", *re.findall(r"\w+(?=,|$| with digest)", ",".join(code))}
+    effects.update(_HOOK_METHODS if code else ())
+    for path, baseline in variables.by_path.items():
+        if baseline.is_opaque and "profile" in type(baseline.value).__name__.lower():
+            effects.update(f"{path.rpartition('.')[2]}.{name}" for name in _PROFILER_METHODS)
+    flags = guards.find_guard_names(variables.code_objects, effects)
+    return [
+        c for c in changes if type(c.value) is not bool or _get_name(c.path, c.key) not in flags
+    ]
+
+
+def _get_name(path: str, key: Any) -> Any:
+    return path.removesuffix(BINDING_SUFFIX).rpartition(".")[2] if key == "cell_contents" else key
 
 
 def _get_scope(path: str) -> str:

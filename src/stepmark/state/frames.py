@@ -4,9 +4,8 @@ import ctypes
 import dis
 import functools
 import inspect
-import itertools
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from types import CodeType, FrameType
 from typing import Any
 
@@ -14,7 +13,6 @@ GLOBAL_PREFIX = "."
 """Distinguishes a global from a local variable in a set of names."""
 _JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
 _NO_FALL_THROUGH = ("JUMP", "RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE")
-_ORDER_OPERATORS = ("<", "<=", ">", ">=")
 # The offset of `localsplus` in CPython's _PyInterpreterFrame, by minor version.
 _LOCALS_OFFSET = {11: 72, 12: 72, 13: 72, 14: 80}.get(sys.version_info.minor)
 _POINTER_TAG_BITS = 3
@@ -83,66 +81,6 @@ def list_imported_modules(code: CodeType) -> list[str]:
     return sorted(name for name in names if {name, name.rpartition(".")[2]} & {*code.co_names})
 
 
-@functools.cache
-def find_guard_names(code: CodeType, name: str) -> set[str]:
-    """Return the `flag` of each `if not flag: name = ...; flag = True`, attributes included."""
-    instructions, guards = list(dis.get_instructions(code)), set()
-    for jump in (i for i in instructions if i.opname.startswith("POP_JUMP")):
-        line = jump.positions and jump.positions.lineno
-        test = [i for i in instructions if i.positions and i.positions.lineno == line]
-        body = [i for i in instructions if jump.offset < i.offset < jump.argval]
-        stored = _collect_names(i for i in body if i.opname.startswith("STORE"))
-        if name in stored and not any(i.argval in _ORDER_OPERATORS for i in test):
-            guards |= stored & _collect_names(test)
-    return guards
-
-
-def is_assigned_on_demand(code_objects: Collection[CodeType], name: Any) -> bool:
-    """False if the job assigns the variable, attribute or key, but never because it is missing."""
-    assigning = [code for code in code_objects if type(name) is str and _find_stores(code, name)]
-    return not assigning or any(
-        _has_guarded_store(code, name) or find_guard_names(code, name) - {name}
-        for code in assigning
-    )
-
-
-@functools.cache
-def _find_stores(code: CodeType, name: str) -> set[int]:
-    """Return the offsets of the assignments of a value other than None."""
-    return {
-        store.offset
-        for previous, store in itertools.pairwise(dis.get_instructions(code))
-        if store.opname.startswith("STORE") and previous.argrepr != "None"
-        if name in _collect_names([previous if store.opname == "STORE_SUBSCR" else store])
-    }
-
-
-@functools.cache
-def _has_guarded_store(code: CodeType, name: str) -> bool:
-    """Whether a test of `name` decides if it is assigned, or its value, as in `x = x or f()`."""
-    flow, stores, is_tested = _read_control_flow(code), _find_stores(code, name), False
-    store_lines = {flow[offset][0].positions.lineno for offset in stores}
-    for offset, (instruction, successors, _) in flow.items():
-        if is_tested and "_IF_" in instruction.opname:
-            reached = [stores & _find_reachable(code, s, offset) for s in successors.values()]
-            if reached[0] != reached[1] or instruction.positions.lineno in store_lines:
-                return True
-        is_tested |= name in _collect_names([instruction])
-        if True in successors or instruction.opname.startswith(("STORE", "POP")):
-            is_tested = False
-        is_tested &= instruction.argval not in _ORDER_OPERATORS
-    return False
-
-
-def _find_reachable(code: CodeType, start_offset: int, excluded_offset: int) -> set[int]:
-    pending, found = [start_offset], {excluded_offset}
-    for offset in pending:
-        if offset not in found:
-            found.add(offset)
-            pending += _read_control_flow(code)[offset][1].values()
-    return found
-
-
 def find_derived_names(code: CodeType, sources: Collection[str]) -> set[str]:
     """Return the variables that a statement computes from `sources`, or from such a variable."""
     derived, is_derived, was_store = set(sources), False, False
@@ -154,10 +92,6 @@ def find_derived_names(code: CodeType, sources: Collection[str]) -> set[str]:
         is_derived |= not derived.isdisjoint(loaded)
         was_store = bool(stored) and not loaded
     return derived.difference(sources)
-
-
-def _collect_names(instructions: Iterable[dis.Instruction]) -> set[str]:
-    return {n for i in instructions for n in (i.argval if type(i.argval) is tuple else [i.argval])}
 
 
 def _look_up_position(by_offset: dict[int, Any], frame: FrameType) -> Any:
@@ -178,7 +112,7 @@ def _split_accesses(instruction: dis.Instruction) -> tuple[list[str], list[str]]
 
 
 @functools.cache
-def _read_control_flow(code: CodeType) -> dict[int, tuple[Any, dict[bool, int], list[Any]]]:
+def read_control_flow(code: CodeType) -> dict[int, tuple[Any, dict[bool, int], list[Any]]]:
     """By offset: the instruction, its successors by whether it jumps, and its exception handler."""
     bytecode: Any = dis.Bytecode(code)
     instructions, flow = list(bytecode), {}
@@ -194,7 +128,7 @@ def _read_control_flow(code: CodeType) -> dict[int, tuple[Any, dict[bool, int], 
 
 @functools.cache
 def _compute_liveness(code: CodeType) -> dict[int, frozenset[str]]:
-    flow, previous = _read_control_flow(code), None
+    flow, previous = read_control_flow(code), None
     live = dict.fromkeys(flow, frozenset[str]())
     while live != previous:
         previous = live.copy()
@@ -210,7 +144,7 @@ def _compute_liveness(code: CodeType) -> dict[int, frozenset[str]]:
 @functools.cache
 def _compute_iterator_slots(code: CodeType) -> dict[int, list[int]]:
     """By offset, the stack slots that hold the iterator of a `for` or a `yield from`."""
-    flow = _read_control_flow(code)
+    flow = read_control_flow(code)
     found: dict[int, list[int]] = {}
     pending: list[tuple[int, int, list[int]]] = [(0, 0, [])]
     while pending:

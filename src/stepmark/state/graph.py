@@ -12,6 +12,7 @@ from stepmark.state.dtypes import UnsupportedValueError
 from stepmark.state.format import Array, Composite, Node, Value
 from stepmark.state.generators import GENERATORS, split_generator
 from stepmark.state.iterators import SEQUENCE_ITERATORS
+from stepmark.state.library_objects import is_pure_data
 from stepmark.state.memory import LARGE_COPY_BYTES, describe_ndarray, get_address
 from stepmark.state.scalars import encode_scalar
 
@@ -166,7 +167,7 @@ class Graph:
             kind = "reference"
         elif self.variables and cls in SEQUENCE_ITERATORS:
             kind = "iterator"
-        elif self.variables and self.variables.has_fields(value):
+        elif self.variables.has_fields(value) if self.variables else is_pure_data(value):
             kind = "instance"
         if kind == "instance":
             self.references[identity] = _IN_PROGRESS
@@ -196,6 +197,8 @@ class Graph:
         dtype = array.dtype
         if dtype.kind == "T" and dtype == np.dtypes.StringDType():
             return self._describe_parts("strings", [array.shape, array.ravel().tolist()])
+        if dtype.kind == "O" and (self._owner_ids or self.variables):
+            return self._describe_parts("objects", [array.shape, array.ravel().tolist()])
         if (base := array.base) is not None:
             while isinstance(base, np.ndarray | memoryview):
                 base = base.base if isinstance(base, np.ndarray) else base.obj

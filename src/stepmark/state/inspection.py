@@ -7,6 +7,7 @@ import functools
 import gc
 import io
 import pickle
+import random
 import sys
 import types
 from collections import defaultdict
@@ -18,16 +19,19 @@ import numpy as np
 import xxhash
 
 from stepmark.state import frames, instances, iterators
+from stepmark.state.accessors import get_accessors
 from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CONTAINERS
 from stepmark.state.generators import GENERATORS
-from stepmark.state.library_objects import RESOURCE_PACKAGES
+from stepmark.state.library_objects import RESOURCE_PACKAGES, is_resource
+from stepmark.state.memory import describe_array
 from stepmark.state.range_hasher import RangeHasher
 
 Contents = tuple[dict[Any, Any], dict[Any, Any]]
 MAX_ITEM_COUNT = 256
 """A larger container is compared by one digest, and saved whole if that differs."""
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+_DRAW_NAMES = {*dir(random.Random), *dir(np.random.Generator), *dir(np.random.RandomState)}
 # The attributes through which these types refer to code and data.
 _LINK_NAMES: dict[type, tuple[str, ...]] = {
     types.MethodType: ("__self__", "__func__"),
@@ -61,12 +65,24 @@ def write_field(owner: Any, key: Any, value: object) -> None:
         frames.write_local(owner.frame, key, value)
     elif type(owner) is Global:
         owner.namespace[key] = value
+    elif accessors := get_accessors(owner):
+        accessors[key].write(owner, value)
     elif type(owner) in CONTAINERS:
         owner[key] = value
     elif isinstance(owner, type | types.CellType):
         setattr(owner, key, value)
     else:
         instances.set_field(owner, key, value)
+
+
+def _link_cache(wrapper: Any) -> dict[str, Any]:
+    """A new process fills a `functools.cache` again, which is exact unless it draws numbers."""
+    function = wrapper.__wrapped__
+    names = getattr(getattr(function, "__code__", None), "co_names", ())
+    if wrapper.cache_info().maxsize is not None or _DRAW_NAMES.isdisjoint(names):
+        return {}
+    tables = (item for item in gc.get_referents(wrapper) if type(item) is dict)
+    return {"__wrapped__": function, "<cache>": next(tables)}
 
 
 class Inspector:
@@ -77,6 +93,8 @@ class Inspector:
         self.state_ids: Container[int] = ()
         self.library_objects: dict[int, Any] = {}
         """By id, the library objects whose attributes are compared."""
+        self.used_names: set[str] = set()
+        """The attribute names in the functions that run the loop."""
         self.hasher = RangeHasher()
         self._indexes: dict[int, tuple[list[Any], list[Any], list[Any]]] = {}
         self._globals: dict[tuple[int, str], Global] = {}
@@ -105,6 +123,10 @@ class Inspector:
             return {}, {name: getattr(value, name) for name in names}
         if cls is types.FunctionType:
             return self._read_function(value)
+        if accessors := get_accessors(value):
+            return {key: accessor.read(value) for key, accessor in accessors.items()}, {}
+        if cls is functools._lru_cache_wrapper:
+            return {}, _link_cache(value)
         if cls is types.ModuleType and self.is_job_module(value.__name__):
             return {}, self._link_globals(vars(value), [n for n in vars(value) if n[:2] != "__"])
         if issubclass(cls, type) and self.is_job_module(value.__module__):
@@ -113,6 +135,8 @@ class Inspector:
             return fields, dict(enumerate(value.__bases__))
         if self.has_fields(value) or id(value) in self.library_objects:
             return self._read_instance(value), dict(enumerate([cls, *list_hooks(value)]))
+        if instances.is_input_source(cls) and (fields := self._read_input_source(value)):
+            return fields, {}
         if frame := self.get_suspended_frame(value):
             fields, links = self._read_frame(frame) if self.is_job_frame(frame) else ({}, {})
             return {}, {**dict(enumerate(frames.list_loop_iterators(frame))), **fields, **links}
@@ -124,7 +148,8 @@ class Inspector:
         """Cover whatever can change apart from the fields and the position. None if nothing."""
         cls: Any = type(value)
         if (digest := self.hasher.hash_array(value)) is not None:
-            return digest
+            is_deep = cls is np.ndarray and value.dtype.kind == "O"
+            return (digest, self._hash_deeply(value)) if is_deep else digest
         if cls in CONTAINERS:
             return self._hash_deeply(value) if len(value) > MAX_ITEM_COUNT or cls is set else None
         if cls in (*GENERATORS.values(), bytearray, array.array) and cls is not np.random.Generator:
@@ -186,6 +211,17 @@ class Inspector:
             return select_module_fields(value)
         return fields
 
+    def _read_input_source(self, source: Any) -> dict[str, Any]:
+        """Select the data that the loop may write, such as labels. The rest is the cursor's."""
+        has_records = hasattr(type(source), "__len__") and not hasattr(type(source), "__iter__")
+        return {
+            name: value
+            for name, value in getattr(source, "__dict__", {}).items()
+            if name in self.used_names and not is_resource(source)
+            if name in ("dataset", "sampler")
+            or (has_records and (type(value) in CONTAINERS or describe_array(value)))
+        }
+
     def _link_globals(self, namespace: dict[str, Any], names: list[str]) -> dict[str, Global]:
         return {
             name: self._globals.setdefault((id(namespace), name), Global(namespace, name))
@@ -209,6 +245,8 @@ class Inspector:
     def _index_contents(self, root: object) -> tuple[list[Any], list[Any], list[Any]]:
         """The third list keeps the initial items alive, so that no new one gets their address."""
         containers, leaves, level, visited = [], [], [root], set()
+        if type(root) is np.ndarray:
+            level = root.ravel().tolist()
         while level:
             parents = []
             for value in level:

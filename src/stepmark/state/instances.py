@@ -5,6 +5,7 @@ Such a value is no error, because most are constants or caches. It becomes one o
 instance    An object of the job's own classes, or of a few library classes, by its fields.
 value       An immutable object of a standard class, by its constructor's arguments.
 iterator    An iterator over a list, tuple or range that the loop has created.
+global      A function of a numerical library, by name.
 enum        A member of an enumeration, by name.
 reference   An object that existed before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
@@ -22,6 +23,7 @@ import sys
 import types
 from collections import deque
 from collections.abc import Collection, Iterator
+from concurrent.futures import Future
 from typing import Any, NoReturn
 
 import numpy as np
@@ -30,7 +32,7 @@ from stepmark.errors import UsageError
 from stepmark.state.containers import CONTAINERS, find_class
 from stepmark.state.jax_values import is_array_class, is_pytree_class
 
-INSTANCE_KINDS = frozenset({"instance", "value", "iterator", "enum", "reference", "unsaved"})
+INSTANCE_KINDS = {"instance", "value", "iterator", "global", "enum", "reference", "unsaved"}
 _VALUE_CLASSES: dict[str, Any] = {
     cls.__name__: cls
     for cls in (range, slice, fractions.Fraction, decimal.Decimal, pathlib.PosixPath)
@@ -52,7 +54,8 @@ _LIBRARY_BASES = (
     "scipy.sparse._base:_spbase",
 )
 CODE_TYPES = (type, types.ModuleType, types.FunctionType)
-_PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__")
+_PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getnewargs__")
+_NUMERICAL_PACKAGES = ("math", "numpy", "scipy")
 _MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
 _OPERATORS = (
     "call bool iter next len contains getitem setitem delitem enter hash eq ne lt le gt ge neg abs "
@@ -102,6 +105,8 @@ def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
         return "value", cls.__name__
     if issubclass(cls, enum.Enum) and value.name in cls.__members__:
         return "enum", name
+    if global_name := find_global_name(value):
+        return "global", global_name
     if is_plain_class(cls, get_package(cls) in packages):
         return "instance", name
     if issubclass(cls, Iterator) and not issubclass(cls, io.IOBase):
@@ -133,6 +138,8 @@ def build_instance(
         iterator = iter(items[0])
         iterator.__setstate__(items[1])
         return iterator
+    if kind == "global":
+        return cls if find_global_name(cls) else None
     if kind == "enum":
         return cls.__members__.get(items[0]) if isinstance(cls, enum.EnumType) else None
     if kind == "instance":
@@ -161,6 +168,23 @@ def is_plain_class(cls: Any, is_job_class: bool) -> bool:
     return is_selected and _has_only_fields(cls)
 
 
+def find_global_name(value: Any) -> str | None:
+    if type(value) in (types.FunctionType, types.BuiltinFunctionType):
+        name = get_class_name(value)
+        if get_package(value) in _NUMERICAL_PACKAGES and find_class(name) is value:
+            return name
+    return None
+
+
+def create_placeholder(path: str, type_name: str) -> Any:
+    """The task of a future has ended with its process, so waiting for it is harmless."""
+    placeholder: Any = UnsavedValue(path, type_name)
+    if find_class(type_name) is Future:
+        result, placeholder = placeholder, Future()
+        placeholder.set_result(result)
+    return placeholder
+
+
 def may_hold_data(cls: type) -> bool:
     """Excludes what must be released, and tables and arrays, which are compared by a digest."""
     names = ("__enter__", "__del__", "close", "to_csv", "__array_interface__", "data_ptr")
@@ -173,7 +197,7 @@ def may_hold_data(cls: type) -> bool:
 
 
 def has_default_pickling(cls: type) -> bool:
-    """Whether a library declares, by omission, that the attributes are an instance's state."""
+    """Whether pickle, too, would create an instance without calling its constructor."""
     methods = [(getattr(cls, name, None), getattr(object, name, None)) for name in _PICKLE_METHODS]
     return all(method is default for method, default in methods) and may_hold_data(cls)
 

@@ -1,5 +1,6 @@
 """Tells the library objects that hold data from those that belong to this process."""
 
+import copyreg
 import gc
 import io
 import queue
@@ -50,16 +51,21 @@ def is_pure_data(value: Any) -> bool:
 
 
 def _has_only_attributes(value: Any) -> bool:
-    try:
-        is_default = instances.has_default_pickling(type(value)) and not is_resource(value)
-        return is_default and bool(value.__reduce_ex__(2))
-    except TypeError:  # A base class keeps data in C fields.
-        return False
+    cls = type(value)
+    return instances.has_default_pickling(cls) and not is_resource(value) and _is_python_class(cls)
+
+
+def _is_python_class(cls: type) -> bool:
+    """An instance that is larger than its slots has C fields."""
+    base = instances.find_mutable_base(cls) or object
+    slot_count = len(vars(copyreg)["_slotnames"](cls))
+    slot_count += (cls.__dictoffset__ > 0) + (cls.__weakrefoffset__ >= base.__basicsize__)
+    return not cls.__itemsize__ and cls.__basicsize__ <= base.__basicsize__ + 8 * slot_count
 
 
 def _is_data_leaf(value: Any) -> bool:
-    is_generator = type(value) in GENERATORS.values()
-    return is_generator or instances.is_immutable(value) or describe_array(value) is not None
+    is_constant = instances.is_immutable(value) or instances.find_global_name(value)
+    return bool(is_constant or type(value) in GENERATORS.values() or describe_array(value))
 
 
 def _check_reachable(root: Any, is_accepted: Callable[[Any], bool]) -> bool:

@@ -1,12 +1,13 @@
 """Everything that a job's loop carries from one step to the next. The worker uses only this."""
 
+import itertools
 import sys
 from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
 from stepmark.state.callables import check_callables, describe_callables, describe_change
 from stepmark.state.capture import Capture, describe_state
-from stepmark.state.changes import ChangeFinder, LibraryChangeError
+from stepmark.state.changes import ChangeFinder, LibraryChangeError, omit_setup_flags
 from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.origins import Origins, Target
@@ -44,7 +45,11 @@ class LoopState:
 
         It restores the variables at the request for the first batch, when all of them exist.
         """
+        callables = self._restore.structure.callables if self._restore else {}
         self._start_loop()
+        if callables:  # The first step may install them again.
+            yield from itertools.islice(batches, 1)
+            self._check_callables(callables)
         yield from batches
 
     @suspend_garbage_collection()
@@ -67,6 +72,8 @@ class LoopState:
         current = {path: "" for path in (*structure.origins.values(), *owners) if path in initial}
         current |= describe_callables(owners)
         structure.callables = {path: d for path, d in current.items() if d != initial.get(path)}
+        code = list(structure.callables.values())
+        structure.changes = omit_setup_flags(structure.changes, self._variables, code)
         for path, description in structure.callables.items():
             self._report_refusal(path, describe_change(path, description, initial.get(path)))
         for change in (change for change in structure.changes if change.action == "refuse"):
@@ -92,17 +99,21 @@ class LoopState:
             self._reported_paths.add(path)
             print(f"warning: this checkpoint may not resume: {reason}", file=sys.stderr)
 
+    def _check_callables(self, saved: dict[str, str]) -> None:
+        owners = self._list_owners(Target(self._state)) | self._variables.list_owners()
+        check_callables(saved, describe_callables(owners))
+
+    def _list_owners(self, target: Target) -> dict[str, object]:
+        self._origins.match_replacements(target.graph, target.root)
+        return self._origins.list_owners(target.graph)
+
     @suspend_garbage_collection()
     def _start_loop(self) -> None:
-        graph, root = (target := Target(self._state)).graph, target.root
-        self._origins.match_replacements(graph, root)
-        owners = self._origins.list_owners(graph)
-        self._variables.record_baseline(graph, owners)
+        owners = self._list_owners(target := Target(self._state))
+        self._variables.record_baseline(target.graph, owners)
         owners |= self._variables.list_owners()
         self._initial_callables = describe_callables(owners)
         if restore := self._restore:
             self._variables.apply_changes(restore.build_changes())
-            if saved := restore.structure.callables:
-                check_callables(saved, describe_callables(owners))
         self._restore = None
         self._origins.release_objects()

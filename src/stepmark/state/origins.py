@@ -38,7 +38,7 @@ class Target:
                 graph.nodes, self.root, open_objects=open_objects
             ).items()
             if id(graph.objects[index]) in graph.references
-            or graph.nodes[index].kind == "reference"
+            or graph.nodes[index].kind in ("reference", "global")
         }
 
 

@@ -14,6 +14,7 @@ from typing import Any
 
 from stepmark.errors import MismatchError
 from stepmark.state import frames, iterators
+from stepmark.state.accessors import MODULE_NAMES
 from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CONTAINERS
 from stepmark.state.graph import Graph
@@ -91,6 +92,8 @@ class Variables:
                 roots[path] = self._locals[path]
                 roots[path].frame = frame
                 self.code_objects.add(frame.f_code)
+                if not self.baselines:
+                    self.inspector.used_names.update(frame.f_code.co_names)
             elif not roots or (package := frames.get_package(frame)) == "stepmark":
                 continue
             else:
@@ -107,6 +110,7 @@ class Variables:
                 self._state_code[get_class_name(type(owner))] = type(owner)
                 for index, hook in enumerate(list_hooks(owner)):
                     self._state_code[f"state/{path}<hook {index}>"] = hook
+            self._state_code |= {name: sys.modules.get(name) for name in MODULE_NAMES}
         roots |= self._state_code
         return {f"<loop {index}>": iterator for index, iterator in enumerate(loops)} | roots
 

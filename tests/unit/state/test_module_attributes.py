@@ -193,7 +193,7 @@ def test_attributes_of_an_optimizer_are_restored():
 @pytest.mark.parametrize(
     ("create_value", "use_value"),
     [
-        (torch.distributions.ExpTransform, lambda value: value.inv),
+        (lambda: re.compile("a"), lambda value: value.pattern),
         (lambda: torch.tanh, lambda value: value(torch.ones(1))),
         (threading.Event, lambda value: isinstance(value, threading.Event)),
         (random.SystemRandom, bool),
