@@ -6,10 +6,9 @@ from collections import Counter, defaultdict
 
 import xxhash
 
-from tests.audit import process_checks  # noqa: F401 (registers its checks)
+from tests.audit import commit_checks, process_checks, program_checks  # noqa: F401 (more checks)
 from tests.audit.history import select_events
 from tests.audit.registry import CHECKS, register_check, register_period_check
-from tests.audit.scenario import EPOCH_COUNT
 from tests.audit.timeline import (
     compute_lineage,
     find_start_steps,
@@ -78,20 +77,6 @@ def check_commits_complete(scenario, history, model):
         times = [apply_times.get((rank, step), float("inf")) for rank in range(len(model.ranks))]
         if step and max(times) > event["time"]:
             yield f"step {step} was reported before every rank had applied it: {event}"
-
-
-@register_check
-def check_manifests_verified(scenario, history, model):
-    """A manifest names no part that was corrupt before its snapshot, nor one of the previous."""
-    for event in select_events(history, "commit_after_corruption"):
-        if names := set(event["reply"]["part_names"][-1]) & set(event["corrupt_names"]):
-            yield f"the checkpoint of step {event['reply']['step']} names corrupt {sorted(names)}"
-    rewound_steps = {rewind["step"] for rewind in list_rewinds(history)}
-    for event in select_replies(history, "state"):
-        *older, newest = map(set, event["reply"]["part_names"])
-        # After a rollback, the checkpoint before the newest may be a much older, pinned one.
-        if older and newest & older[-1] and event["reply"]["step"] not in rewound_steps:
-            yield f"the two newest checkpoints share {sorted(newest & older[-1])}"
 
 
 @register_period_check
@@ -170,24 +155,6 @@ def check_states_match_model(scenario, history, model):
         reply = event["reply"]
         if reply["digest"] != model.ranks[event["rank"]].state_digests[reply["step"]]:
             yield f"a saved state differs from the model: {event}"
-
-
-@register_check
-def check_exactly_once(scenario, history, model):
-    if not select_events(history, "final_reads"):
-        return
-    workload = scenario.workload
-    lineage = compute_lineage(find_start_steps(history), workload.step_count)
-    counts = Counter(
-        (event["epoch"], record_id)
-        for event in select_events(history, "apply")
-        if event["generation"] == lineage[event["step"]]
-        for record_id in event["ids"]
-    )
-    counts.subtract((e, i) for e in range(EPOCH_COUNT) for i in range(workload.record_count))
-    for (epoch, record_id), excess in counts.items():
-        if excess:
-            yield f"record {record_id} was applied {excess + 1} times in epoch {epoch}"
 
 
 @register_check

@@ -3,17 +3,20 @@
 import json
 import random
 import subprocess
+import sys
 import threading
-import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import msgspec
 import xxhash
 
 from stepmark import StepmarkError
 from stepmark.reader.state import read_rank_state
-from tests.audit.deployment import COMMAND
+from tests.audit.history import read_clock
 from tests.audit.job import describe_state
 
+COMMAND = [sys.executable, "-m", "stepmark"]
 COMMAND_TIMEOUT_SECONDS = 100
 STATUS_FIELDS = ("state", "message", "generation", "step", "committed_step", "is_leader")
 
@@ -48,7 +51,7 @@ class Clients:
 
     def run_command(self, name, *arguments, kind=None, **fields):
         command = [*COMMAND, name, *self._deployment.get_client_options(), *map(str, arguments)]
-        start_time = time.monotonic()
+        start_time = read_clock()
         try:
             result = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
         except subprocess.TimeoutExpired:
@@ -117,11 +120,37 @@ class Clients:
         fields = self._call_library(read)
         return self._log.append("output", rank=rank, size=size, digest=hasher.hexdigest(), **fields)
 
-    def poll_status(self, is_closed):
+    def read_final_results(self):
+        self._log.append("final_reads")
+        self.get_status()
+        self.run_command("verify", "--json")
+        self.read_all_output()
+        checkpoints = self.run_command("checkpoints", "--json").get("reply") or ()
+        for rank in range(self._world_size):
+            (self.stream_output if rank else self.read_output)(rank)
+            for checkpoint in checkpoints:
+                self.read_state(rank, checkpoint["step"])
+
+    @contextmanager
+    def poll_in_background(self, seed):
+        is_closed = threading.Event()
+        with ThreadPoolExecutor() as executor:
+            pollers = [
+                executor.submit(self._poll_status, is_closed),
+                executor.submit(self._poll_readers, is_closed, seed),
+            ]
+            try:
+                yield
+            finally:
+                is_closed.set()
+                for poller in pollers:
+                    poller.result()
+
+    def _poll_status(self, is_closed):
         while not is_closed.wait(0.1):
             self.get_status()
 
-    def poll_readers(self, is_closed, seed):
+    def _poll_readers(self, is_closed, seed):
         rng = random.Random(f"readers {seed}")
         requests = [
             *[self.stream_output, self.read_state] * 4,
@@ -134,7 +163,7 @@ class Clients:
                 rng.choice(requests)(rng.randrange(self._world_size))
 
     def _call_library(self, read):
-        start_time, reply, error = time.monotonic(), None, None
+        start_time, reply, error = read_clock(), None, None
         try:
             with self._deployment.open_job() as job:
                 reply = read(job)

@@ -1,7 +1,5 @@
 """The dataset and the arithmetic of the audited job. Nothing here imports Stepmark."""
 
-import json
-
 import numpy as np
 import xxhash
 
@@ -16,14 +14,13 @@ def create_record(workload, record_id):
     return {"id": record_id, "value": value, "text": "é" * ((mixed >> 32) % 700)}
 
 
-def write_dataset(workload, directory):
-    directory.mkdir()
-    first_id = 0
-    for index, size in enumerate(workload.shard_sizes):
-        records = (create_record(workload, first_id + offset) for offset in range(size))
-        lines = "".join(json.dumps(record) + "\n" for record in records)
-        (directory / f"shard-{index:02}.jsonl").write_text(lines)
-        first_id += size
+def tokenize_record(workload, record):
+    """Return 1 to 8 tokens. A token identifies its record and its offset there."""
+    return [record["id"] + i * workload.record_count for i in range(1 + len(record["text"]) % 8)]
+
+
+def concatenate_tokens(workload, ids):
+    return [token for i in ids for token in tokenize_record(workload, create_record(workload, i))]
 
 
 def create_state(workload, rank):
@@ -44,7 +41,7 @@ def create_state(workload, rank):
 def compute_gradient(state, records):
     gradient = state["rng"].random(GRADIENT_LENGTH, np.float32)
     for record in records:
-        state["applied_counts"][record["id"]] += 1
+        state["applied_counts"][record["id"] % len(state["applied_counts"])] += 1
         factors = np.roll(state["weights"][:GRADIENT_LENGTH], len(record["text"]))
         gradient += np.float32(record["value"]) * factors
     return gradient

@@ -56,13 +56,19 @@ def choose_nodes(rng):
     return rng.sample(range(STORAGE_NODE_COUNT), rng.randint(1, PARITY_COUNT))
 
 
+def flip_bit(path, offset, bit=0):
+    with path.open("r+b", buffering=0) as file:
+        if byte := os.pread(file.fileno(), 1, offset):
+            os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << bit]), offset)
+
+
 def corrupt_file(path, rng):
-    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-        offset = rng.randrange(max(1, os.fstat(file.fileno()).st_size))
+    with suppress(FileNotFoundError):
+        offset = rng.randrange(max(1, path.stat().st_size))
         if rng.random() < 0.2:
-            file.truncate(offset)
-        elif byte := os.pread(file.fileno(), 1, offset):
-            os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), offset)
+            os.truncate(path, offset)
+        else:
+            flip_bit(path, offset, rng.randrange(8))
 
 
 def corrupt_fragments(run, rng, index):
@@ -108,8 +114,8 @@ def corrupt_parts_before_checkpoint(run, rng):
     with run.clients.reader_lock:
         for directory in map(run.deployment.get_storage_directory, indexes):
             for path in directory.glob("fragments/*.part.*"):
-                with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-                    os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), 0)
+                with suppress(FileNotFoundError):
+                    flip_bit(path, 0)
                     corrupt_names.add(path.stem)
         is_committed = FAULTS["checkpoint"](run, rng) is not None
         reply = run.clients.read_state(0)["reply"] if is_committed else None

@@ -4,22 +4,18 @@ import os
 import secrets
 import signal
 import subprocess
-import sys
 import time
 from contextlib import closing, suppress
-from pathlib import Path
 
 import psutil
 
 from stepmark.reader.job import Job
 from stepmark.transport.handshake import Credentials
-from tests.audit.probes import DIRECTORY_VARIABLE
+from tests.audit.clients import COMMAND
+from tests.audit.probes import create_probe_environment
 from tests.audit.scenario import STORAGE_NODE_COUNT
 from tests.tls_files import create_tls_files
 
-COMMAND = [sys.executable, "-m", "stepmark"]
-PROJECT_ROOT = Path(__file__).parents[2]
-STARTUP_DIRECTORY = Path(__file__).with_name("startup")
 FIRST_PORT = 21340
 PORTS_PER_MACHINE = 4
 COORDINATOR_COUNT = 3
@@ -92,19 +88,15 @@ class Deployment:
             options += [f"--tls-{name}", getattr(self._tls, name)]
         return [*options, "--trusted-network"] if self._is_network_trusted else options
 
-    def open_job(self):
+    def open_job(self, addresses=None):
         if self.is_local:
             return closing(Job.open_directory(self.get_run_directory()))
-        addresses = [self.get_address(machine) for machine in range(COORDINATOR_COUNT)]
+        addresses = addresses or [self.get_address(machine) for machine in range(COORDINATOR_COUNT)]
         credentials = Credentials(self._token, "default", self._tls, self._is_network_trusted)
         return closing(Job(addresses, credentials, None))
 
     def start(self, machines, serve_only=False, extra_arguments=()):
-        paths = [os.getenv("PYTHONPATH"), str(PROJECT_ROOT), str(STARTUP_DIRECTORY)]
-        environment = {
-            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
-            DIRECTORY_VARIABLE: str(self._directory),
-        }
+        environment = create_probe_environment(self._directory)
         for machine in machines:
             with (self._directory / f"launcher-{machine}.log").open("ab") as output:
                 output.write(f"--- started at {time.monotonic():.3f}\n".encode())

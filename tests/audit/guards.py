@@ -8,7 +8,9 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 
+from stepmark import StepmarkError
 from stepmark.storage.fragment_store import get_fragment_path
+from tests.audit.damage import flip_bit
 from tests.audit.faults import (
     COMMAND_TIMEOUT,
     FAULT_WEIGHTS,
@@ -21,12 +23,13 @@ from tests.audit.scenario import STORAGE_NODE_COUNT
 
 
 @contextmanager
-def forward_port(address):
+def forward_port(address, observe_data=len):
     """Yield a port on the host of address, whose connections are forwarded to address."""
 
     async def copy_stream(reader, writer):
         with suppress(OSError):
             while data := await reader.read(1 << 16):
+                observe_data(data)
                 writer.write(data)
         writer.close()
 
@@ -59,6 +62,9 @@ def connect_with_wrong_credentials(run, rng):
     deployment = run.deployment
     if deployment.is_local:
         return None
+    if not (run.scenario.is_network_trusted or run.scenario.uses_tls) and rng.random() < 0.4:
+        run.clients.run_forbidden_command("status", "--trusted-network")
+        return "no encryption"
     if not run.scenario.is_network_trusted or rng.random() < 0.5:
         name = f"token-{secrets.token_hex(4)}"
         (run.directory / name).touch(0o600)
@@ -70,6 +76,24 @@ def connect_with_wrong_credentials(run, rng):
     with forward_port((host, port)) as forwarded_port:
         run.clients.run_forbidden_command("status", "--join", f"{host}:{forwarded_port}")
     return "forwarded"
+
+
+@register_fault(FAULT_WEIGHTS, 2)
+def record_traffic(run, rng):
+    """Request the status, which names the storage nodes, through a forwarded port."""
+    deployment, traffic = run.deployment, bytearray()
+    if deployment.is_local or run.scenario.is_network_trusted:
+        return None
+    host, port = deployment.get_address(0)
+    with (
+        suppress(StepmarkError, OSError),
+        forward_port((host, port), traffic.extend) as forwarded_port,
+        deployment.open_job([(host, forwarded_port)]) as job,
+    ):
+        names = [node.name.encode() for node in job.get_status().nodes]
+        run.log.append("traffic", has_plaintext=any(name in traffic for name in names))
+        return len(traffic)
+    return None
 
 
 @register_fault(LIFECYCLE_WEIGHTS, 1.5)
@@ -122,11 +146,15 @@ def destroy_newest_part(run, rng):
             checkpoints = job.get_view().record.checkpoints
         if len(checkpoints) < 2:
             return None
-        part, step = rng.choice(checkpoints[-1].parts), checkpoints[-2].step
-        for fragment, _ in (part.delta or part.base).list_fragments():
+        # A pinned checkpoint may share a base with the newest. The previous one must not.
+        pinned_objects = {stored for older in checkpoints[:-2] for stored in older.list_objects()}
+        objects = [o for o in checkpoints[-1].list_objects() if o not in pinned_objects]
+        step, is_silent = checkpoints[-2].step, rng.random() < 0.6
+        for fragment, _ in rng.choice(objects).list_fragments():
             for index in range(STORAGE_NODE_COUNT):
-                directory = deployment.get_storage_directory(index)
-                get_fragment_path(directory, fragment).unlink(missing_ok=True)
+                path = get_fragment_path(deployment.get_storage_directory(index), fragment)
+                with suppress(FileNotFoundError):
+                    flip_bit(path, 1) if is_silent else path.unlink()
         clients.run_forbidden_command("verify")
         launch_refused_job(run, "a destroyed part")
         event = clients.run_command("rollback", "--step", step, *COMMAND_TIMEOUT)

@@ -1,9 +1,18 @@
-"""The record of a run: JSON lines, timed with the machine's monotonic clock."""
+"""The record of a run: JSON lines, timed with one machine's monotonic clock or with Unix times."""
 
 import json
+import os
 import time
+from contextlib import suppress
 
 LOG_NAMES = ("recorder.jsonl", "workers.jsonl", "probes.jsonl")
+GENERATION_STRIDE = 1000
+"""Added to the generations of each job that starts from an archive."""
+UNIX_TIME_VARIABLE = "AUDIT_UNIX_TIME"
+
+
+def read_clock():
+    return time.time() if UNIX_TIME_VARIABLE in os.environ else time.monotonic()
 
 
 class EventLog:
@@ -14,7 +23,7 @@ class EventLog:
         self._common_fields = common_fields
 
     def append(self, kind, **fields):
-        event = {"kind": kind, "time": time.monotonic(), **self._common_fields, **fields}
+        event = {"kind": kind, "time": read_clock(), **self._common_fields, **fields}
         with self._path.open("ab", buffering=0) as file:
             # The leading newline ends a line that SIGKILL cut off.
             file.write(f"\n{json.dumps(event)}\n".encode())
@@ -22,7 +31,13 @@ class EventLog:
 
 
 def parse_events(text):
-    return [json.loads(line) for line in text.split("\n") if line[:1] + line[-1:] == "{}"]
+    """Skip the lines that a kill, or the start or end of text, has cut off."""
+    events = []
+    for line in text.split("\n"):
+        with suppress(json.JSONDecodeError):
+            if line.startswith('{"kind"'):
+                events.append(json.loads(line))
+    return events
 
 
 def read_history(directory):

@@ -3,7 +3,7 @@
 import math
 
 from tests.audit.history import select_events
-from tests.audit.timeline import select_logged
+from tests.audit.timeline import list_manifests, select_logged
 
 
 def find_last_event(history, kind):
@@ -135,7 +135,7 @@ def commit_void_snapshot(history):
 
 def apply_step_after_successor(history):
     first_entry = select_events(history, "enter")[0]
-    find_last_event(history, "enter")["agent_pid"] = first_entry["agent_pid"]
+    find_last_event(history, "enter")["agent"] = first_entry["agent"]
     history.append(first_entry | {"kind": "apply"})
 
 
@@ -178,7 +178,78 @@ def run_despite_refusal(history):
     history.append({"kind": "refused_launch", "start": 0, "time": math.inf, "reason": "a change"})
 
 
+def lose_variable(history):
+    find_last_event(history, "apply")["variables"]["index"] = 0
+
+
+def restore_uncommitted_snapshot(history):
+    find_last_event(history, "restore")["step"] += 1
+
+
+def commit_on_minority(history):
+    node_ids = find_last_event(history, "accepted")["voters"][2:]
+    history[:] = [event for event in history if event.get("node_id") not in node_ids]
+
+
+def omit_reference_digests(history):
+    list_manifests(history)[0]["is_verified"] = False
+
+
+def verify_final_manifest(history):
+    list_manifests(history)[-1]["is_verified"] = True
+
+
+def create_logged_event(history, name):
+    """Return an event of the generation before the last restore, directly before that restore."""
+    restore = find_last_event(history, "restore")
+    return restore | {"kind": "logged", "event": name, "generation": restore["generation"] - 1}
+
+
+def ignore_local_set(history):
+    snapshot = create_logged_event(history, "snapshot")
+    history[:] = [snapshot | {"step": snapshot["step"] + 1}, *select_events(history, "restore")]
+
+
+def repeat_trial_restore(history):
+    trial = create_logged_event(history, "trial")
+    history[:] = [trial | {"restored_step": trial["step"]}] * 2
+
+
+def skip_trial_steps(history):
+    history[:] = [
+        create_logged_event(history, "trial") | {"restored_step": 0},
+        *select_events(history, "restore"),
+    ]
+
+
+def step_after_held_commit(history):
+    commit = select_logged(history, "commit")[-1]
+    commit["step"] -= 2
+
+
+def ignore_move(history):
+    move = create_logged_event(history, "move") | {"moves": [{"rank": 0}]}
+    restore = find_last_event(history, "restore")
+    entries = [e | {"kind": "enter", "rank": 0, "agent": "host:1"} for e in (move, restore)]
+    history[:] = [*entries, move, restore]
+
+
+def send_plaintext(history):
+    history.append({"kind": "traffic", "has_plaintext": True})
+
+
 EXPECTED_CHECKS = {
+    lose_variable: "variables_restored",
+    restore_uncommitted_snapshot: "commits_durable",
+    commit_on_minority: "commits_durable",
+    omit_reference_digests: "manifests_verified",
+    verify_final_manifest: "manifests_verified",
+    ignore_local_set: "local_sets_used",
+    repeat_trial_restore: "trial_once",
+    skip_trial_steps: "trial_once",
+    step_after_held_commit: "held_commits_last",
+    ignore_move: "moves_complete",
+    send_plaintext: "traffic_encrypted",
     change_output: "output_prefix",
     retract_commit: "commits_monotonic",
     report_commit_early: "commits_complete",
@@ -201,8 +272,8 @@ EXPECTED_CHECKS = {
     retract_generation: "generations_monotonic",
     forget_logged_commit: "restores_newest",
     change_all_output: "all_output_consistent",
-    commit_on_corrupt_base: "manifests_verified",
-    share_base: "manifests_verified",
+    commit_on_corrupt_base: "objects_verified",
+    share_base: "objects_verified",
     lower_parity: "parity_kept",
     commit_void_snapshot: "void_snapshots_aborted",
     apply_step_after_successor: "processes_fresh",

@@ -5,30 +5,37 @@ import json
 import os
 import random
 import secrets
+import socket
 import time
+from collections import deque
 from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-import stepmark
-from tests.audit import computation
-from tests.audit.history import EventLog
-from tests.audit.scenario import EPOCH_COUNT, Workload
+from tests.audit import computation, inputs
+from tests.audit.history import LOG_NAMES, EventLog
+from tests.audit.scenario import read_scenario
 
 THROTTLE_SECONDS = 12.0
 """Divided by the remaining steps, the delay of each step past the recorder's step limit."""
 SLOW_RANK_FACTOR = 1.6
+SLOW_MACHINE_SECONDS = 1.5
 PROCESS_ID = secrets.token_hex(4)
+RECENT_ID_COUNT = 20
+RARE_READ_STEPS = 17
+TOTALS = {"record_count": 0}
 
 
-def create_loader(workload, directory, batch_size, allow_s3=False):
-    pattern, options = str(directory / "data" / "*.jsonl"), None
-    if allow_s3 and workload.uses_s3:
-        pattern, options = json.loads((directory / "s3.json").read_text())
-    dataset = stepmark.JsonlDataset(pattern, storage_options=options)
-    return stepmark.Loader(dataset, batch_size, workload.seed, EPOCH_COUNT, shuffle_blocks=2)
+def create_job_directory(scenario, directory, step_limit):
+    """Write the dataset, the settings, the control files and the empty logs."""
+    directory.mkdir(parents=True, exist_ok=True)
+    inputs.write_dataset(scenario.workload, directory / "data")
+    (directory / "scenario.json").write_bytes(msgspec.json.encode(scenario))
+    controls = {"step_limit": str(step_limit), "generation_offset": "0", "failing_step": "null"}
+    for name, text in (dict.fromkeys(LOG_NAMES, "") | controls).items():
+        (directory / name).write_text(text)
 
 
 def describe_state(state):
@@ -40,13 +47,13 @@ def describe_state(state):
 
 
 def prepare_without_network(worker, workload, directory, state):
-    return create_loader(workload, directory, workload.batch_size, allow_s3=True), lambda _: b""
+    return inputs.create_job_loader(workload, directory), lambda _: b""
 
 
 def train(worker, prepare=prepare_without_network):
     """prepare returns the loader, and a function that trains on records and returns output."""
     directory = Path(worker.args[0])
-    workload = msgspec.json.decode((directory / "workload.json").read_bytes(), type=Workload)
+    workload = read_scenario(directory / "scenario.json").workload
     # The offset keeps the generations of a job from an archive apart from those of its source.
     generation = worker.generation + int((directory / "generation_offset").read_text())
     log = EventLog(directory / "workers.jsonl", generation=generation, rank=worker.rank)
@@ -54,21 +61,26 @@ def train(worker, prepare=prepare_without_network):
         "enter",
         process=PROCESS_ID,
         pid=os.getpid(),
-        agent_pid=os.getppid(),
+        agent=_get_agent_name(),
         string_hash=hash("stepmark"),
     )
     state = computation.create_state(workload, worker.rank)
     # The generation that computed each step. It affects neither the digest nor the output.
     state["generations"] = np.zeros(workload.step_count, np.int64)
     loader, train_network = prepare(worker, workload, directory, state)
+    # These, TOTALS and the index of the loop are carried outside the state.
+    id_sum, recent_ids, rng = 0, deque(maxlen=RECENT_ID_COUNT), random.Random(worker.rank)
+    parity_counts = np.zeros(2, np.int64)
+    odd_id_count = parity_counts[1:]
     batches = worker.steps(state, loader, unverified_keys=["generations"])
     log.append("restore", **describe_state(state))
-    for batch in batches:
+    for index, batch in enumerate(batches):
         with _write_early(workload, worker.rank, generation, batch.step, state):
             _delay_step(directory, workload, worker.rank, batch.step)
         if json.loads((directory / "failing_step").read_text()) == [worker.rank, batch.step]:
+            log.append("exception")
             raise RuntimeError("an exception that the audit injects at each attempt")
-        records = batch.records or []
+        records = inputs.list_records(workload, batch)
         gradient = computation.compute_gradient(state, records)
         _run_requested_fault(directory / f"request-{worker.rank}", log)
         worker.emit(train_network(records))
@@ -77,8 +89,26 @@ def train(worker, prepare=prepare_without_network):
         state["generations"][batch.step] = generation
         digest = computation.compute_state_digest(state)
         ids = [record["id"] for record in records]
-        log.append("apply", step=batch.step, epoch=batch.epoch, ids=ids, digest=digest)
+        id_sum += sum(ids)
+        recent_ids.extend(ids)
+        np.add.at(parity_counts, np.array(ids, np.int64) % 2, 1)
+        TOTALS["record_count"] += len(ids)
+        variables = {
+            "index": index,
+            "draw": rng.random(),
+            "id_sum": id_sum,
+            "recent_ids": list(recent_ids),
+            "record_count": TOTALS["record_count"],
+            "odd_id_count": None if batch.step % RARE_READ_STEPS else odd_id_count.item(),
+        }
+        log.append(
+            "apply", step=batch.step, epoch=batch.epoch, ids=ids, digest=digest, variables=variables
+        )
     log.append("return", **describe_state(state))
+
+
+def _get_agent_name():
+    return f"{socket.gethostname()}:{os.getppid()}"
 
 
 @contextmanager
@@ -102,6 +132,7 @@ def _delay_step(directory, workload, rank, step):
 
     seconds = min(1.0, THROTTLE_SECONDS / (step_count - step)) * is_past_limit()
     factor = SLOW_RANK_FACTOR if rank == workload.slow_rank else 1.0
+    time.sleep(SLOW_MACHINE_SECONDS * (directory / f"slow-{_get_agent_name()}").exists())
     time.sleep(factor * max(seconds, workload.step_seconds))
     while step == step_count - 1 and is_past_limit():
         time.sleep(0.01)
@@ -116,6 +147,7 @@ def _run_requested_fault(path, log):
     kind, seconds = json.loads(claimed_path.read_text())
     log.append("user_fault", mode=kind, seconds=seconds)
     if kind == "raise":
+        log.append("exception")
         raise RuntimeError("an exception that the audit injected")
     if kind == "hold_gil":
         ctypes.PyDLL(None).sleep(round(seconds))

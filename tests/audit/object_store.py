@@ -35,7 +35,7 @@ def open_object_store(directory):
         filesystem = server.create_filesystem()
         for path in (directory / "data").iterdir():
             filesystem.pipe(f"{url}/data/{path.name}", path.read_bytes())
-        (directory / "s3.json").write_text(json.dumps([f"{url}/data/*.jsonl", options]))
+        (directory / "s3.json").write_text(json.dumps([f"{url}/data", options]))
         yield url, proxy
         for name in filesystem.find(url):
             filesystem.rm_file(name)

@@ -20,8 +20,8 @@ from tests.audit.faults import (
     register_fault,
     request_stop,
 )
+from tests.audit.history import GENERATION_STRIDE
 
-GENERATION_STRIDE = 1000
 KILLS = ("kill_worker", "kill_agent", "kill_storage", "kill_coordinator")
 
 

@@ -17,6 +17,9 @@ from tests.audit.__main__ import freeze_source, run_seed
 from tests.audit.scenario import Episode, Scenario, create_workload
 
 OPTIONS = ("--failure-timeout", "2", "--scrub-seconds", "1", "--checkpoint-steps", "5")
+UNCHECKED = ("--no-replay-check", *OPTIONS)
+"""The replay check would stop the job before the audit's own check could fail."""
+LOCAL_SNAPSHOTS = (*OPTIONS[:-1], "30", "--snapshot-seconds", "0.1")
 LARGE_STATE = {
     "state_bytes": (80_000_000, 300_000, 300_000),  # The copy must outlast the start of a step.
     "frozen_fractions": (0.0, 0.0, 0.0),
@@ -33,16 +36,18 @@ class PlantedBug(NamedTuple):
     scenario: Scenario
 
 
-def create_directed_scenario(faults, damage=None, is_local=True, final_faults=(), **workload):
+def create_directed_scenario(
+    faults, damage=None, is_local=True, final_faults=(), options=OPTIONS, **workload
+):
     """Each fault is an episode of its own."""
     episodes = tuple(Episode(0.12, (fault,), damage) for fault in faults)
     workload = replace(create_workload(2, world_size=3), **workload)
-    return Scenario(2, workload, is_local, OPTIONS, episodes, final_faults)
+    return Scenario(2, workload, is_local, options, episodes, final_faults)
 
 
-KILLS = create_directed_scenario(["kill_worker"] * 10, step_seconds=0.17)
-EARLY_WRITES = replace(
-    create_directed_scenario(["kill_worker"] * 6, **LARGE_STATE), options=(*OPTIONS[:-1], "2")
+KILLS = create_directed_scenario(["kill_worker"] * 4, options=LOCAL_SNAPSHOTS, step_seconds=0.17)
+EARLY_WRITES = create_directed_scenario(
+    ["kill_worker"] * 6, options=(*UNCHECKED[:-1], "2"), **LARGE_STATE
 )
 CORRUPT_BASES = replace(
     create_directed_scenario(
@@ -59,21 +64,21 @@ BUGS = {
         "coordinator/confirmation.py",
         "in dict.fromkeys(objects):",
         "in (o for o in objects if o.key[:2] == self._id):",
-        "manifests_verified",
+        "objects_verified",
         CORRUPT_BASES,
     ),
     "unread_fragments": PlantedBug(
         "storage/fragment_store.py",
         "if not check_data:",
         "if True:",
-        "manifests_verified",
+        "objects_verified",
         CORRUPT_BASES,
     ),
     "shared_base": PlantedBug(
         "quorum/record.py",
         "return older.difference(",
         "return older.union(",
-        "manifests_verified",
+        "objects_verified",
         CORRUPT_BASES,
     ),
     "untracked_write": PlantedBug(
@@ -85,7 +90,7 @@ BUGS = {
     ),
     "void_snapshot_uploaded": PlantedBug(
         "agent/transfers.py",
-        "if snapshot.error:",
+        "if action.snapshot.error:",
         "if False:",
         "void_snapshots_aborted",
         EARLY_WRITES,
@@ -97,26 +102,70 @@ BUGS = {
         "unattended",
         create_directed_scenario(["pin", "pin"], "flip_fragment_bits", **LARGE_STATE),
     ),
-    "library_interrupted": PlantedBug(
-        "worker/interrupt_points.py",
-        "return self._is_job_module(module_name) and",
-        "return not module_name.startswith('stepmark') and",
-        "interrupts_safe",
+    "commit_without_majority": PlantedBug(
+        "quorum/record.py",
+        "electorate.has_quorum(",
+        "(record.checkpoints and confirmed_by_node) or electorate.has_quorum(",
+        "commits_durable",
         KILLS,
     ),
-    "cache_ignored": PlantedBug(
-        "worker/interrupter.py",
-        "if points.are_modules_unchanged():",
-        "if True:",
-        "interrupts_safe",
+    "local_set_ignored": PlantedBug(
+        "coordinator/local_sets.py",
+        "if complete and can_store:",
+        "if False:",
+        "local_sets_used",
         KILLS,
     ),
-    "no_watchdog": PlantedBug(
-        "worker/main.py",
-        "watchdog.watch(session)",
-        "pass",
+    "corrupt_local_set_committed": PlantedBug(
+        "agent/transfers.py",
+        "transfer).seal != seal",
+        "transfer).seal is None",
         "unattended",
-        create_directed_scenario(["block_reused_worker"]),
+        create_directed_scenario(["pin"] * 4, "corrupt_snapshot_buffers", options=LOCAL_SNAPSHOTS),
+    ),
+    "commit_before_next_step": PlantedBug(
+        "coordinator/attempt.py",
+        "if has_next_step and not",
+        "if False and not",
+        "manifests_verified",
+        create_directed_scenario([], step_seconds=0.5),
+    ),
+    "trial_repeated": PlantedBug(
+        "coordinator/trial.py",
+        " and record.trial_step is None",
+        "",
+        "trial_once",
+        create_directed_scenario(
+            [], options=(*OPTIONS, "--trial-restore-seconds", "2"), step_seconds=0.2
+        ),
+    ),
+    "variables_not_restored": PlantedBug(
+        "state/loop_state.py",
+        "self._variables.apply_changes(restore.build_changes())",
+        "pass",
+        "variables_restored",
+        KILLS,
+    ),
+    "token_offset_not_restored": PlantedBug(
+        "data/packing.py",
+        'cursor.get("token", 0)',
+        "0",
+        "exactly_once",
+        create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, composition="packed"),
+    ),
+    "mix_position_not_restored": PlantedBug(
+        "data/mixing.py",
+        "start = int(counts[context.rank])",
+        "start = 0",
+        "exactly_once",
+        create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, composition="mixed"),
+    ),
+    "no_default_encryption": PlantedBug(
+        "transport/handshake.py",
+        "if self.is_network_trusted else NOISE_MODE",
+        "",
+        "refusals_hold",
+        create_directed_scenario(["connect_with_wrong_credentials"] * 5, is_local=False),
     ),
     "random_hash_seed": PlantedBug(
         "agent/worker_process.py",
@@ -130,14 +179,16 @@ BUGS = {
         "vars(owner)[key] = value",
         "pass",
         "states_match_model",
-        create_directed_scenario(["kill_worker"], framework="torch"),
+        create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, framework="torch"),
     ),
     "loader_keys_not_restored": PlantedBug(
-        "integrations/torch/loader.py",
-        'cursor.get("keys")',
-        "None",
+        "integrations/torch/batch_reader.py",
+        "dict(saved.epoch_keys)",
+        "{}",
         "states_match_model",
-        create_directed_scenario(["kill_worker"] * 2, framework="ddp", draws_in_loader=True),
+        create_directed_scenario(
+            ["kill_worker"] * 3, options=UNCHECKED, framework="ddp", draws_in_loader=True
+        ),
     ),
     "address_not_checked": PlantedBug(
         "transport/handshake.py",
@@ -158,8 +209,8 @@ BUGS = {
     ),
     "lower_parity": PlantedBug(
         "coordinator/placement.py",
-        "tuple(candidates.values()), self.parity_count,",
-        "tuple(candidates.values()), 1,",
+        "Placement(holders, self.parity_count,",
+        "Placement(holders, 1,",
         "parity_kept",
         create_directed_scenario([]),
     ),
@@ -189,7 +240,7 @@ def is_bug_detected(name):
 
 def main():
     names = sys.argv[1:] or list(BUGS)
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+    with ThreadPoolExecutor(1 + len(os.sched_getaffinity(0)) // 8) as executor:
         results = dict(zip(names, executor.map(is_bug_detected, names), strict=True))
     missed_names = [name for name, is_detected in results.items() if not is_detected]
     print(f"{len(names) - len(missed_names)} of {len(names)} detected; missed: {missed_names}")

@@ -1,5 +1,6 @@
-"""Logs the fast paths that no command shows. A probe calls the original and changes no result."""
+"""Logs what no command shows. A probe calls the original and changes no result."""
 
+import functools
 import os
 from pathlib import Path
 
@@ -8,11 +9,25 @@ from tests.audit.history import EventLog
 DIRECTORY_VARIABLE = "AUDIT_DIRECTORY"
 
 
+def create_probe_environment(directory):
+    """Return the variables with which a launcher's processes import the job and the probes."""
+    paths = [
+        os.getenv("PYTHONPATH"),
+        Path(__file__).parents[2],
+        Path(__file__).with_name("startup"),
+    ]
+    python_path = os.pathsep.join(str(path) for path in paths if path)
+    return {"PYTHONPATH": python_path, DIRECTORY_VARIABLE: str(directory)}
+
+
 def log_probe(kind, generation=None, **fields):
     directory = Path(os.environ[DIRECTORY_VARIABLE])
     if generation is not None:
         fields["generation"] = generation + int((directory / "generation_offset").read_text())
     EventLog(directory / "probes.jsonl").append(kind, **fields)
+
+
+log_probe_once = functools.cache(log_probe)
 
 
 def observe_method(owner, name):
@@ -62,12 +77,61 @@ def install_agent_probes():
 
 def install_coordinator_probes():
     """The event log itself has Unix times, which jump when the clock is set."""
+    from stepmark.coordinator.checkpoints import Checkpoints
     from stepmark.coordinator.context import Context
+    from stepmark.coordinator.group import Group
+    from stepmark.coordinator.local_sets import SetCommit
+    from stepmark.coordinator.moves import Moves
 
     @observe_method(Context, "log_event")
     def log_event(_result, context, name):
         fields = context.actions[-1].fields
         log_probe("logged", event=name, **{key: fields[key] for key in fields if key != "kind"})
+
+    @observe_method(Checkpoints, "advance")
+    def log_hold(_result, checkpoints, *_arguments):
+        if checkpoints.permit and checkpoints.permit.hold:
+            log_probe_once("hold", checkpoints._generation)
+
+    @observe_method(SetCommit, "advance")
+    def log_set_commit(_result, commit, *_arguments):
+        if commit.attempt:
+            log_probe_once("path", commit._generation, name="commit on demand started")
+
+    @observe_method(Group, "advance_checkpoints")
+    def log_trial_phase(_result, group, *_arguments):
+        if (phase := group.trial.phase.name.lower()) != "waiting":
+            log_probe_once("path", group._generation, name=f"trial restore {phase}")
+
+    @observe_method(Moves, "advance")
+    def log_move_plan(_result, moves, _now, record, *_arguments):
+        if moves.batch:
+            log_probe_once("path", record.version.generation, name="move planned")
+
+
+def install_storage_probes():
+    """A node may be killed between a write and its event, so each start logs the record too."""
+    from stepmark.quorum.envelope import decode_envelope
+    from stepmark.quorum.record import Record
+    from stepmark.storage import control_files
+
+    def log_record(state):
+        if not state.encoded_record:
+            return
+        record = decode_envelope(state.encoded_record, Record)
+        newest = record.get_newest_checkpoint()
+        log_probe(
+            "accepted",
+            record.version.generation,
+            node_id=state.node_id,
+            voters=record.voters,
+            step=newest.step if newest else 0,
+            manifest=newest and f"{record.job_id}-g{newest.generation}-a{newest.attempt}",
+            is_verified=newest and all(part.reference for part in newest.parts),
+        )
+
+    observe_method(control_files, "write_state")(lambda _, _path, state, *_rest: log_record(state))
+    observe_method(control_files, "load_or_create_state")(lambda state, _path: log_record(state))
 
 
 def install_worker_probes():

@@ -8,12 +8,14 @@ import xxhash
 
 from tests.audit.history import select_events
 from tests.audit.registry import register_check, register_period_check
-from tests.audit.scenario import PARITY_COUNT
+from tests.audit.scenario import PARITY_COUNT, SETTLING_SECONDS
 from tests.audit.timeline import (
+    find_next_restore,
     find_start_steps,
     list_disturbances,
     list_final_reads,
     list_undisturbed_stops,
+    overlaps_interval,
     select_logged,
     select_replies,
 )
@@ -86,9 +88,9 @@ def check_processes_fresh(scenario, history, model):
                 yield f"a process entered the function again: {event}"
             processes.add(event["process"])
             entries[event["generation"], event["rank"]] = event
-            newest_entries[event["agent_pid"]] = event
+            newest_entries[event["agent"]] = event
         entry = entries[event["generation"], event["rank"]]
-        if (successor := newest_entries[entry["agent_pid"]]) is not entry:
+        if (successor := newest_entries[entry["agent"]]) is not entry:
             yield f"{event} follows the start of its successor {successor}"
 
 
@@ -110,12 +112,44 @@ def check_planned_stops_exact(scenario, history, model):
             end_time = max(event["time"] for event in events.values())
             if next_step is None or not fault["start"] < end_time < fault["time"]:
                 continue
+            if any(event["generation"] == generation for event in select_logged(history, "trial")):
+                continue
             if fault["name"] in DRAINS and is_disturbed_after(history, fault, generation):
                 continue
             # The recorder blocks the last step, so a stop at its boundary cannot complete it.
             expected = min(next_step + scenario.has_replay_check, scenario.workload.step_count - 1)
             if (counts := {event["step"] + 1 for event in events.values()}) != {expected}:
                 yield f"{counts} steps ran, and the job resumed at step {next_step} after {fault}"
+
+
+@register_check
+def check_held_commits_last(scenario, history, model):
+    """Whatever else fails, at most the reference step follows the snapshot of a stop or a move."""
+    end_steps = {
+        event["generation"]: event["step"] + scenario.has_replay_check
+        for event in select_logged(history, "commit")
+        if event["held"] and not event.get("on_demand")
+    }
+    for event in select_events(history, "apply"):
+        if event["step"] >= end_steps.get(event["generation"], math.inf):
+            yield f"a step ran after the held checkpoint of its generation: {event}"
+
+
+@register_check
+def check_moves_complete(scenario, history, model):
+    """Unless a fault intervenes, the next generation runs each moved rank on another agent."""
+    entries = {(e["generation"], e["rank"]): e for e in select_events(history, "enter")}
+    for event in select_logged(history, "move"):
+        restore = find_next_restore(history, event["generation"])
+        start_time = event["time"] - SETTLING_SECONDS
+        if not restore or overlaps_interval(
+            list_disturbances(history), start_time, restore["time"]
+        ):
+            continue
+        for move in event["moves"]:
+            before, after = (entries[e["generation"], move["rank"]] for e in (event, restore))
+            if before["agent"] == after["agent"]:
+                yield f"rank {move['rank']} stayed on its agent after {event}"
 
 
 def is_disturbed_after(history, drain, generation):
@@ -138,6 +172,13 @@ def check_stops_not_ignored(scenario, history, model):
             commit_count = sum(latest_send_time < time < event["time"] for time in commit_times)
             if commit_count > MAX_COMMITS_DURING_STOP:
                 yield f"{commit_count} checkpoints were committed during {event}"
+
+
+@register_check
+def check_traffic_encrypted(scenario, history, model):
+    for event in select_events(history, "traffic"):
+        if event["has_plaintext"]:
+            yield f"a status reply was readable on the connection: {event}"
 
 
 @register_check

@@ -46,12 +46,9 @@ class Run:
         self._other_faults = []
 
     def execute(self):
-        self.write_control_file("step_limit", "0")
-        self.write_control_file("generation_offset", "0")
-        self.write_control_file("failing_step", "null")
         self.deployment.start(self.deployment.machines)
         self.wait_until(lambda: self.clients.get_status()["error"] is None, "the first status")
-        with self._poll_in_background():
+        with self.clients.poll_in_background(self.scenario.seed):
             for index, episode in enumerate(self.scenario.episodes):
                 self._advance_job(episode.progress_fraction)
                 if episode.damage:
@@ -177,21 +174,6 @@ class Run:
                 self._is_aborted = True
         self.launcher_lock.release()
 
-    @contextmanager
-    def _poll_in_background(self):
-        is_closed = threading.Event()
-        with ThreadPoolExecutor() as executor:
-            pollers = [
-                executor.submit(self.clients.poll_status, is_closed),
-                executor.submit(self.clients.poll_readers, is_closed, self.scenario.seed),
-            ]
-            try:
-                yield
-            finally:
-                is_closed.set()
-                for poller in pollers:
-                    poller.result()
-
     def _advance_job(self, fraction):
         step = self.read_step()
         limit = step + int(fraction * (self._step_count - 1 - step))
@@ -268,12 +250,4 @@ class Run:
             if not self.deployment.keeps_serving:
                 self.deployment.start(self.deployment.machines, serve_only=True)
             self.wait_until_served("finished")
-        self.log.append("final_reads")
-        self.clients.get_status()
-        self.clients.run_command("verify", "--json")
-        self.clients.read_all_output()
-        checkpoints = self.clients.run_command("checkpoints", "--json").get("reply") or ()
-        for rank in range(self.scenario.workload.world_size):
-            (self.clients.stream_output if rank else self.clients.read_output)(rank)
-            for checkpoint in checkpoints:
-                self.clients.read_state(rank, checkpoint["step"])
+        self.clients.read_final_results()

@@ -2,13 +2,10 @@
 
 from contextlib import ExitStack, suppress
 
-import msgspec
-
-from tests.audit import guards, operations, startup_faults  # noqa: F401 (they register faults)
-from tests.audit.computation import write_dataset
+from tests.audit import guards, operations, timed_faults  # noqa: F401 (they register faults)
 from tests.audit.damage import DAMAGE_WEIGHTS
 from tests.audit.faults import FAULT_WEIGHTS, LIFECYCLE_WEIGHTS
-from tests.audit.history import LOG_NAMES
+from tests.audit.job import create_job_directory
 from tests.audit.recorder import Run, RunAborted
 from tests.audit.scenario import create_scenario
 
@@ -18,12 +15,7 @@ def create_random_scenario(seed):
 
 
 def record_scenario(scenario, directory):
-    directory.mkdir(parents=True, exist_ok=True)
-    write_dataset(scenario.workload, directory / "data")
-    (directory / "scenario.json").write_bytes(msgspec.json.encode(scenario))
-    (directory / "workload.json").write_bytes(msgspec.json.encode(scenario.workload))
-    for name in LOG_NAMES:
-        (directory / name).touch()
+    create_job_directory(scenario, directory, step_limit=0)
     run = Run(scenario, directory)
     with ExitStack() as resources, suppress(RunAborted):
         if scenario.workload.uses_s3:

@@ -10,38 +10,19 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-import msgspec
-
 from tests.audit.checker import find_violations
-from tests.audit.coverage import count_paths
+from tests.audit.coverage import count_paths, list_features
 from tests.audit.history import read_history, select_events
 from tests.audit.model import compute_model
 from tests.audit.recording import create_random_scenario, record_scenario
-from tests.audit.scenario import LARGE_STATE_BYTES, Scenario
-from tests.audit.timeline import select_replies
+from tests.audit.scenario import read_scenario
 
 
-def read_scenario(path):
-    return msgspec.json.decode(Path(path).read_bytes(), type=Scenario)
-
-
-def check_record(directory):
+def check_history(directory, history):
     scenario = read_scenario(directory / "scenario.json")
-    history, model = read_history(directory), compute_model(scenario.workload, directory)
-    faults = select_events(history, "fault")
-    workload = scenario.workload
-    features = {
-        workload.framework: True,
-        "run" if scenario.is_local else "node": True,
-        "s3": workload.uses_s3,
-        "large state": max(workload.state_bytes) >= LARGE_STATE_BYTES[0],
-        "slow rank": workload.slow_rank is not None,
-        "tls": scenario.uses_tls,
-        "fixed upload rate": "--upload-mb-per-second" in scenario.options,
-        "delta": any(e["reply"]["is_delta"] for e in select_replies(history, "state")),
-    }
+    model, faults = compute_model(scenario.workload, directory), select_events(history, "fault")
     return {
-        "features": {name: 1 for name, is_used in features.items() if is_used},
+        "features": Counter(list_features(scenario, history)),
         "violations": find_violations(scenario, history, model),
         "faults": Counter(event["name"] for event in faults if event["target"] is not None),
         "paths": count_paths(scenario, history),
@@ -57,7 +38,8 @@ def main():
         seed = sys.argv[2]
         scenario = create_random_scenario(int(seed)) if seed.isdigit() else read_scenario(seed)
         record_scenario(scenario, directory)
-    (directory / "result.json").write_text(json.dumps(check_record(directory), indent=1))
+    result = check_history(directory, read_history(directory))
+    (directory / "result.json").write_text(json.dumps(result, indent=1))
 
 
 if __name__ == "__main__":

@@ -1,12 +1,17 @@
 """What one audit run does: the job, the cluster and the fault schedule, all derived from a seed."""
 
 import random
+from pathlib import Path
 from typing import Literal
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 EPOCH_COUNT = 2
+MIX_WEIGHTS = (3, 2)
+SEQUENCE_LENGTH = 4
+FILE_FORMATS = ("jsonl", "jsonl.gz", "jsonl.zst", "tar", "tar.gz", "arrow", "parquet")
 STORAGE_NODE_COUNT = 5
 PARITY_COUNT = 2
 PLANNED_STOPS = ("stop", "drain", "terminate_launchers", "terminate_machine")
@@ -34,6 +39,15 @@ class Workload(Struct, frozen=True):
     """Of a step of the largest rank changing its arrays for a moment, before its wait."""
     draws_in_loader: bool = False
     """With ddp: an IterableDataset shuffles with the global generator of `random`."""
+    file_format: str = "jsonl"
+    composition: Literal["single", "mixed", "packed"] = "single"
+    """A packed workload packs the mix."""
+
+    @property
+    def mixed_id_ranges(self):
+        """The record ids of the two datasets of a mix."""
+        boundary = sum(self.shard_sizes[:5])
+        return range(boundary), range(boundary, self.record_count)
 
     @property
     def world_size(self):
@@ -77,6 +91,21 @@ class Scenario(Struct, frozen=True):
     def has_replay_check(self):
         return "--no-replay-check" not in self.options
 
+    @property
+    def has_local_snapshots(self):
+        return "--snapshot-seconds" in self.options
+
+    @property
+    def failure_timeout(self):
+        return float(self.get_option("--failure-timeout") or 5)
+
+    def get_option(self, name):
+        return self.options[self.options.index(name) + 1] if name in self.options else None
+
+
+def read_scenario(path):
+    return msgspec.json.decode(Path(path).read_bytes(), type=Scenario)
+
 
 def create_workload(seed, world_size, steps_per_epoch=36):
     rng = random.Random(f"workload {seed}")
@@ -104,6 +133,23 @@ def _enlarge_state(workload, rng):
     return replace(workload, state_bytes=tuple(sizes), early_write_probability=probability)
 
 
+def _draw_interval_options(rng):
+    if rng.random() < 0.5:
+        steps = str(rng.choice([2, 5, 7, 12]))
+        return rng.choice([["--checkpoint-steps", steps], ["--checkpoint-seconds", "0.4"]])
+    options = rng.choice([[], ["--checkpoint-steps", "12"], ["--checkpoint-seconds", "5"]])
+    options += ["--snapshot-seconds", str(rng.choice([0.1, 0.4]))]
+    return [*options, "--snapshot-buffers", str(rng.randint(2, 3))]
+
+
+def _draw_snapshot_episodes(rng):
+    """A commit on demand, often interrupted, and sometimes a rollback directly afterwards."""
+    faults = ["interrupt_commit_on_demand"] * 3 + ["kill_worker", "kill_agent", "kill_leader"]
+    damage = rng.choice([None, None, "corrupt_snapshot_buffers", "flip_fragment_bits"])
+    episodes = [Episode(0.1, (rng.choice(faults),), damage)]
+    return episodes + [Episode(0.0, ("roll_back_job",))] * (rng.random() < 0.3)
+
+
 def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     """An episode has at most one lifecycle fault, since each ends and starts launchers."""
     rng = random.Random(f"scenario {seed}")
@@ -114,14 +160,12 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     is_local = rng.random() < 0.5
     has_large_state, has_slow_rank = rng.random() < 0.3, not is_local and rng.random() < 0.35
     options = ["--failure-timeout", str(rng.choice([1.0, 1.5, 2.0])), "--scrub-seconds", "1"]
-    options += rng.choice(
-        [["--checkpoint-steps", str(rng.choice([2, 5, 7, 12]))], ["--checkpoint-seconds", "0.4"]]
-    )
+    options += _draw_interval_options(rng)
     options += rng.choice([[], ["--step-timeout", "2.5"]])
     # Only a code that is narrower than the cluster can leave a machine out.
     options += rng.choice([["--data-fragments", "1"], *[[]] * (0 if has_slow_rank else 3)])
     options += rng.choice([[], [], ["--upload-mb-per-second", str(rng.choice([5, 20]))]])
-    options += rng.choice([[], ["--no-replay-check"]])
+    options += rng.choice([[], [], ["--no-replay-check"], *[["--trial-restore-seconds", "1"]] * 2])
     if is_local:
         options += ["--spares", str(rng.randint(0, 2)), "--coordinators", str(rng.randint(1, 3))]
     elif rng.random() < 0.6:
@@ -149,12 +193,23 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
         slow_rank=rng.randrange(4) if has_slow_rank else None,
         draws_in_loader=framework == "ddp" and rng.random() < 0.6,
     )
+    if framework != "ddp":
+        composition = rng.choice(["single", "single", "mixed", "packed"])
+        workload = replace(workload, file_format=rng.choice(FILE_FORMATS), composition=composition)
     if has_large_state:
         workload = _enlarge_state(workload, rng)
     if workload.uses_s3 and framework != "ddp":
         episodes.insert(rng.randrange(len(episodes)), Episode(0.1, ("kill_during_startup",)))
     if rng.random() < 0.4:
         episodes.insert(rng.randrange(len(episodes)), Episode(0.1, (rng.choice(PLANNED_STOPS),)))
+    if "--snapshot-seconds" in options:
+        index = rng.randrange(len(episodes))
+        episodes[index:index] = _draw_snapshot_episodes(rng)
+    if "--trial-restore-seconds" in options and rng.random() < 0.5:
+        episodes.insert(0, Episode(0.02, ("interrupt_trial_restore",)))
+    if not is_local and rng.random() < 0.3:
+        fault = rng.choice(["slow_down_machine", "interrupt_move"])
+        episodes.insert(rng.randrange(2), Episode(0.02, (fault,)))
     uses_tls = not is_local and rng.random() < 0.4
     is_trusted = not is_local and not uses_tls and rng.random() < 0.3
     return Scenario(

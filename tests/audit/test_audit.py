@@ -3,6 +3,7 @@
 import copy
 
 import pytest
+from msgspec.structs import replace
 
 from tests.audit.checker import CHECKS, find_violations
 from tests.audit.history import read_history, select_events
@@ -25,9 +26,11 @@ LOCAL_SCENARIO = Scenario(
 )
 MACHINES_SCENARIO = Scenario(
     seed=2,
-    workload=create_workload(2, world_size=3),
+    workload=replace(
+        create_workload(2, world_size=3), file_format="jsonl.zst", composition="packed"
+    ),
     is_local=False,
-    options=OPTIONS,
+    options=(*OPTIONS, "--snapshot-seconds", "0.1"),
     episodes=(Episode(0.2, ("kill_leader", "kill_agent"), damage="wipe_disks"),),
     uses_tls=True,
 )

@@ -11,7 +11,14 @@ from tests.audit.history import select_events
 from tests.audit.scenario import PLANNED_STOPS, SETTLING_SECONDS
 
 COMMIT_REPORTS = ("status", "checkpoints", "checkpoint", "output", "state", "exported", "archive")
-READ_ONLY_FAULTS = ("export", "pin", "checkpoint", "connect_with_wrong_credentials")
+HARMLESS_FAULTS = (
+    "export",
+    "pin",
+    "checkpoint",
+    "connect_with_wrong_credentials",
+    "record_traffic",
+    "slow_down_machine",
+)
 SILENCE_SECONDS = 0.9
 """Just below the shortest failure timeout of any scenario."""
 
@@ -30,6 +37,10 @@ def list_rewinds(history):
 def overlaps_rewind(event, rewinds):
     start_time = event.get("start", event["time"])
     return any(start_time < r["end"] and event["time"] > r["start"] for r in rewinds)
+
+
+def overlaps_interval(events, start_time, end_time):
+    return any(e.get("start", e["time"]) < end_time and e["time"] > start_time for e in events)
 
 
 def split_periods(history):
@@ -54,7 +65,7 @@ def select_logged(history, name):
 def list_disturbances(history):
     """Return the faults and expired timeouts, each of which may repeat steps."""
     faults = select_events(history, "fault")
-    disturbances = [f for f in faults if f["name"] not in READ_ONLY_FAULTS]
+    disturbances = [f for f in faults if f["name"] not in HARMLESS_FAULTS]
     disturbances += select_events(history, "user_fault")
     disturbances += [
         event
@@ -72,11 +83,10 @@ def list_undisturbed_stops(history):
         for fault in select_events(history, "fault")
         if fault["name"] in PLANNED_STOPS
         and fault["target"] is not None
-        and not any(
-            other is not fault
-            and other.get("start", other["time"]) < fault["time"]
-            and other["time"] > fault["start"] - SETTLING_SECONDS
-            for other in disturbances
+        and not overlaps_interval(
+            [other for other in disturbances if other is not fault],
+            fault["start"] - SETTLING_SECONDS,
+            fault["time"],
         )
     ]
 
@@ -117,6 +127,21 @@ def find_start_steps(history):
     """Return the lowest restored step by generation, in ascending order of generation."""
     restores = sorted((e["generation"], -e["step"]) for e in select_events(history, "restore"))
     return {generation: -negated_step for generation, negated_step in restores}
+
+
+def find_next_restore(history, generation):
+    return next(
+        (e for e in select_events(history, "restore") if e["generation"] > generation), None
+    )
+
+
+def list_manifests(history):
+    """Return the first event that shows each manifest on a storage node."""
+    first_events = {}
+    for event in select_events(history, "accepted"):
+        if event["manifest"]:
+            first_events.setdefault(event["manifest"], event)
+    return list(first_events.values())
 
 
 def compute_lineage(start_steps, step_count, before_generation=float("inf")):

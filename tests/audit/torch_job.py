@@ -9,7 +9,7 @@ from torch.utils.data import IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.integrations.torch import TorchLoader, init_process_group
-from tests.audit import computation, job, network
+from tests.audit import computation, inputs, job, network
 from tests.audit.probes import log_probe
 from tests.audit.scenario import EPOCH_COUNT
 
@@ -68,7 +68,7 @@ def train(worker):
 def prepare_network(worker, workload, directory, state):
     network.add_network(workload, worker.rank, state)
     if workload.framework != "ddp":
-        loader = job.create_loader(workload, directory, workload.batch_size, allow_s3=True)
+        loader = inputs.create_job_loader(workload, directory)
         return loader, partial(run_reduced_step, worker, state)
     init_process_group(worker)
     wrapper = DistributedDataParallel(state["network"], bucket_cap_mb=0.005)

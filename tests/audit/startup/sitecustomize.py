@@ -9,5 +9,7 @@ if "agent" in _node_name:
     probes.install_agent_probes()
 elif "coordinator" in _node_name:
     probes.install_coordinator_probes()
+elif "storage" in _node_name:
+    probes.install_storage_probes()
 elif "stepmark.worker.main" in sys.orig_argv:
     probes.install_worker_probes()

@@ -1,0 +1,138 @@
+"""Checks of every manifest that a storage node synced, of local snapshots and of the trial."""
+
+from collections import defaultdict
+
+from tests.audit.history import GENERATION_STRIDE, select_events
+from tests.audit.registry import register_check
+from tests.audit.timeline import (
+    find_next_restore,
+    list_disturbances,
+    list_manifests,
+    list_rewinds,
+    overlaps_interval,
+    select_logged,
+    select_replies,
+)
+
+STOP_TIMEOUT_FACTOR = 4
+WORKER_FAULTS = ("kill_worker", "pause_worker", "suspend_worker_forever", "signal_standby")
+
+
+@register_check
+def check_commits_durable(scenario, history, model):
+    """No commit is logged and no rank restores until a majority has synced that manifest.
+
+    The record must be of the event's own generation, so no step runs from a local snapshot that
+    is not committed, or before the write-back.
+    """
+    acceptors, durable = defaultdict(set), set()
+    for event in history:
+        if event["kind"] == "accepted":
+            node_ids = acceptors[event["generation"], event["step"]]
+            node_ids.add(event["node_id"])
+            if 2 * len(node_ids.intersection(event["voters"])) > len(event["voters"]):
+                durable.add((event["generation"], event["step"]))
+        needs_commit = event["kind"] == "restore" or event.get("event") == "commit"
+        if needs_commit and (event["generation"], event["step"]) not in durable:
+            yield f"no majority had synced the manifest before {event}"
+
+
+@register_check
+def check_objects_verified(scenario, history, model):
+    """A manifest names no part that was corrupt before its snapshot, nor one of the previous."""
+    for event in select_events(history, "commit_after_corruption"):
+        if names := set(event["reply"]["part_names"][-1]) & set(event["corrupt_names"]):
+            yield f"the checkpoint of step {event['reply']['step']} names corrupt {sorted(names)}"
+    rewound_steps = {rewind["step"] for rewind in list_rewinds(history)}
+    for event in select_replies(history, "state"):
+        *older, newest = map(set, event["reply"]["part_names"])
+        # After a rollback, the checkpoint before the newest may be a much older, pinned one.
+        if older and newest & older[-1] and event["reply"]["step"] not in rewound_steps:
+            yield f"the two newest checkpoints share {sorted(newest & older[-1])}"
+
+
+@register_check
+def check_manifests_verified(scenario, history, model):
+    """A manifest has the digests of its next step, which every rank has run.
+
+    The exceptions are the final manifest, and a stop whose next step failed or timed out.
+    """
+    apply_times = defaultdict(list)
+    for event in select_events(history, "apply"):
+        apply_times[event["generation"], event["step"]].append(event["time"])
+    for event in list_manifests(history):
+        # A commit on demand and an import hold the snapshots of an earlier generation.
+        step = event["step"]
+        generations = [g for g, s in apply_times if s == step - 1 and g <= event["generation"]]
+        generation = max(generations, default=0)
+        if (
+            not generation
+            or generation // GENERATION_STRIDE < event["generation"] // GENERATION_STRIDE
+        ):
+            continue
+        if event["is_verified"]:
+            times = [
+                time for time in apply_times.get((generation, step), ()) if time < event["time"]
+            ]
+            if len(times) < scenario.workload.world_size:
+                yield f"only {len(times)} ranks had run the step after the verified {event}"
+        elif scenario.has_replay_check and step < scenario.workload.step_count:
+            seconds = event["time"] - min(apply_times[generation, step - 1])
+            if not _may_be_unverified(scenario, history, event, seconds):
+                yield f"a manifest is unverified {seconds:.1f} s after its boundary: {event}"
+
+
+def _may_be_unverified(scenario, history, manifest, seconds):
+    """seconds is the time since the manifest's boundary."""
+    kinds = {
+        event["kind"]
+        for event in select_events(history, "hold", "exception")
+        if event["generation"] == manifest["generation"]
+    }
+    timeout = STOP_TIMEOUT_FACTOR * scenario.failure_timeout
+    return "hold" in kinds and ("exception" in kinds or seconds >= timeout)
+
+
+def list_intact_local_sets(history):
+    """Return (snapshot, restore) for the generations that ended by faults of workers alone."""
+    disturbances = [
+        event
+        for event in list_disturbances(history)
+        if event.get("name") not in (*WORKER_FAULTS, "hang", "raise")
+        and event["kind"] != "user_fault"
+        and event.get("cause") != "straggler"
+    ]
+    disturbances += select_logged(history, "trial")
+    disturbances += [e for e in select_logged(history, "abort") if "timeout" in e["message"]]
+    newest = {event["generation"]: event for event in select_logged(history, "snapshot")}
+    return [
+        (snapshot, restore)
+        for generation, snapshot in newest.items()
+        if (restore := find_next_restore(history, generation))
+        and not overlaps_interval(disturbances, snapshot["time"], restore["time"])
+    ]
+
+
+@register_check
+def check_local_sets_used(scenario, history, model):
+    """After a failure that loses no memory, the job resumes from its newest local snapshots."""
+    for snapshot, restore in list_intact_local_sets(history):
+        if restore["step"] < snapshot["step"]:
+            yield f"step {restore['step']} was restored after {snapshot}"
+
+
+@register_check
+def check_trial_once(scenario, history, model):
+    """A job has at most one trial restore, which is no failure and needs the replay check."""
+    failed_generations = {event["generation"] for event in select_logged(history, "failure")}
+    job_indexes = set()
+    for event in select_logged(history, "trial"):
+        job_index = event["generation"] // GENERATION_STRIDE
+        if job_index in job_indexes or not scenario.has_replay_check:
+            yield f"an unexpected trial restore: {event}"
+        job_indexes.add(job_index)
+        if event["generation"] in failed_generations:
+            yield f"a trial restore counted as a failure: {event}"
+        restore = find_next_restore(history, event["generation"])
+        if restore and restore["step"] > event["restored_step"]:
+            yield f"step {restore['step']} was restored after {event}"
