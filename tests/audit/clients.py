@@ -30,6 +30,8 @@ def describe_placement(record, checkpoint, rank):
     objects = [stored for stored in record.iterate_objects() if stored.holders]
     return {
         "is_delta": checkpoint.parts[rank].delta is not None,
+        "is_shared": bool(checkpoint.parts[rank].shared),
+        "has_shared_delta": any(s.delta for content in checkpoint.shared for s in content),
         "holders": [list_holders(part.delta or part.base) for part in checkpoint.parts],
         "part_names": [
             ["g{}-a{}-r{}.{}".format(*stored.key) for stored in retained.list_objects()]

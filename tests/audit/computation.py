@@ -27,12 +27,14 @@ def create_state(workload, rank):
     rng = np.random.default_rng([workload.seed, rank])
     length = workload.state_bytes[rank] // 4
     frozen_length = int(length * workload.frozen_fractions[rank])
+    group_rng = np.random.default_rng([workload.seed, rank % workload.replica_group_count, 1])
     return {
         "step": 0,
         "rng": rng,
         "frozen": rng.random(frozen_length, np.float32),
         "weights": rng.random(length - frozen_length, np.float32),
         "shared": np.zeros(GRADIENT_LENGTH, np.float32),
+        "replica": group_rng.random(workload.replica_bytes // 4, np.float32),
         "grown": np.zeros(0, np.float32),
         "applied_counts": np.zeros(workload.record_count, np.int32),
     }
@@ -54,6 +56,8 @@ def apply_total(workload, rank, state, total):
     weights *= np.float32(1.7)
     weights += np.float32(xxhash.xxh32_intdigest(state["shared"]) / 2**32)
     weights -= np.floor(weights)
+    if workload.replica_bytes:
+        _update_replica(workload, rank, state)
     if state["step"] % GROWTH_STEPS == 0:
         state["grown"] = np.concatenate([state["grown"], weights[:20_000]])
     state["step"] += 1
@@ -61,6 +65,13 @@ def apply_total(workload, rank, state, total):
     return state["rng"].bytes(int(state["rng"].exponential(mean_size))) + (
         total[:4].tobytes() if mean_size else b""
     )
+
+
+def _update_replica(workload, rank, state):
+    """In turn, each rank differs in one element, which no other rank's bytes may replace."""
+    values = state["replica"][int(len(state["replica"]) * max(workload.frozen_fractions)) :]
+    values += np.float32(xxhash.xxh32_intdigest(state["shared"]) / 2**32)
+    values[len(values) // 2] = state["step"] % (workload.world_size + 2) == rank
 
 
 def shuffle_ids(workload, epoch):

@@ -38,6 +38,10 @@ def list_features(scenario, history):
         "no replay check": not scenario.has_replay_check,
         f"local snapshots in {buffer_count or 3} buffers": scenario.has_local_snapshots,
         "delta": any(e["reply"]["is_delta"] for e in select_replies(history, "state")),
+        "shares": any(e["reply"]["is_shared"] for e in select_replies(history, "state")),
+        "delta shares": any(
+            e["reply"]["has_shared_delta"] for e in select_replies(history, "state")
+        ),
     }
     return [name for name, is_used in features.items() if is_used]
 
@@ -47,12 +51,18 @@ def _list_commit_paths(scenario, history):
     yield from ["local set that had to be used"] * len(list_intact_local_sets(history))
     yield from ["trial restore"] * len(select_logged(history, "trial"))
     yield from ["move"] * len(select_logged(history, "move"))
+    for event in select_logged(history, "rewrite"):
+        yield f"{event['object_kind']} rewritten"
     yield from ["encrypted reply recorded"] * len(select_events(history, "traffic"))
     for event in list_manifests(history) if scenario.has_replay_check else ():
         if event["step"] < scenario.workload.step_count:
             yield "verified manifest" if event["is_verified"] else "unverified manifest of a stop"
     has_deltas = any(event["reply"]["is_delta"] for event in select_replies(history, "state"))
-    for _ in select_events(history, "commit_after_corruption"):
+    for event in select_events(history, "destroyed"):
+        yield f"every fragment of a {event['object_kind']} lost"
+    for event in select_events(history, "commit_after_corruption"):
+        if any(".share" in name for name in event["corrupt_names"]):
+            yield "commit after corruption of shares"
         yield "commit after corruption" + " with deltas" * has_deltas
     is_committing = has_committed = False
     for event in history:

@@ -109,11 +109,14 @@ def flip_fragment_bits(run, rng):
 
 @register_fault(DAMAGE_WEIGHTS, 3)
 def corrupt_parts_before_checkpoint(run, rng):
-    """Change the first byte of stored parts, delta bases among them. No reader reports it."""
+    """Change the first byte of stored parts and shares, bases included. No reader reports it."""
     indexes, corrupt_names = choose_nodes(rng), set()
     with run.clients.reader_lock:
         for directory in map(run.deployment.get_storage_directory, indexes):
-            for path in directory.glob("fragments/*.part.*"):
+            for path in (
+                *directory.glob("fragments/*.part.*"),
+                *directory.glob("fragments/*.share.*"),
+            ):
                 with suppress(FileNotFoundError):
                     flip_bit(path, 0)
                     corrupt_names.add(path.stem)

@@ -150,7 +150,9 @@ def destroy_newest_part(run, rng):
         pinned_objects = {stored for older in checkpoints[:-2] for stored in older.list_objects()}
         objects = [o for o in checkpoints[-1].list_objects() if o not in pinned_objects]
         step, is_silent = checkpoints[-2].step, rng.random() < 0.6
-        for fragment, _ in rng.choice(objects).list_fragments():
+        stored = rng.choice(objects)
+        run.log.append("destroyed", object_kind=stored.key.kind)
+        for fragment, _ in stored.list_fragments():
             for index in range(STORAGE_NODE_COUNT):
                 path = get_fragment_path(deployment.get_storage_directory(index), fragment)
                 with suppress(FileNotFoundError):

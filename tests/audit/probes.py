@@ -86,7 +86,8 @@ def install_coordinator_probes():
     @observe_method(Context, "log_event")
     def log_event(_result, context, name):
         fields = context.actions[-1].fields
-        log_probe("logged", event=name, **{key: fields[key] for key in fields if key != "kind"})
+        renamed = {"object_kind" if key == "kind" else key: value for key, value in fields.items()}
+        log_probe("logged", event=name, **renamed)
 
     @observe_method(Checkpoints, "advance")
     def log_hold(_result, checkpoints, *_arguments):

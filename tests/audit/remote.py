@@ -42,6 +42,7 @@ def create_remote_scenario(directory, worker_count, step_count):
     workload = replace(
         workload,
         state_bytes=tuple(STATE_SIZE_FACTOR * size for size in workload.state_bytes),
+        replica_bytes=8_000_000,
         step_seconds=1.0,
         file_format="jsonl.zst",
         composition="packed",

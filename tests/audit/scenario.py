@@ -42,6 +42,9 @@ class Workload(Struct, frozen=True):
     file_format: str = "jsonl"
     composition: Literal["single", "mixed", "packed"] = "single"
     """A packed workload packs the mix."""
+    replica_bytes: int = 0
+    """The size of an array that is equal within a replica group, except for one element."""
+    replica_group_count: int = 1
 
     @property
     def mixed_id_ranges(self):
@@ -196,6 +199,9 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     if framework != "ddp":
         composition = rng.choice(["single", "single", "mixed", "packed"])
         workload = replace(workload, file_format=rng.choice(FILE_FORMATS), composition=composition)
+    if rng.random() < 0.35:
+        size, group_count = rng.randint(9_500_000, 12_000_000), rng.choice([1, 1, 2])
+        workload = replace(workload, replica_bytes=size, replica_group_count=group_count)
     if has_large_state:
         workload = _enlarge_state(workload, rng)
     if workload.uses_s3 and framework != "ddp":

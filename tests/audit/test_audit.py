@@ -15,7 +15,7 @@ from tests.audit.scenario import Episode, Scenario, create_workload
 OPTIONS = ("--failure-timeout", "2", "--scrub-seconds", "1", "--checkpoint-steps", "5")
 LOCAL_SCENARIO = Scenario(
     seed=1,
-    workload=create_workload(1, world_size=3),
+    workload=replace(create_workload(1, world_size=3), replica_bytes=6_000_000),
     is_local=True,
     options=(*OPTIONS, "--spares", "1", "--coordinators", "2"),
     episodes=(
