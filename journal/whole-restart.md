@@ -36,7 +36,7 @@ coordinator has a witness. The record names up to three, and they change through
 A set of nodes is a quorum, for elections and commits alike, if it has
 
 1. `n - majority + 2` voters, or
-2. a majority of confirmed voters, and one witness if any is named, or
+2. a majority of confirmed voters, and one witness if any is named and no member is known to be wiped, or
 3. a majority of voters, and every witness, of which there is at least one.
 
 **Invariant: a quorum shares with each earlier one a confirmed voter, or two nodes on different disks.** Every quorum
@@ -52,6 +52,11 @@ write-back need not commit to win a later election.
 While all voters answer, no commit waits for a witness. The price is in kind 2: a job that has only a bare majority
 and then loses every witness now waits, where it used to go on. That takes 2 machines with 3 voters, and 3 with 5.
 More than 5 voters name no witness, because they restart without two disks anyway.
+
+That wait cannot be removed while the missing members are only silent: the first section's argument applies, with C
+and the witnesses as one machine. It ends once any member is known to be wiped, because a new identity runs under its
+name. A later quorum without that member's disk has two voters in common with every majority. One with that disk has
+its one old image already, so the voter that it shares is current. `test_quorum_rule.py` checks this too.
 
 ## The shutdown mark
 
@@ -93,7 +98,8 @@ stops and requeues. The last variant is within the noise, and makes a running jo
 | Every witness was lost while a bare majority ran, without a restart | 20 |
 
 The last row is new. 18 of its runs have a single witness, so I tried doing without one: in the 452 such runs, that
-raised the count from 38 to 91.
+raised the count from 38 to 91. Both tables precede the exception for a wiped member. On a later simulator, in the
+same 452 runs, it lowered the last row from 25 to 3 and the total from 48 to 29, with no violation.
 
 One seed of the first 10,000 found a liveness bug. A coordinator uses only a few of the witnesses that hold no job,
 and left out a named one whose disk was an image from before the job.

@@ -148,3 +148,44 @@ def test_job_replaces_witnesses_that_are_all_lost():
     cluster.run_to_end()
     assert len(set(cluster.checker.newest.witnesses) - lost) == len(lost) == 3
     assert cluster.checker.start_steps == {1: 0}
+
+
+def lose_minority_and_witnesses(cluster, wiped_role):
+    """One of the lost hosts returns with an empty disk. Return the lost hosts and the old disk."""
+    voters = cluster.list_hosts("storage")
+    named = cluster.checker.newest.witnesses
+    lost = voters[: len(voters) // 2]
+    lost += [host for host in cluster.list_hosts("witness") if host.disk.state.node_id in named]
+    lost.sort(key=lambda host: wiped_role not in host.roles)
+    for host in lost:
+        host.find_acceptor().kill()
+    disk = lost[0].disk.create_image()
+    cluster.replace_disk(lost[0])
+    cluster.start(lost[0])
+    return lost, disk
+
+
+@each_size
+@pytest.mark.parametrize("wiped_role", ["storage", "witness"])
+def test_running_bare_majority_needs_no_witness_once_a_member_is_wiped(node_count, wiped_role):
+    cluster = start_cluster(storage_nodes=node_count)
+    lose_minority_and_witnesses(cluster, wiped_role)
+    cluster.run_to_end()
+
+
+@each_size
+@pytest.mark.parametrize("wiped_role", ["storage", "witness"])
+def test_replaced_disk_that_returns_cannot_hide_a_commit_without_a_witness(node_count, wiped_role):
+    cluster = start_cluster(storage_nodes=node_count)
+    version = cluster.checker.newest.version
+    lost, disk = lose_minority_and_witnesses(cluster, wiped_role)
+    cluster.run_until(lambda: cluster.checker.newest.version > version)
+    cluster.cut_power(*cluster.hosts)
+    cluster.replace_disk(lost[0], disk)
+    _, *absent = (host for host in cluster.list_hosts("storage") if host not in lost)
+    version = cluster.checker.newest.version
+    cluster.start(*(host for host in cluster.hosts if host not in absent))
+    cluster.run_until(lambda: cluster.checker.newest.version > version)
+    assert cluster.checker.newest.version.sequence >= version.sequence
+    cluster.start(*absent)
+    cluster.run_to_end()

@@ -58,7 +58,7 @@ class Campaign:
         nodes = registry.get_acceptors()
         if proposer.phase is not Phase.STANDBY:
             self._check_competitors(now, nodes)
-        proposer.observe_shutdown(nodes)
+        proposer.observe_disks(nodes)
         problem = None
         if proposer.phase is Phase.STANDBY and may_stand:
             problem = self._stand_if_needed(now, nodes)

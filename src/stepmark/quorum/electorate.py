@@ -26,3 +26,11 @@ class Electorate(NamedTuple):
             return sum(votes) >= majority
         present = [witness in confirmed_by_node for witness in self.witnesses]
         return any(present) and (len(votes) if all(present) else sum(votes)) >= majority
+
+    def has_quorum_after_wipe(self, confirmed: Collection[int], wiped: Collection[int]) -> bool:
+        """A later quorum either shares two voters with this one, or has a disk of wiped.
+
+        That disk is then the one old image, so no witness is needed.
+        """
+        is_wiped = any(node in wiped for node in (*self.voters, *self.witnesses))
+        return is_wiped and self.has_majority(confirmed)

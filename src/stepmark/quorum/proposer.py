@@ -22,7 +22,7 @@ from stepmark.quorum.messages import (
     split_relay_targets,
 )
 from stepmark.quorum.record import NO_VERSION, Record, Version, has_majority, has_quorum
-from stepmark.quorum.shutdown import find_shutdown_quorum
+from stepmark.quorum.shutdown import find_shutdown_quorum, find_wiped_members
 from stepmark.transport.sockets import Address
 
 LiveNodes = Mapping[int, StorageReport]
@@ -68,6 +68,7 @@ class Proposer:
         self._confirming: set[int] = set()
         self._confirmable: set[int] = set()
         self._shutdown_quorum: set[int] = set()
+        self._wiped_members: set[int] = set()
         self._writes_sent: dict[int, float] = {}
         self._directives_sent: dict[int, tuple[float, StorageDirective]] = {}
 
@@ -88,8 +89,11 @@ class Proposer:
             self._send(holders[self._probe % len(holders)].info.process_id, ReadRecord())
         return None
 
-    def observe_shutdown(self, nodes: LiveNodes) -> None:
+    def observe_disks(self, nodes: LiveNodes) -> None:
         """nodes are all live nodes. The write-back overwrites the evidence that it relies on."""
+        self._wiped_members = set()
+        if self.known and (self.known.witnesses or self.known.next_witnesses):
+            self._wiped_members = find_wiped_members(self.known, nodes)
         if self.known is None or self.phase is Phase.LEADING:
             self._shutdown_quorum = set()
         elif self.phase is not Phase.WRITING_BACK:
@@ -103,7 +107,15 @@ class Proposer:
         is_current = bool(self._shutdown_quorum) and self._shutdown_quorum.issubset(
             report.info.process_id for report in nodes.values()
         )
-        return has_quorum(record, {node: r.confirmed or is_current for node, r in nodes.items()})
+        votes = {node: report.confirmed or is_current for node, report in nodes.items()}
+        if not self._wiped_members:
+            return has_quorum(record, votes)
+        confirmed = {node for node, report in nodes.items() if report.confirmed}
+        return all(
+            electorate.has_quorum(votes)
+            or electorate.has_quorum_after_wipe(confirmed, self._wiped_members)
+            for electorate in record.list_electorates()
+        )
 
     def start_generation(self, generation: int) -> None:
         """Abandon the current generation. The election resolves any write that is pending."""

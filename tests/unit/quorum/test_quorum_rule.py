@@ -74,3 +74,8 @@ def test_quorums_with_witnesses_share_a_current_disk(voter_count, witness_count)
         for later in quorums:
             shared = earlier.intersection(later)
             assert len(shared) >= 2 or any(later[node] for node in shared)
+    for wiped, size in product(nodes, range(1, voter_count + 1)):
+        for earlier in combinations(set(electorate.voters) - {wiped}, size):
+            for later in quorums if electorate.has_quorum_after_wipe(earlier, {wiped}) else ():
+                shared = later.keys() & earlier
+                assert len(shared) >= 2 or any(later[node] or wiped in later for node in shared)
