@@ -258,6 +258,11 @@ def test_extra_state_restores_an_unsupported_attribute():
     assert (model.values, next(model.counter)) == ([0], 1)
 
 
+def test_new_library_instance_in_an_attribute_is_created():
+    model = resume_after(lambda model: setattr(model, "link", torch.distributions.ExpTransform()))
+    assert model.link.inv(torch.ones(1)) == 0
+
+
 def test_new_instance_in_an_attribute_is_created():
     assert resume_after(lambda model: setattr(model, "meter", Meter(2.0))).meter == Meter(2.0)
 

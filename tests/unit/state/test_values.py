@@ -164,6 +164,25 @@ def test_instances_and_enumeration_members_are_saved_by_their_fields():
     assert read_state(take_snapshot(create_job()[0]))["current"] == {"total": 0, "phase": "EVEN"}
 
 
+def test_dict_subclass_and_integer_enumeration_keep_their_types():
+    def create_job():
+        class Counts(dict):
+            pass
+
+        phases = enum.IntEnum("Phase", "EVEN ODD")
+        state = {"counts": Counts(), "phase": phases.EVEN}
+
+        def run_step(step):
+            state["counts"][step] = state["phase"]
+            state["counts"].total = getattr(state["counts"], "total", 0) + step
+            state["phase"] = phases(1 + step % 2)
+            return repr(state), type(state["counts"]) is Counts, state["counts"].total
+
+        return state, run_step
+
+    check_resume(create_job)
+
+
 def test_cursor_is_returned():
     assert restore_state({}, take_snapshot({}, {"step": (1, 2)}), 1) == {"step": (1, 2)}
 
