@@ -8,9 +8,10 @@ import numpy as np
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state import containers, instances, jax_values
-from stepmark.state.format import Array, Composite, Scalar, Structure
+from stepmark.state.format import STATE_DICT_KINDS, Array, Composite, Scalar, Structure
 from stepmark.state.generators import GENERATORS, build_generator
-from stepmark.state.graph import KINDS, STATE_DICT_KINDS
+from stepmark.state.graph import KINDS
+from stepmark.state.packing import unpack_entries
 from stepmark.state.paths import get_first_paths, index_paths
 from stepmark.state.regions import ArrayRestorer
 from stepmark.state.scalars import decode_scalar
@@ -118,6 +119,8 @@ class Builder:
         items = list(map(self.get_object, node.items))
         keys = list(map(self.get_object, node.keys))
         detail = self.get_object(node.detail)
+        if node.packed:
+            keys, items = unpack_entries(self.get_object(node.packed), items)
         try:
             if kind in containers.MAPPINGS:
                 return containers.build_mapping(kind, keys, items, detail, target)

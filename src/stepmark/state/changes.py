@@ -41,7 +41,7 @@ class ChangeFinder:
         self._variables, self._inspector, self._graph = variables, variables.inspector, graph
         self._baselines = variables.baselines
         self._changes: list[Change] = []
-        # The owner's path and the name of each value that a resumed job must create again.
+        # The owner's path and the effect of each assignment that a resumed job must repeat.
         self._lazy_values: list[tuple[str, Any]] = []
         self._library_path: str | None = None
         self._is_kept: dict[int, bool] = {}
@@ -76,8 +76,8 @@ class ChangeFinder:
         self._inspector.hasher.end_snapshot()
         omitted = {
             (_get_scope(path), guard)
-            for path, name in self._lazy_values
-            for guard in guards.find_guard_names(variables.code_objects, {f"{name}="})
+            for path, effect in self._lazy_values
+            for guard in guards.find_guard_names(variables.code_objects, {effect})
         }
         return [
             change
@@ -96,6 +96,7 @@ class ChangeFinder:
         if identity in self._inspector.state_ids:
             return identity not in self._graph.references
         if (baseline := self._baselines.get(identity)) is None:
+            self._variables.name_member(value)
             return False
         if identity not in self._is_kept:
             self._is_kept[identity] = self._enqueue_if_comparable(baseline)
@@ -169,7 +170,9 @@ class ChangeFinder:
             is_lazy |= guards.is_assigned_on_demand(self._variables.code_objects, name)
         is_named = type(baseline.value) not in CONTAINERS
         if is_named and (is_lazy or is_constant):
-            self._lazy_values.append((baseline.path, name))
+            self._lazy_values.append((baseline.path, f"{name}="))
+        elif is_named and has_resource:
+            self._lazy_values.append((baseline.path, f"only {name}="))
         if is_lazy or has_resource:
             self._changes.pop()
         elif key in baseline.fields and initial is not state:

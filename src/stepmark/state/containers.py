@@ -30,11 +30,11 @@ def split_container(kind: str, container: Any) -> tuple[Any, Any, object]:
     """Return its keys, items and detail. Copying guards against a thread that logs into it."""
     if kind in SET_KINDS:
         members = sorted(container, key=compute_sort_key)
-        return (), members, encode_layout(container, members)
+        return [], members, encode_layout(container, members)
     if kind in MAPPINGS:
         entries = dict(container)
-        return entries, entries.values(), _get_container_detail(container)
-    return (), list(container), _get_container_detail(container)
+        return list(entries), list(entries.values()), _get_container_detail(container)
+    return [], list(container), _get_container_detail(container)
 
 
 def _get_container_detail(container: Any) -> object:
@@ -60,6 +60,8 @@ def compute_sort_key(member: object) -> str:
 
 def build_mapping(kind: str, keys: list[Any], items: list[Any], detail: Any, target: Any) -> Any:
     entries = dict(zip(keys, items, strict=True))
+    if kind == "dict" and target is None:
+        return entries
     mapping = MAPPINGS[kind]() if target is None else target
     mapping.clear()
     # Counter.update adds counts, and dict.update bypasses the order of an OrderedDict.

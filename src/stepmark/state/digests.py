@@ -12,9 +12,9 @@ import numpy as np
 import xxhash
 
 from stepmark.state.containers import MAPPINGS, SET_KINDS
-from stepmark.state.format import Array, Composite, Value
+from stepmark.state.format import STATE_DICT_KINDS, Array, Composite, Value
 from stepmark.state.garbage_collection import suspend_garbage_collection
-from stepmark.state.graph import STATE_DICT_KINDS, Graph
+from stepmark.state.graph import Graph
 from stepmark.state.memory import (
     LARGE_COPY_BYTES,
     copy_elements,
@@ -51,7 +51,23 @@ def start_state_digests(
     state: object, thread_count: int, excluded_paths: Collection[str], defer: DeferBlocks
 ) -> Callable[[], dict[str, int]]:
     """Read all of state that defer does not take. The result completes the digests."""
-    graph = Graph(include_attributes=False)
+    graph, leaves = _list_leaves(state, excluded_paths, may_pack=True)
+    large = _hash_large_arrays(graph, set(leaves.values()), thread_count, defer)
+    digests: dict[int, int] = {}
+    small = {p: _compute_digest(graph, v, digests) for p, v in leaves.items() if v not in large}
+
+    def complete_digests() -> dict[str, int]:
+        hashed = {v: _hash_fields(n.dtype, n.shape, *blocks) for v, (n, blocks) in large.items()}
+        return {path: small[path] if path in small else hashed[v] for path, v in leaves.items()}
+
+    return complete_digests
+
+
+def _list_leaves(
+    state: object, excluded_paths: Collection[str], *, may_pack: bool
+) -> tuple[Graph, dict[str, Value]]:
+    """The plain contents of a large container are one leaf, unless some of them are excluded."""
+    graph = Graph(include_attributes=False, may_pack=may_pack)
     prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
     leaves, pending = {}, [("", graph.add_root("state", state))]
     while pending:
@@ -60,21 +76,16 @@ def start_state_digests(
             continue
         node = graph.nodes[value[0]] if type(value) is tuple else None
         is_branch = type(node) is Composite and node.kind in _BRANCH_KINDS and node.items
-        if not is_branch:
+        is_packed = type(node) is Composite and node.packed
+        if is_packed and any(
+            not path or excluded.startswith((f"{path}/", f"{path}[")) for excluded in excluded_paths
+        ):
+            return _list_leaves(state, excluded_paths, may_pack=False)
+        if is_packed or not is_branch:
             leaves[path] = value
         if node is not None and (is_branch or (type(node) is Array and node.grad)):
             pending += reversed(list(list_children(graph.nodes, node, path)))
-    large, digests = (
-        _hash_large_arrays(graph, set(leaves.values()), thread_count, defer),
-        dict[int, int](),
-    )
-    small = {p: _compute_digest(graph, v, digests) for p, v in leaves.items() if v not in large}
-
-    def complete_digests() -> dict[str, int]:
-        hashed = {v: _hash_fields(n.dtype, n.shape, *blocks) for v, (n, blocks) in large.items()}
-        return {path: small[path] if path in small else hashed[v] for path, v in leaves.items()}
-
-    return complete_digests
+    return graph, leaves
 
 
 def _hash_large_arrays(
@@ -106,6 +117,8 @@ def _compute_digest(graph: Graph, value: Value, digests: dict[int, int]) -> int:
         elif type(node) is Composite:
             # The layout of a set may depend on addresses.
             children = [*node.keys, *node.items, None if node.kind in SET_KINDS else node.detail]
+            if node.packed:  # Only a set's separate items have no digests of their own.
+                children = [node.packed, *(children if node.kind in SET_KINDS else [node.detail])]
             child_digests = [_compute_digest(graph, child, digests) for child in children]
             digests[index] = _hash_fields(node.kind.replace("unsaved", "reference"), child_digests)
         else:
@@ -143,4 +156,5 @@ def _hash_array(node: Array, address: int) -> int:
         data = np.zeros(size, np.uint8)
         copy_elements(node, get_address(data), strides, address, node.strides)
         address = get_address(data)
-    return _hash_fields(node.dtype, node.shape, *map(hash_block, _split_blocks(address, size)))
+    blocks = _split_blocks(address, size) if size > _BLOCK_BYTES else [(address, size)]
+    return _hash_fields(node.dtype, node.shape, *map(hash_block, blocks))

@@ -16,6 +16,7 @@ MAGIC = b"STEPMARK"
 VERSION = 2
 # Magic, version, structure offset, structure size, checksum of the structure.
 HEADER = struct.Struct("<8sQQQQ")
+STATE_DICT_KINDS = ("object", "module", "optimizer")
 
 Index = Annotated[int, msgspec.Meta(ge=0)]
 # An inline scalar, or a 1-tuple that holds the index of a node.
@@ -30,13 +31,16 @@ class Scalar(msgspec.Struct, array_like=True, tag=0, gc=False):
     dtype: str = ""
 
 
-class Composite(msgspec.Struct, array_like=True, tag=1, gc=False):
+class Composite(msgspec.Struct, array_like=True, tag=1, gc=False, omit_defaults=True):
     """A container, generator or state_dict object. Only mappings have `keys`."""
 
     kind: str
     items: list[Value]
     keys: list[Value] = []
     detail: Value = None
+    # The bytes of a large container's contents. `items` are then the objects that those omit, and
+    # `keys` their relative key paths.
+    packed: Value = None
 
 
 class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
@@ -135,7 +139,7 @@ def decode_structure(buffer: memoryview) -> Structure | StructureV1:
     _check_references([structure.state, structure.cursor], len(structure.nodes))
     for index, node in enumerate(structure.nodes):
         if isinstance(node, Composite):
-            _check_references([*node.items, *node.keys, node.detail], index)
+            _check_references([*node.items, *node.keys, node.detail, node.packed], index)
         elif isinstance(node, Array):
             if node.grad is not None:
                 _check_references([node.grad], index)

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state import containers, instances, jax_values
+from stepmark.state import containers, instances, jax_values, packing
 from stepmark.state.dtypes import UnsupportedValueError
 from stepmark.state.format import Array, Composite, Node, Value
 from stepmark.state.generators import GENERATORS, split_generator
@@ -16,7 +16,6 @@ from stepmark.state.library_objects import is_pure_data
 from stepmark.state.memory import LARGE_COPY_BYTES, describe_ndarray, get_address
 from stepmark.state.scalars import encode_scalar
 
-STATE_DICT_KINDS = ("object", "module", "optimizer")
 KINDS: dict[type, str] = {
     cls: kind for kind, cls in (containers.MAPPINGS | containers.COLLECTIONS | GENERATORS).items()
 }
@@ -27,6 +26,10 @@ _IMMUTABLE_KINDS = frozenset(
 _IN_PROGRESS = (-1,)
 
 
+class _RelativePath(str):
+    """Stands for several keys in an error message."""
+
+
 class Graph:
     """The nodes of one or more values, with the live object of each node.
 
@@ -34,7 +37,9 @@ class Graph:
     Without `include_attributes`, the plain attributes of modules and optimizers are left out.
     """
 
-    def __init__(self, *, is_target: bool = False, include_attributes: bool = True) -> None:
+    def __init__(
+        self, *, is_target: bool = False, include_attributes: bool = True, may_pack: bool = True
+    ) -> None:
         self.nodes: list[Node] = []
         # Also keeps temporary objects alive, so that their ids stay unique.
         self.objects: list[Any] = []
@@ -52,6 +57,8 @@ class Graph:
         self.owners: list[tuple[Any, dict[str, Any]]] = []
         # A ChangeFinder, while the job's variables are added.
         self.variables: Any = None
+        self._may_pack = may_pack
+        self._attribute_table: object = None
         self._include_attributes = include_attributes
         # While attributes are added: the ids of their owners, and the packages of those classes.
         self._owner_ids: set[int] = set()
@@ -73,7 +80,8 @@ class Graph:
         try:
             return self._add_values([value], [None])[0]
         except UnsupportedValueError as error:
-            path = "".join(f"[{key!r}]" for key in reversed(error.keys) if key is not None)
+            keys = [key for key in reversed(error.keys) if key is not None]
+            path = "".join(key if type(key) is _RelativePath else f"[{key!r}]" for key in keys)
             raise UsageError(f"cannot save {name}{path}: {error}") from None
         except RecursionError:
             raise UsageError(f"cannot save {name}: it is nested too deeply") from None
@@ -219,7 +227,22 @@ class Graph:
             keys, items, detail = containers.split_container(kind, value)
             if self.variables and detail == containers.CUSTOM_FACTORY:
                 detail = value.default_factory
-            return self._describe_container(kind, keys, items, detail)
+            packed = None
+            is_large = len(items) >= packing.MIN_ITEM_COUNT
+            if is_large and self._may_pack and value is not self._attribute_table:
+                packed = packing.pack_entries(
+                    keys,
+                    items,
+                    is_tuple=kind == "tuple",
+                    is_digest=not self._include_attributes,
+                    is_target=self._is_target,
+                )
+            if packed is None:
+                return self._describe_container(kind, keys, items, detail)
+            data, objects = packed
+            paths = self._add_values(objects, objects)
+            items = self._add_values(objects.values(), map(_RelativePath, objects))
+            return Composite(kind, items, paths, self._add_value(detail), self._add_value(data))
         if value_type is instances.UnsavedValue:
             raise UnsupportedValueError(f"it is {value!r}")
         owner_ids = self._owner_ids
@@ -280,6 +303,7 @@ class Graph:
         owners = self._attributes.list_owners(root)
         parts = self._attributes.split_attributes(root, owners)
         self.owners.append((root, owners))
+        self._attribute_table = parts[0]  # It is never packed, because it may hold settings.
         outer = self._owner_ids, self._owner_packages
         classes = set(map(type, owners.values()))
         self._owner_ids = outer[0].union(map(id, owners.values()))

@@ -12,13 +12,15 @@ from typing import Any
 
 from stepmark.state.frames import read_control_flow
 
+_ACCESS_SUFFIXES = ("_ATTR", "_METHOD")
 _ORDER_OPERATORS = ("<", "<=", ">", ">=")
 
 
 def find_guard_names(code_objects: Collection[CodeType], effects: set[str]) -> set[str]:
     """Return the `flag` of each `if not flag: ...; flag = True` whose block has one of `effects`.
 
-    An effect is a name that the block uses, `owner.method`, or `name=` for an assignment.
+    An effect is a name that the block uses, `owner.method`, `name=` for an assignment, or
+    `only name=` if the block does nothing but replace that file.
     """
     blocks = itertools.chain.from_iterable(map(_list_guarded_blocks, code_objects))
     return {guard for guards, found in blocks if found & effects for guard in guards}
@@ -36,6 +38,14 @@ def _list_guarded_blocks(code: CodeType) -> list[tuple[set[str], set[str]]]:
             effects = {f"{a.argval}.{b.argval}" for a, b in itertools.pairwise(body)}
             if not any(i.argval in _ORDER_OPERATORS for i in test):  # As in `loss < best_loss`.
                 effects |= {f"{name}=" for name in stored}
+                accessed = _collect_names(i for i in body if i.opname.endswith(_ACCESS_SUFFIXES))
+                if len(stored - guards) == 1 and accessed <= {
+                    "close",
+                    "open",
+                    *stored,
+                    *_collect_names(test),
+                }:
+                    effects |= {f"only {name}=" for name in stored - guards}
             blocks.append((guards, effects | _collect_names(body)))
     return blocks
 

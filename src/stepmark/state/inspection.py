@@ -22,6 +22,7 @@ from stepmark.state import frames, instances, iterators
 from stepmark.state.accessors import get_accessors
 from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CONTAINERS
+from stepmark.state.content_index import ContentIndex
 from stepmark.state.generators import GENERATORS
 from stepmark.state.library_objects import RESOURCE_PACKAGES, is_resource
 from stepmark.state.memory import describe_array
@@ -30,7 +31,6 @@ from stepmark.state.range_hasher import RangeHasher
 Contents = tuple[dict[Any, Any], dict[Any, Any]]
 MAX_ITEM_COUNT = 256
 """A larger container is compared by one digest, and saved whole if that differs."""
-_SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _DRAW_NAMES = {*dir(random.Random), *dir(np.random.Generator), *dir(np.random.RandomState)}
 # The attributes through which these types refer to code and data.
 _LINK_NAMES: dict[type, tuple[str, ...]] = {
@@ -90,13 +90,13 @@ class Inspector:
 
     def __init__(self, is_job_module: Callable[[str], bool]) -> None:
         self.is_job_module = functools.cache(is_job_module)
-        self.state_ids: Container[int] = ()
+        self.state_ids: set[int] = set()
         self.library_objects: dict[int, Any] = {}
         """By id, the library objects whose attributes are compared."""
         self.used_names: set[str] = set()
         """The attribute names in the functions that run the loop."""
         self.hasher = RangeHasher()
-        self._indexes: dict[int, tuple[list[Any], list[Any], list[Any]]] = {}
+        self.indexes: dict[int, ContentIndex] = {}
         self._globals: dict[tuple[int, str], Global] = {}
 
     def has_fields(self, value: Any) -> bool:
@@ -176,7 +176,7 @@ class Inspector:
         return None
 
     def forget_object(self, value: object) -> None:
-        self._indexes.pop(id(value), None)
+        self.indexes.pop(id(value), None)
 
     def is_job_frame(self, frame: types.FrameType) -> bool:
         return self.is_job_module(frame.f_globals.get("__name__", ""))
@@ -232,37 +232,14 @@ class Inspector:
         names = filter(self.is_job_module, frames.list_imported_modules(code))
         return {f"<module {name}>": sys.modules.get(name) for name in names}
 
-    def _hash_deeply(self, root: object) -> object:
-        """Cover the address of each item in each nested container, without a Python loop."""
-        if id(root) not in self._indexes:
-            self._indexes[id(root)] = self._index_contents(root)
-        containers, leaves, _ = self._indexes[id(root)]
-        items = gc.get_referents(*containers)
-        addresses = np.fromiter(items, object, len(items)).tobytes()
-        digests = [id(leaf) in self.state_ids or self.compute_digest(leaf) for leaf in leaves]
-        return xxhash.xxh3_64_intdigest(addresses), digests
-
-    def _index_contents(self, root: object) -> tuple[list[Any], list[Any], list[Any]]:
-        """The third list keeps the initial items alive, so that no new one gets their address."""
-        containers, leaves, level, visited = [], [], [root], set()
-        if type(root) is np.ndarray:
-            level = root.ravel().tolist()
-        while level:
-            parents = []
-            for value in level:
-                if id(value) not in visited:
-                    visited.add(id(value))
-                    if id(value) in self.state_ids:
-                        leaves.append(value)
-                    elif type(value) in CONTAINERS:
-                        parents.append(value)
-                    elif self.has_fields(value):
-                        getattr(value, "__dict__", None)  # The first access changes the referents.
-                        parents.append(value)
-                    elif self.compute_digest(value) is not None:
-                        leaves.append(value)
-            containers += [value for value in parents if type(value) is not tuple]
-            level = [v for v in gc.get_referents(*parents) if type(v) not in _SCALAR_TYPES]
-        # The separator shows when an item moves from one container to the next.
-        separated = [item for container in containers for item in (container, (None,))]
-        return separated, leaves, gc.get_referents(*containers)
+    def _hash_deeply(self, root: Any) -> object:
+        if id(root) not in self.indexes:
+            self.indexes[id(root)] = index = ContentIndex(root, self.has_fields, self.state_ids)
+            index.leaves = [
+                leaf
+                for leaf in index.leaves
+                if id(leaf) in self.state_ids or self.compute_digest(leaf) is not None
+            ]
+        index = self.indexes[id(root)]
+        digests = [id(leaf) in self.state_ids or self.compute_digest(leaf) for leaf in index.leaves]
+        return index.hash_addresses(), digests

@@ -114,6 +114,7 @@ class LoopState:
         owners |= self._variables.list_owners()
         self._initial_callables = describe_callables(owners)
         if restore := self._restore:
+            self._variables.resolve_members(restore.structure.origins.values())
             self._variables.apply_changes(restore.build_changes())
         self._restore = None
         self._origins.release_objects()

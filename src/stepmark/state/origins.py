@@ -14,9 +14,9 @@ import numpy as np
 from stepmark.errors import UsageError
 from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CUSTOM_FACTORY
-from stepmark.state.format import Array, Composite, Node, Value
+from stepmark.state.format import STATE_DICT_KINDS, Array, Composite, Node, Value
 from stepmark.state.garbage_collection import suspend_garbage_collection
-from stepmark.state.graph import STATE_DICT_KINDS, Graph
+from stepmark.state.graph import Graph
 from stepmark.state.memory import get_address
 from stepmark.state.paths import index_paths
 from stepmark.state.settings import encode_settings, list_settings

@@ -4,8 +4,7 @@ import re
 from collections.abc import Iterator
 from typing import Any
 
-from stepmark.state.format import Array, Composite, Node, Scalar, Value
-from stepmark.state.graph import STATE_DICT_KINDS
+from stepmark.state.format import STATE_DICT_KINDS, Array, Composite, Node, Scalar, Value
 from stepmark.state.scalars import decode_scalar
 
 _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
@@ -29,6 +28,9 @@ def list_children(
     if isinstance(node, Array):
         if node.grad is not None:
             yield f"{path}<grad>", node.grad
+    elif isinstance(node, Composite) and node.packed:
+        for key, item in zip(node.keys, node.items, strict=True):
+            yield (path + _decode_key(nodes, key)).removeprefix("/"), item
     elif isinstance(node, Composite):
         if node.kind in STATE_DICT_KINDS:
             paths = (path, f"{path}<runtime>", f"{path}{ATTRIBUTES}")

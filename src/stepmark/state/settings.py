@@ -8,12 +8,10 @@ import xxhash
 
 from stepmark.errors import MismatchError
 from stepmark.state.containers import MAPPINGS
-from stepmark.state.format import Composite, Node, Scalar, Structure, Value
-from stepmark.state.graph import STATE_DICT_KINDS
+from stepmark.state.format import STATE_DICT_KINDS, Composite, Node, Scalar, Structure, Value
+from stepmark.state.packing import MIN_ITEM_COUNT
 from stepmark.state.paths import ATTRIBUTES, list_children
 
-MAX_ITEM_COUNT = 1000
-"""A larger container is data, such as a vocabulary."""
 MAX_SETTING_COUNT = 1 << 16
 _PARENT_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "instance"}
 # A key path, the scalar there, and the node and index that hold it.
@@ -29,8 +27,8 @@ def list_settings(nodes: list[Node], root: Value) -> Iterator[Setting]:
         node = nodes[value[0]]
         if type(node) is not Composite or node.kind not in _PARENT_KINDS:
             continue
-        if len(node.items) > MAX_ITEM_COUNT and not path.endswith(ATTRIBUTES):
-            continue
+        if node.packed or (len(node.items) >= MIN_ITEM_COUNT and not path.endswith(ATTRIBUTES)):
+            continue  # It is data, such as a vocabulary.
         for index, (child_path, child) in enumerate(list_children(nodes, node, path)):
             scalar = nodes[child[0]] if type(child) is tuple else child
             if type(scalar) is Scalar or type(child) is not tuple:

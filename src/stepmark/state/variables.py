@@ -8,7 +8,7 @@ builds the same baseline, and applies the changes to it.
 import contextlib
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -26,6 +26,7 @@ from stepmark.state.origins import Origins, find_address
 CHANGED = object()
 """In a baseline, it differs from every value."""
 BINDING_SUFFIX = "<binding>"
+_MEMBER_INFIX = "<member>"
 
 
 @dataclass(slots=True, eq=False)
@@ -172,6 +173,22 @@ class Variables:
             if not issubclass(type(baseline.value), type | types.ModuleType | types.GeneratorType)
         }
         return [f"{path} ({name})" for path, name in (self.unsaved | opaque).items()]
+
+    def name_member(self, value: object) -> None:
+        """Give an origin to an initial object inside a large container, which has no baseline."""
+        for identity, index in self.inspector.indexes.items():
+            if identity in self.baselines and (position := index.find_member(value)) is not None:
+                path = f"{self.baselines[identity].path}{_MEMBER_INFIX}{position}"
+                self.origins.add_object(path, value)
+                del self.origins.objects[path]
+
+    def resolve_members(self, origins: Iterable[str]) -> None:
+        for origin in origins:
+            path, _, position = origin.rpartition(_MEMBER_INFIX)
+            if path in self.by_path:
+                with contextlib.suppress(LookupError):  # Changed code may create fewer objects.
+                    members = self.inspector.indexes[id(self.by_path[path].value)].members
+                    self.origins.add_object(origin, members[int(position)])
 
     def ignore_library_object(self, library_path: str) -> None:
         """Some of its changes cannot be saved, and the others alone would leave it inconsistent."""

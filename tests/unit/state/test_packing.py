@@ -1,0 +1,111 @@
+"""Large containers of small objects."""
+
+import collections
+import pickle
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stepmark.errors import UsageError
+from stepmark.state import capture_state, compute_state_digests
+from stepmark.state.format import decode_structure
+from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
+
+SCALARS = st.none() | st.booleans() | st.integers() | st.floats() | st.text() | st.binary()
+KEYS = st.text(max_size=2) | st.integers(0, 3) | st.tuples(st.integers(0, 3), st.binary(max_size=1))
+VALUES = st.recursive(
+    SCALARS | st.complex_numbers() | st.builds(np.float32),
+    lambda items: st.lists(items) | st.lists(items).map(tuple) | st.dictionaries(KEYS, items),
+    max_leaves=12,
+)
+
+
+def create_rows(count=1100):
+    return [{"id": index, "pair": (index, [index])} for index in range(count)]
+
+
+@settings(max_examples=100, derandomize=True, deadline=None, database=None)
+@given(st.lists(VALUES, max_size=6), st.sampled_from([list, tuple, collections.deque, dict]))
+def test_contents_keep_their_types_and_digests(values, cls):
+    items = [*values, *range(1001), *values[:2]]
+    state = [dict(enumerate(items)) if cls is dict else cls(items)]
+    restored = restore_copy(state)
+    assert repr(restored) == repr(state)
+    assert compute_state_digests(restored) == compute_state_digests(state)
+
+
+def test_plain_contents_need_no_nodes():
+    assert len(decode_structure(take_snapshot([create_rows()])).nodes) < 20
+
+
+def test_aliases_inside_and_outside_a_container_are_kept():
+    rows = create_rows()
+    rows[5], rows[7]["other"] = rows[4], rows[6]["pair"][1]
+    rows, pair = restore_copy([rows, rows[9]["pair"]])
+    assert rows[5] is rows[4] and rows[7]["other"] is rows[6]["pair"][1]
+    assert pair[1] is rows[9]["pair"][1]
+
+
+def test_items_of_a_shared_tuple_are_shared():
+    first, second = restore_copy([tuple(create_rows())] * 2)
+    assert first[3] is second[3]
+
+
+def test_variable_keeps_referring_to_an_item_of_an_unchanged_container():
+    def train(worker):
+        rows, current = create_rows(), None
+        for step in worker.steps({}):
+            if step == 2:
+                current.append(step)
+            current = rows[step]["pair"][1]
+        return rows[:3]
+
+    check_job(train, step_count=3)
+
+
+def test_variables_keep_referring_to_items():
+    def train(worker):
+        state = {"rows": create_rows()}
+        rows, append, current = state["rows"], state["rows"][3]["pair"][1].append, {"id": 0}
+        for step in worker.steps(state):
+            append(step)
+            current["id"] += 7
+            current = rows[20 + step]
+            rows.insert(0, rows.pop())
+        return repr(state)
+
+    check_job(train, step_count=3)
+
+
+def test_digest_depends_on_contents_and_not_on_outside_references():
+    state = {"rows": create_rows()}
+    expected, aliases = compute_state_digests(state), state["rows"][:]
+    assert compute_state_digests(state) == expected
+    for pair in ([8, [8]], (8.0, [8]), (8, [9])):
+        changed = pickle.loads(pickle.dumps(state))
+        changed["rows"][8]["pair"] = pair
+        assert compute_state_digests(changed) != expected
+    expected = compute_state_digests(state, 1, ["rows[8]/id"])
+    aliases[8]["id"] = -1
+    assert compute_state_digests(state, 1, ["rows[8]/id"]) == expected
+
+
+@pytest.mark.parametrize("function", [capture_state, compute_state_digests])
+def test_cycle_is_refused_with_its_key_path(function):
+    rows = create_rows()
+    rows[8]["pair"][1].append(rows[8])
+    with pytest.raises(UsageError, match=r"state\[0\]\[8\].*contains itself"):
+        function([rows])
+
+
+def test_replaced_key_of_a_large_dict_in_a_variable_is_saved():
+    def train(worker):
+        recent = dict.fromkeys(map(str, range(300)))
+        for step in worker.steps({}):
+            del recent[next(iter(recent))]
+            recent[f"step {step}"] = None
+        return list(recent)
+
+    check_job(train, step_count=3)
