@@ -90,6 +90,17 @@ def test_rank_returns_from_a_spare_that_proves_slower():
     assert list_moved_ranks(cluster) == [[3], [3]]
 
 
+def test_second_batch_corrects_for_spares_that_are_mostly_slow():
+    cluster = start_job(workers=12, spares=3)
+    hosts = list_spare_hosts(cluster) + [find_agent(cluster, rank).host for rank in range(3)]
+    for host, slowness in zip(hosts, (1.0, 1.5, 1.5, 1.3, 1.3, 1.3), strict=True):
+        host.slowness = slowness
+    cluster.run_until(lambda: len(cluster.list_events("move")) == 2)
+    assert cluster.checker.newest.speeds.weights == {}
+    run_until_restart(cluster)
+    assert set(hosts[1:3]) < set(list_spare_hosts(cluster))
+
+
 def test_passing_slowdowns_move_nothing():
     cluster = start_job()
     for rank in range(4):

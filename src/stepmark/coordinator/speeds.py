@@ -18,10 +18,11 @@ from stepmark.quorum.speeds import Move, Speeds
 
 MINIMUM_SAMPLES = 10
 MINIMUM_GAIN = 0.02
-NOISE_STANDARD_ERRORS = 5
+NOISE_STANDARD_ERRORS = 4
 MEDIAN_ERROR_PER_QUARTILE_RANGE = 0.93
 """The standard error of the median of n normal samples is this times their IQR over sqrt(n)."""
 HALF_LIFE_SECONDS = 1800.0
+HEAVY_BATCH_FRACTION = 0.9
 
 
 class Measurement(NamedTuple):
@@ -109,18 +110,19 @@ def add_moves(speeds: Speeds, moves: Sequence[Move], step: int) -> Speeds:
 def evaluate_moves(speeds: Speeds, measured: Measurement, step: int) -> Speeds:
     """A rank that gained less than half of what was expected is heavy.
 
-    Where most of a batch gained, such a rank has more likely met a second slow machine, so it
-    counts as heavy only if that happens twice.
+    Unless that holds for nearly all of its batch, it has more likely met a second slow machine,
+    so it counts as heavy only if that happens twice.
     """
     work = measured.work
     moves = [move for move in speeds.moves if measured.machines[move.rank] != move.source]
     unimproved = {m.rank for m in moves if work[m.rank] > (m.work + m.expected_work) / 2}
-    is_typical = 2 * len(unimproved) > len(moves)
+    is_typical = len(unimproved) >= HEAVY_BATCH_FRACTION * len(moves)
     weights, machines = dict(speeds.weights), dict(speeds.machines)
     for move in moves:
-        rank = move.rank
-        if rank in unimproved and (is_typical or rank in speeds.unimproved_ranks):
-            weights[rank] = min(move.work, work[rank]) * measured.noise_factor
+        rank, weight = move.rank, min(move.work, work[move.rank])
+        is_repeated = rank in speeds.unimproved_ranks and weight > measured.noise_factor
+        if rank in unimproved and (is_typical or is_repeated):
+            weights[rank] = weight * (1 + measured.standard_error)  # A minimum is biased low.
         elif work[rank] < (1 + weights.get(rank, 1.0)) / 2:
             weights.pop(rank, None)
         machines[move.source] = (move.work / weights.get(rank, 1.0), step)

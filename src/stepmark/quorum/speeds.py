@@ -18,7 +18,7 @@ class Speeds(Struct, frozen=True, omit_defaults=True):
     machines: dict[str, tuple[float, int]] = field(default_factory=dict)
     """The slowness of each machine that a rank has left, and the step of that measurement."""
     weights: dict[int, float] = field(default_factory=dict)
-    """An upper bound for the work of each heavy rank on a machine of median speed."""
+    """The work of each heavy rank on a machine of median speed."""
     unimproved_ranks: tuple[int, ...] = ()
     """The ranks that gained nothing in the last evaluated batch."""
     moves: tuple[Move, ...] = ()
