@@ -5,7 +5,9 @@ ascending order. Ranks whose calls differ therefore meet in some round and compa
 after the last round every rank of the hypercube holds the OR of all controls.
 """
 
+import math
 from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 
@@ -46,10 +48,11 @@ class ScratchBuffer:
     def __init__(self) -> None:
         self._memory = np.empty(0, np.uint8)
 
-    def get_array_like(self, template: Array) -> Array:
-        if self._memory.nbytes < template.nbytes:
-            self._memory = np.empty(template.nbytes, np.uint8)
-        return self._memory[: template.nbytes].view(template.dtype)
+    def get_array(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Array:
+        size_bytes = math.prod(shape) * dtype.itemsize
+        if self._memory.nbytes < size_bytes:
+            self._memory = np.empty(size_bytes, np.uint8)
+        return np.ndarray(shape, dtype, self._memory)
 
 
 class Collective:
@@ -61,7 +64,7 @@ class Collective:
         self.control = control
         self._links = links
         self._rank = rank
-        self._call = call
+        self.call = call
         self._is_folded = rank >= get_cube_size(world_size)
         self._fold_peer = get_fold_peer(rank, world_size)
         self._cube_peers = get_cube_peers(rank, world_size)
@@ -116,7 +119,8 @@ class Collective:
         def add_from_peer(peer_rank: int, outgoing: Array | None, segment: slice) -> None:
             nonlocal partial_sum
             output = result[segment]
-            incoming = scratch.get_array_like(output) if partial_sum is result else output
+            is_in_use = partial_sum is result
+            incoming = scratch.get_array(output.shape, output.dtype) if is_in_use else output
             self._swap_elements(peer_rank, outgoing, incoming)
             add_elements(array_type, partial_sum[segment], incoming, output)
             partial_sum = result
@@ -165,4 +169,4 @@ class Collective:
     def _transfer(
         self, peer_rank: int, payload: memoryview | None, allocate: Allocator | None
     ) -> None:
-        self.control = self._links[peer_rank].transfer(self._call, self.control, payload, allocate)
+        self.control = self._links[peer_rank].transfer(self.call, self.control, payload, allocate)

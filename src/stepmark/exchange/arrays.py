@@ -37,7 +37,7 @@ def view_as_array(value: object) -> tuple[ArrayType, Array] | None:
     """Return the type and a view of a numeric or bool value, or None if it is no array type."""
     torch = sys.modules.get("torch")
     if torch is not None and isinstance(value, torch.Tensor):
-        return _view_tensor(torch, value)
+        return view_tensor(torch, value)
     if type(value) in (np.ndarray, np.memmap):  # Other subclasses, such as masks, would be lost.
         container = "array"
     elif isinstance(value, np.generic):
@@ -52,7 +52,7 @@ def view_as_array(value: object) -> tuple[ArrayType, Array] | None:
     return ArrayType(container, array.dtype.str, array.shape), array
 
 
-def _view_tensor(torch: Any, tensor: Any) -> tuple[ArrayType, Array]:
+def view_tensor(torch: Any, tensor: Any) -> tuple[ArrayType, Array]:
     if tensor.device.type != "cpu" or tensor.layout != torch.strided or tensor.is_nested:
         raise UsageError(
             f"only dense CPU tensors can be exchanged, got device {tensor.device}, "

@@ -34,6 +34,8 @@ class ExchangeGroup:
     listener in one generation need distinct names.
     """
 
+    list_peer_ranks = staticmethod(get_peer_ranks)
+
     def __init__(
         self,
         listener: ExchangeListener,
@@ -46,7 +48,7 @@ class ExchangeGroup:
         name: str = "",
     ) -> None:
         _check_index("rank", rank, world_size)
-        peer_ranks = get_peer_ranks(rank, world_size)
+        peer_ranks = self.list_peer_ranks(rank, world_size)
         if missing_ranks := [peer for peer in peer_ranks if peer not in peer_addresses]:
             raise UsageError(f"peer_addresses lacks ranks {missing_ranks}, peers of rank {rank}")
         self.generation = generation

@@ -3,6 +3,7 @@
 A message is a frame that holds a MessageHeader, followed by the raw payload.
 """
 
+import functools
 import select
 import socket
 import ssl
@@ -72,8 +73,6 @@ class Link:
         self._abort_signal = abort_signal
         self._report_wait = report_wait
         self._peer_control = 0
-        self._poller = select.poll()
-        self._poller.register(abort_signal, select.POLLIN)
 
     def transfer(
         self, call: Call, control: int, payload: memoryview | None, allocate: Allocator | None
@@ -83,36 +82,40 @@ class Link:
         Returns the bitwise OR of control and the peer's control.
         """
         self._peer_control = 0
-        operations = []
+        operations = {}
         if payload is not None:
-            operations.append(self._send_message(call, control, payload))
+            operations[self._send_message(call, control, payload)] = self
         if allocate is not None:
-            operations.append(self._receive_message(call, allocate))
-        try:
-            self._run_operations(operations)
-        except OSError as error:
-            self._abort_signal.raise_if_set()
-            raise ExchangeError(self._peer_rank, str(error)) from error
+            operations[self._receive_message(call, allocate)] = self
+        self._run_operations(operations)
         return control | self._peer_control
 
-    def _run_operations(self, operations: list[Operation]) -> None:
+    def _run_operations(self, operations: dict[Operation, "Link"]) -> None:
+        """Advance each operation on its link. All links belong to this link's group."""
         while operations:
             self._abort_signal.raise_if_set()
-            blocked_events = 0
+            blocked_events: dict[Link, int] = {}
             has_progress = False
-            for operation in tuple(operations):
-                events = next(operation, None)
+            for operation, link in tuple(operations.items()):
+                try:
+                    events = next(operation, None)
+                except OSError as error:
+                    self._abort_signal.raise_if_set()
+                    raise ExchangeError(link._peer_rank, str(error)) from error
                 if events is None:
-                    operations.remove(operation)
+                    del operations[operation]
                 elif events:
-                    blocked_events |= events
+                    blocked_events[link] = blocked_events.get(link, 0) | events
                 else:
                     has_progress = True
             if operations:
-                self._report_wait(self._peer_rank)
+                self._report_wait(next(iter(operations.values()))._peer_rank)
                 if not has_progress:
-                    self._poller.register(self._connection, blocked_events)
-                    self._poller.poll()
+                    poller = select.poll()
+                    poller.register(self._abort_signal, select.POLLIN)
+                    for link, events in blocked_events.items():
+                        poller.register(link._connection, events)
+                    poller.poll()
 
     def _send_message(self, call: Call, control: int, payload: memoryview) -> Operation:
         checksum = xxhash.xxh3_64_intdigest(payload)
@@ -150,6 +153,21 @@ class Link:
 
     def _receive_into(self, buffer: memoryview) -> Operation:
         return _move_bytes(self._connection.recv_into, buffer, select.POLLIN)
+
+
+def transfer_with_peers(call: Call, transfers: list[tuple[Link, memoryview, memoryview]]) -> None:
+    """On all links at once, send the first buffer and fill the second."""
+    operations = {}
+    for link, payload, _ in transfers:
+        operations[link._send_message(call, 0, payload)] = link
+    for link, _, buffer in transfers:
+        operations[link._receive_message(call, functools.partial(_get_buffer, buffer))] = link
+    if transfers:
+        link._run_operations(operations)
+
+
+def _get_buffer(buffer: memoryview, _size: int) -> memoryview:
+    return buffer
 
 
 def _move_bytes(move: Callable[[memoryview], int], buffer: memoryview, events: int) -> Operation:

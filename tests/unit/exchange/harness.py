@@ -34,7 +34,9 @@ class LocalRanks:
         for resource in self._created_groups + self.listeners:
             resource.close()
 
-    def create_group(self, rank: int, generation: int = 1, **overrides) -> ExchangeGroup:
+    def create_group(
+        self, rank: int, generation: int = 1, group_class=ExchangeGroup, **overrides
+    ) -> ExchangeGroup:
         arguments = {
             "listener": self.listeners[rank],
             "credentials": self.credentials,
@@ -42,7 +44,7 @@ class LocalRanks:
             "peer_addresses": self.addresses,
             "report_wait": lambda peer_rank: None,
         }
-        group = ExchangeGroup(generation=generation, rank=rank, **arguments | overrides)
+        group = group_class(generation=generation, rank=rank, **arguments | overrides)
         self._created_groups.append(group)
         return group
 

@@ -1,13 +1,15 @@
 """The collectives of `torch.distributed`, which write into tensors, on an exchange group."""
 
+import contextlib
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import torch
 from torch.distributed import ReduceOp
 
-from stepmark.exchange.group import ExchangeGroup
+from stepmark.exchange.arrays import Array, view_tensor
+from stepmark.exchange.shares import ShareGroup
 
 _COMBINERS: dict[Any, Callable[[torch.Tensor, torch.Tensor], torch.Tensor]] = {
     ReduceOp.SUM: torch.add,
@@ -23,7 +25,7 @@ _COMBINERS: dict[Any, Callable[[torch.Tensor, torch.Tensor], torch.Tensor]] = {
 class TensorCollectives:
     """One step's view of a group. Checkpoint control travels with the worker's own collectives."""
 
-    def __init__(self, group: ExchangeGroup, step: int) -> None:
+    def __init__(self, group: ShareGroup, step: int) -> None:
         self._group = group
         self._step = step
 
@@ -47,11 +49,13 @@ class TensorCollectives:
             ]
             tensor.copy_(functools.reduce(torch.add, terms).coalesce())
         elif operation == ReduceOp.SUM and tensor.dtype != torch.bool:
-            total, _ = self._group.all_reduce(tensor, self._step, 0, may_overwrite=True)
-            if total.data_ptr() != tensor.data_ptr():
-                tensor.copy_(total)
+            with _open_outputs([tensor]) as [dense]:
+                array_type, array = view_tensor(torch, dense)
+                self._group.sum_in_place(array_type, array.reshape(-1), self._step)
         else:
-            _write(tensor, functools.reduce(_COMBINERS[operation], self._gather_values(tensor)))
+            write_tensor(
+                tensor, functools.reduce(_COMBINERS[operation], self._gather_values(tensor))
+            )
 
     def reduce(self, tensor: torch.Tensor, operation: Any, root: int) -> None:
         self.all_reduce(tensor if self._group.rank == root else tensor.clone(), operation)
@@ -60,21 +64,40 @@ class TensorCollectives:
         self, output: torch.Tensor, inputs: Sequence[torch.Tensor], operation: Any
     ) -> None:
         self._check_count(inputs)
-        total = torch.cat([piece.flatten() for piece in inputs])
-        self.all_reduce(total, operation)
-        _write(
-            output, total.split_with_sizes([piece.numel() for piece in inputs])[self._group.rank]
-        )
+        _check_match(output, inputs[self._group.rank])
+        if operation == ReduceOp.AVG:
+            self.reduce_scatter(output, inputs, ReduceOp.SUM)
+            output /= self._group.world_size
+        elif operation not in _COMBINERS:
+            raise ValueError(f"{operation} is not supported")
+        elif operation == ReduceOp.SUM and output.dtype != torch.bool:
+            shares = [view_tensor(torch, piece)[1].ravel() for piece in inputs]
+            with _open_outputs([output]) as [dense]:
+                array_type, array = view_tensor(torch, dense)
+                self._group.reduce_scatter(array_type, shares, array.reshape(-1), self._step)
+        else:
+            terms, _ = self._group.all_to_all(inputs, self._step, 0)
+            write_tensor(output, functools.reduce(_COMBINERS[operation], terms))
 
     def all_gather(self, outputs: Sequence[torch.Tensor], tensor: torch.Tensor) -> None:
         self._check_count(outputs)
-        for output, value in zip(outputs, self._gather_values(tensor), strict=True):
-            _write(output, value)
+        write_tensor(outputs[self._group.rank], tensor)
+        with _open_outputs(outputs) as dense:
+            shares = list(map(_view_elements, dense))
+            self._group.gather_in_place(str(tensor.dtype), shares, self._step)
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> None:
-        value, _ = self._group.broadcast(tensor, root, self._step, 0)
-        if self._group.rank != root:
-            _write(tensor, value)
+        if self._group.is_small(tensor.nbytes):
+            value = self.broadcast_value(tensor, root)
+            if self._group.rank != root:
+                write_tensor(tensor, value)
+        else:
+            with _open_outputs([tensor], is_written=self._group.rank != root) as [dense]:
+                elements = _view_elements(dense)
+                self._group.broadcast_in_place(str(tensor.dtype), elements, root, self._step)
+
+    def broadcast_value(self, value: Any, root: int = 0) -> Any:
+        return self._group.broadcast(value, root, self._step, 0)[0]
 
     def all_to_all(
         self, outputs: Sequence[torch.Tensor | None], inputs: Sequence[torch.Tensor | None]
@@ -86,7 +109,7 @@ class TensorCollectives:
             if (output is None) != (value is None):
                 raise ValueError(f"rank {rank} called another collective or named another root")
             if output is not None:
-                _write(output, value)
+                write_tensor(output, value)
 
     def barrier(self) -> None:
         self._group.barrier(self._step, 0)
@@ -99,10 +122,32 @@ class TensorCollectives:
             raise ValueError(f"got {len(tensors)} tensors for {self._group.world_size} ranks")
 
 
-def _write(output: torch.Tensor, value: torch.Tensor) -> None:
+def write_tensor(output: torch.Tensor, value: torch.Tensor) -> None:
+    _check_match(output, value)
+    output.copy_(value.reshape(output.shape))
+
+
+def _check_match(output: torch.Tensor, value: torch.Tensor) -> None:
     if (value.dtype, value.numel()) != (output.dtype, output.numel()):
         raise ValueError(
             f"received {value.numel()} elements of {value.dtype} for a tensor with "
             f"{output.numel()} elements of {output.dtype}"
         )
-    output.copy_(value.reshape(output.shape))
+
+
+@contextlib.contextmanager
+def _open_outputs(
+    outputs: Sequence[torch.Tensor], *, is_written: bool = True
+) -> Iterator[list[torch.Tensor]]:
+    """Yield the outputs in C order. One that needs a copy for that is updated afterwards."""
+    dense = [output.resolve_conj().resolve_neg().contiguous() for output in outputs]
+    yield dense
+    for output, value in zip(outputs, dense, strict=True):
+        if is_written and value is not output:
+            output.copy_(value)
+
+
+def _view_elements(dense: torch.Tensor) -> Array:
+    """Return opaque elements, because NumPy lacks some of PyTorch's dtypes."""
+    flat = dense.detach().as_strided([dense.numel()], [1])
+    return flat.view(torch.uint8).numpy().view(f"V{dense.itemsize}")

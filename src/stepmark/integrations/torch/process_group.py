@@ -1,93 +1,144 @@
-"""The process group that `torch.distributed` and DistributedDataParallel call.
+"""The process group that `torch.distributed`, DistributedDataParallel and FSDP call.
 
 Its methods have the names and arguments of c10d's ProcessGroup, where a list of tensors has one
 entry for each device of this process. An options object is valid only during the call.
 """
 
+import functools
+from collections.abc import Callable
 from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from stepmark.errors import UsageError
-from stepmark.integrations.torch.collective_thread import CollectiveThread
+from stepmark.integrations.torch.collective_thread import CollectiveThread, disable_compilation
+from stepmark.integrations.torch.collectives import TensorCollectives
+from stepmark.integrations.torch.point_to_point import Channel
 
 BACKEND_NAME = "stepmark"
-
-
-def _refuse_point_to_point(*_arguments: Any, **_options: Any) -> Any:
-    raise UsageError("the Stepmark process group has no send or recv; use a collective")
 
 
 def _get_operation(opts: Any) -> Any:
     return opts.reduceOp.op if opts else dist.ReduceOp.SUM
 
 
+def _coalesce_calls(method: Any, calls: list[Any]) -> Callable[[TensorCollectives], None]:
+    def run_calls(group: TensorCollectives) -> None:
+        for arguments in calls:
+            method(group, *arguments)
+
+    return run_calls
+
+
+@disable_compilation
 class FencedProcessGroup(dist.ProcessGroup):
     def __init__(self, thread: CollectiveThread) -> None:
         super().__init__(thread.group.rank, thread.group.world_size)  # type: ignore[call-arg]
         self._submit = thread.submit
+        self._get_channel = functools.cache(
+            lambda source, destination: Channel(thread.create_channel_thread(source, destination))
+        )
+        # The base class keeps these in its C++ backends, of which this group has none.
+        self._name = self._description = ""
 
     def getBackendName(self) -> str:
         return BACKEND_NAME
 
+    def getGroupName(self) -> str:
+        return self._name
+
+    def setGroupName(self, name: str) -> None:
+        self._name = name
+
+    def getGroupDesc(self) -> str:
+        return self._description
+
+    def setGroupDesc(self, description: str) -> None:
+        self._description = description
+
     def allreduce(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
-        [tensor], operation = tensors, _get_operation(opts)
-        return self._submit(lambda group: group.all_reduce(tensor, operation), tensors, tensors)
+        calls = [(tensor, _get_operation(opts)) for tensor in tensors]
+        return self._submit(
+            _coalesce_calls(TensorCollectives.all_reduce, calls), tensors, tensors, opts
+        )
 
     def reduce(self, tensors: Any, opts: Any) -> dist.Work:  # type: ignore[override]
-        [tensor], operation, root = tensors, _get_operation(opts), opts.rootRank
-        return self._submit(lambda group: group.reduce(tensor, operation, root), tensors, tensors)
+        arguments = tensors[0], _get_operation(opts), opts.rootRank
+        return self._submit(lambda group: group.reduce(*arguments), tensors, tensors, opts)
 
     def reduce_scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
-        [output], [pieces], operation = outputs, inputs, _get_operation(opts)
+        calls = [(*pair, _get_operation(opts)) for pair in zip(outputs, inputs, strict=True)]
+        sent = [piece for pieces in inputs for piece in pieces]
         return self._submit(
-            lambda group: group.reduce_scatter(output, pieces, operation), pieces, outputs
+            _coalesce_calls(TensorCollectives.reduce_scatter, calls), sent, outputs, opts
         )
 
     def reduce_scatter_single(self, output: Any, tensor: Any, opts: Any = None) -> dist.Work:
-        return self.reduce_scatter([output], [self._split(tensor.flatten())], opts)
+        return self.reduce_scatter_single_coalesced([output], [tensor], opts)
+
+    def reduce_scatter_single_coalesced(
+        self, outputs: Any, inputs: Any, opts: Any = None
+    ) -> dist.Work:
+        return self.reduce_scatter(outputs, [self._split(t.flatten()) for t in inputs], opts)
 
     def allgather(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
-        [pieces], [tensor] = outputs, inputs
-        return self._submit(lambda group: group.all_gather(pieces, tensor), inputs, pieces)
+        return self._submit_all_gather(outputs, inputs, outputs[0], opts)
 
     def all_gather_single(self, output: Any, tensor: Any, opts: Any = None) -> dist.Work:
-        pieces = self._split(output.view(-1))
-        return self._submit(lambda group: group.all_gather(pieces, tensor), [tensor], [output])
+        return self.all_gather_single_coalesced([output], [tensor], opts)
+
+    def all_gather_single_coalesced(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
+        pieces = [self._split(output.view(-1)) for output in outputs]
+        return self._submit_all_gather(pieces, inputs, outputs, opts)
 
     def broadcast(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
         [tensor], root = tensors, opts.rootRank if opts else 0
         inputs = tensors if root == self.rank() else []
-        return self._submit(lambda group: group.broadcast(tensor, root), inputs, tensors)
+        return self._submit(lambda group: group.broadcast(tensor, root), inputs, tensors, opts)
 
     def alltoall(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
         result = [output for output in outputs if output is not None]
-        return self._submit(lambda group: group.all_to_all(outputs, inputs), inputs, result)
+        return self._submit(lambda group: group.all_to_all(outputs, inputs), inputs, result, opts)
 
     def all_to_all_single(
         self, output: Any, tensor: Any, output_sizes: Any, input_sizes: Any, opts: Any = None
     ) -> dist.Work:
         outputs, inputs = self._split(output, output_sizes), self._split(tensor, input_sizes)
-        return self._submit(lambda group: group.all_to_all(outputs, inputs), inputs, [output])
+        return self._submit(lambda group: group.all_to_all(outputs, inputs), inputs, [output], opts)
 
     def gather(self, outputs: Any, inputs: Any, opts: Any) -> dist.Work:  # type: ignore[override]
         pieces = outputs[0] if self.rank() == opts.rootRank else [None] * self.size()
-        return self.alltoall(pieces, self._list_for_root(inputs[0], opts.rootRank))
+        return self.alltoall(pieces, self._list_for_root(inputs[0], opts.rootRank), opts)
 
     def scatter(self, outputs: Any, inputs: Any, opts: Any) -> dist.Work:  # type: ignore[override]
         pieces = inputs[0] if self.rank() == opts.rootRank else [None] * self.size()
-        return self.alltoall(self._list_for_root(outputs[0], opts.rootRank), pieces)
+        return self.alltoall(self._list_for_root(outputs[0], opts.rootRank), pieces, opts)
 
     def barrier(self, opts: Any = None) -> dist.Work:
-        return self._submit(lambda group: group.barrier(), [], [])
+        return self._submit(lambda group: group.barrier(), [], [], opts)
 
-    # The names that earlier PyTorch versions call.
-    _allgather_base = all_gather_single  # type: ignore[assignment]
-    _reduce_scatter_base = reduce_scatter_single  # type: ignore[assignment]
-    alltoall_base = all_to_all_single  # type: ignore[assignment]
+    def send(self, tensors: Any, destination: int, tag: int) -> dist.Work:
+        return self._get_channel(self.rank(), self._check_peer(destination)).send(tensors[0], tag)
 
-    send = recv = recv_anysource = _refuse_point_to_point
+    def recv(self, tensors: Any, source: int, tag: int) -> dist.Work:
+        return self._get_channel(self._check_peer(source), self.rank()).receive(tensors[0], tag)
+
+    def recv_anysource(self, *_arguments: Any) -> dist.Work:
+        raise UsageError("recv needs src, because a resume cannot repeat the order of arrival")
+
+    allreduce_coalesced = allreduce
+
+    def _submit_all_gather(self, outputs: Any, inputs: Any, result: Any, opts: Any) -> dist.Work:
+        calls = list(zip(outputs, inputs, strict=True))
+        return self._submit(
+            _coalesce_calls(TensorCollectives.all_gather, calls), inputs, result, opts
+        )
+
+    def _check_peer(self, rank: int) -> int:
+        if rank == self.rank() or not 0 <= rank < self.size():
+            raise ValueError(f"rank {self.rank()} of {self.size()} has no peer with rank {rank}")
+        return rank
 
     def _split(self, tensor: torch.Tensor, sizes: Any = ()) -> list[torch.Tensor]:
         if not sizes and len(tensor) % self.size():

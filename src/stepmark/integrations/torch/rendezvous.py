@@ -31,7 +31,6 @@ def init_process_group(worker: Worker) -> None:
     def create_group(options: Any, _backend_options: object) -> FencedProcessGroup:
         members = list(options.global_ranks_in_group or range(options.group_size))
         thread = CollectiveThread(session, f"torch/{options.group_id}", members, addresses)
-        session.cleanup.callback(thread.close)
         return FencedProcessGroup(thread)
 
     register_module_module_registration_hook(register_wrapper)
