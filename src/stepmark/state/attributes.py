@@ -1,14 +1,16 @@
 """The plain attributes of modules, their parameters and optimizers. This module imports torch."""
 
+import contextlib
 import dis
 import functools
 import inspect
 import weakref
+from types import SimpleNamespace
 from typing import Any
 
 import torch
 
-from stepmark.state.ddp import prepare_wrapper, replay_usage
+from stepmark.state.ddp import get_hook_state, prepare_wrapper, replay_usage
 from stepmark.state.instances import UnsavedValue, get_package
 
 _MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
@@ -47,6 +49,12 @@ def list_owners(root: Any) -> dict[str, Any]:
     for prefix, owner in list(owners.items()):
         if usage := prepare_wrapper(owner):
             owners[f"{prefix}<usage>."] = usage
+        if (hook_state := get_hook_state(owner)) is not None:
+            owners[f"{prefix}<hook>."] = SimpleNamespace(state=hook_state)
+        if hasattr(type(owner), "save_pretrained"):  # An export of weights includes config.json.
+            with contextlib.suppress(AttributeError, TypeError):
+                config = owner.config.to_json_string(use_diff=False)
+                owners[f"{prefix}<export>."] = SimpleNamespace(config=config)
     return owners
 
 

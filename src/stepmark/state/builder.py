@@ -25,6 +25,7 @@ _CLASS_NAMES = {
     "tensor": "torch:Tensor",
     "parameter": "torch.nn.parameter:Parameter",
     "torch.Generator": "torch._C:Generator",
+    "DTensor": "torch.distributed.tensor:DTensor",
 }
 
 
@@ -74,6 +75,10 @@ class Builder:
         if type(value) is tuple:
             return self.objects[value[0]]
         return decode_scalar(value) if type(value) is Scalar else value
+
+    def read_module(self, state_dict: Any, *_other_items: Any) -> Any:
+        """Return what stands for a module outside its job."""
+        return state_dict
 
     def build_nodes(
         self, end_index: int, sources: dict[int, int], targets: dict[int, Any], thread_count: int
@@ -130,6 +135,8 @@ class Builder:
             return instances.UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
         if kind in GENERATORS:
             return build_generator(kind, items, target)
+        if kind == "module" and target is None:
+            return self.read_module(*items)
         if kind in STATE_DICT_KINDS:
             return items[0] if target is None else self._load_object(index, kind, items, target)
         if kind == "namedtuple":
@@ -156,6 +163,12 @@ class Builder:
                 return strings
             target[...] = strings
             return target
+        if kind in ("DTensor", "DeviceMesh"):
+            from stepmark.state import dtensors
+
+            if self._classes is None:
+                return dtensors.read_value(kind, items)
+            return dtensors.build_value(kind, items, target)
         if kind.startswith("torch."):
             from stepmark.state import tensors
 

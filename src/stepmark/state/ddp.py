@@ -6,7 +6,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import torch
-from torch._C._distributed_c10d import BuiltinCommHookType
+from torch._C._distributed_c10d import BuiltinCommHookType, ProcessGroup
 from torch.nn.parallel import DistributedDataParallel
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
@@ -18,9 +18,20 @@ def prepare_wrapper(owner: Any) -> SimpleNamespace | None:
         return None
     if owner not in _records:
         _unify_division(owner)
+        if get_hook_state(owner) is not None:
+            # Such a state describes buckets, which each new process regroups after one iteration.
+            # DDP regroups only once, so doing it now gives every step the same buckets.
+            owner.reducer._push_all_rebuilt_params()
+            owner.reducer._rebuild_buckets()
         is_dynamic = owner.find_unused_parameters and not owner.static_graph
         _records[owner] = _track_usage(owner) if is_dynamic else None
     return _records[owner]
+
+
+def get_hook_state(owner: Any) -> Any:
+    """Return the state of a DDP wrapper's communication hook, or None if it has none."""
+    hooks = owner._comm_hooks if issubclass(type(owner), DistributedDataParallel) else ()
+    return next((state for _, state in hooks if not isinstance(state, ProcessGroup)), None)
 
 
 def replay_usage(owner: Any) -> None:

@@ -45,14 +45,14 @@ def flatten_state(tree: object) -> dict[str, Any]:
     return leaves
 
 
-def encode_safetensors(tree: object) -> bytes:
+def encode_safetensors(tree: object, extra_metadata: dict[str, str] | None = None) -> bytes:
     """Encode arrays and tensors by key path, and every other leaf as JSON in the metadata.
 
     An array whose dtype safetensors lacks is stored as bytes, with its dtype and shape in the
     metadata under the same key path.
     """
     specifications = {}
-    metadata = {}
+    metadata = dict(extra_metadata or {})
     buffers = []
     for path, leaf in flatten_state(tree).items():
         name = f"[{path!r}]" if path == _RESERVED_NAME else path

@@ -44,6 +44,8 @@ _LIBRARY_INSTANCES = (
     "argparse:Namespace",
     "types:SimpleNamespace",
     "torch.quasirandom:SobolEngine",
+    "torch.distributed.algorithms.ddp_comm_hooks.powerSGD_hook:PowerSGDState",
+    "torch.distributed.algorithms.ddp_comm_hooks.post_localSGD_hook:PostLocalSGDState",
 )
 _LIBRARY_BASES = (
     "torch.distributions:Distribution",

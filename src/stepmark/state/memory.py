@@ -56,6 +56,7 @@ def describe_array(value: Any) -> tuple[Array, int] | None:
         if "torch" in sys.modules and hasattr(type(value), "data_ptr"):
             from stepmark.state import tensors
 
+            value = getattr(value, "_local_tensor", value)  # The data of a DTensor.
             kind = tensors.ARRAY_KINDS.get(type(value))
             if kind and (node := tensors.describe_tensor(kind, value)):
                 return node, value.data_ptr()

@@ -5,6 +5,8 @@ from typing import Any
 
 import torch
 
+from stepmark.state import sharding
+
 
 def split_object(value: Any) -> tuple[str, list[Any]] | None:
     """Return the kind, and the state_dict and runtime fields, of a module or optimizer."""
@@ -12,11 +14,17 @@ def split_object(value: Any) -> tuple[str, list[Any]] | None:
         return "module", _split_module(value)
     if isinstance(value, torch.optim.Optimizer):
         parameters = [list(group["params"]) for group in value.param_groups]
+        if sharding.is_zero_optimizer(value):
+            return "optimizer", [sharding.get_zero_state_dict(value), parameters]
         return "optimizer", [value.state_dict(), parameters]
     return None
 
 
 def _split_module(module: torch.nn.Module) -> list[Any]:
+    # An override of state_dict may not accept keep_vars. Its tensors become views of the same data.
+    is_standard = type(module).state_dict is torch.nn.Module.state_dict
+    # It comes first, because FSDP's hook replaces gathered parameters by their shards.
+    state_dict = module.state_dict(keep_vars=True) if is_standard else module.state_dict()
     runtime: dict[str, dict[str, Any]] = {
         "training": {},
         "parameters": {},
@@ -32,10 +40,9 @@ def _split_module(module: torch.nn.Module) -> list[Any]:
             runtime["buffers"][prefix + key] = buffer
         if submodule._non_persistent_buffers_set:
             runtime["non_persistent_buffers"][name] = set(submodule._non_persistent_buffers_set)
-    # An override of state_dict may not accept keep_vars. Its tensors become views of the same data.
-    if type(module).state_dict is torch.nn.Module.state_dict:
-        return [module.state_dict(keep_vars=True), runtime]
-    return [module.state_dict(), runtime]
+        if groups := sharding.split_fsdp_module(submodule):
+            runtime.setdefault("fsdp", {})[name] = groups
+    return [state_dict, runtime]
 
 
 def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any]) -> None:
@@ -56,6 +63,8 @@ def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any
         for qualified_name, tensor in runtime[field].items():
             name, _, key = qualified_name.rpartition(".")
             getattr(submodules[name], f"_{field}")[key] = tensor
+    for name, groups in runtime.get("fsdp", {}).items():
+        sharding.load_fsdp_module(submodules[name], groups)
     # Snapshots without an attribute table have the public scalar attributes here.
     for qualified_name, value in runtime.get("attributes", {}).items():
         name, _, key = qualified_name.rpartition(".")
@@ -81,6 +90,8 @@ def _has_custom_load(module: torch.nn.Module) -> bool:
 def load_optimizer(
     optimizer: torch.optim.Optimizer, state_dict: Any, parameters: list[list[torch.Tensor]]
 ) -> None:
+    if sharding.is_zero_optimizer(optimizer):
+        return sharding.load_zero_optimizer(optimizer, state_dict, parameters)
     groups = optimizer.param_groups
     del groups[len(parameters) :]
     groups.extend({} for _ in range(len(parameters) - len(groups)))

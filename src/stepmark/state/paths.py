@@ -81,7 +81,7 @@ def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -
             return
         visit_counts[index] += 1
         if node.kind in ("module", "optimizer"):
-            kinds = ("tensor", "parameter")
+            kinds = ("tensor", "parameter", "DTensor")
         elif node.kind == "object" and not open_objects:
             kinds = STATE_DICT_KINDS
         for child_path, child in list_children(nodes, node, path, include_inline=False):

@@ -119,13 +119,13 @@ def restore_state(
 
 
 @suspend_garbage_collection()
-def read_state(buffer: memoryview) -> object:
+def read_state(buffer: memoryview, builder_class: type[Builder] = Builder) -> object:
     """Return the saved state as new objects. An object with `state_dict` appears as that dict."""
     with _report_corruption():
         structure = _read_structure(buffer, {})
         # Later nodes belong to the cursor and the global generators, which may need torch.
         node_count = _get_index(structure.state) + 1
-        builder = Builder(structure, None)
+        builder = builder_class(structure, None)
         del structure.nodes[node_count:]
         builder.build_nodes(node_count, _locate_regions(structure, buffer, node_count), {}, 1)
         return builder.get_object(structure.state)

@@ -1,5 +1,6 @@
 """PyTorch tensors and small value types. Importing this module imports torch."""
 
+import sys
 from typing import Any
 
 import numpy as np
@@ -52,6 +53,10 @@ def split_value(value: Any) -> tuple[str, list[Any]] | None:
         case torch.Tensor(layout=torch.sparse_coo, requires_grad=False):
             parts = [value._indices(), value._values(), value.shape, value.is_coalesced()]
             return "torch.sparse", parts
+    if "torch.distributed.tensor" in sys.modules:
+        from stepmark.state import dtensors
+
+        return dtensors.split_value(value)
     return None
 
 

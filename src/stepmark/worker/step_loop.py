@@ -17,6 +17,7 @@ from stepmark.protocol.agent import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import Notice
 from stepmark.state.loop_state import LoopState
+from stepmark.state.sharding import reshard_modules
 from stepmark.worker.machine import RunBarrier, TakeSnapshot, Wait, WorkerAction
 from stepmark.worker.replay import ReplayCheck
 from stepmark.worker.session import Session
@@ -91,6 +92,7 @@ class StepLoop(Generic[BatchT]):
             finally:
                 self.in_step = False
             self._check_not_collected(batch)
+            reshard_modules()
             self._end_step()
             end_time = time.perf_counter()
             session.cost.add_collective(session.timer.end_step())
