@@ -30,13 +30,25 @@ def export_checkpoint(
     destination: Destination,
     step: Step = None,
     rank: Annotated[int | None, Option(min=0, help="Only this rank.")] = None,
+    weights: Annotated[
+        str | None,
+        Option(
+            metavar="KEY", help="Only the PyTorch module at this key path, with its shards merged."
+        ),
+    ] = None,
     overwrite: Overwrite = False,
 ) -> None:
     """Write a checkpoint as one safetensors file per rank, with the output up to its step."""
-    from stepmark.export import safetensors_writer
+    from stepmark.export import safetensors_writer, weights_writer
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     reader = CheckpointReader(job, step)
+    if weights is not None:
+        weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
+        print(
+            escape_controls(f"exported {weights} of step {reader.checkpoint.step} to {destination}")
+        )
+        return
     manifest = safetensors_writer.export_checkpoint(reader, destination, rank, overwrite)
     ranks = f"{len(manifest.ranks)} of {manifest.workers} ranks"
     print(escape_controls(f"exported step {manifest.step} ({ranks}) to {destination}"))

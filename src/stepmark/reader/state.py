@@ -7,7 +7,10 @@ from typing import Any
 
 from stepmark.parts.layout import split_part
 from stepmark.reader.job import Job
+from stepmark.reader.modules import UnwrappingBuilder
 from stepmark.reader.retention import keep_readable
+from stepmark.reader.shards import merge_shards
+from stepmark.reader.view import CommittedView
 from stepmark.state import read_state
 
 
@@ -17,10 +20,25 @@ def read_rank_state(job: Job, rank: int, step: int | None) -> Any:
     return read_state(state)
 
 
-def load_state(run_dir: str | os.PathLike[str], rank: int = 0, step: int | None = None) -> Any:
+def read_merged_state(job: Job, rank: int, step: int | None) -> Any:
+    def merge_parts(view: CommittedView) -> Any:
+        """All parts come from one view, and so from one checkpoint."""
+        return merge_shards(
+            lambda peer: read_state(split_part(view.read_part(peer, step))[0], UnwrappingBuilder),
+            rank,
+        )
+
+    with keep_readable(job, job.get_view().find_checkpoint(step).step):
+        return job.read(merge_parts)
+
+
+def load_state(
+    run_dir: str | os.PathLike[str], rank: int = 0, step: int | None = None, *, merge: bool = False
+) -> Any:
     """Return rank's state in the checkpoint of step, by default the newest. No job need be running.
 
-    An object with `state_dict` is returned as that dict.
+    An object with `state_dict` is returned as that dict. With `merge`, DTensors and ZeRO optimizer
+    states are whole, and a module's keys lack the prefixes of DDP and `torch.compile`.
     """
     with closing(Job.open_directory(Path(run_dir))) as job:
-        return read_rank_state(job, rank, step)
+        return (read_merged_state if merge else read_rank_state)(job, rank, step)
