@@ -1,5 +1,6 @@
 """Uploads one sealed snapshot: its shares of common content, its remainder and its output."""
 
+import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -18,6 +19,8 @@ from stepmark.protocol.agent import ContentPlan, PreparedPart
 from stepmark.quorum.record import ObjectKey, OutputSegment, Share, SharedReference, StoredObject
 
 MAX_DELTA_FRACTION = 0.5
+MAX_COMPRESSED_BYTES = 1 << 20
+"""A smaller remainder is mostly the structure of the state, which every rank would repeat."""
 
 
 @dataclass
@@ -48,7 +51,11 @@ class PartUpload:
                 )
                 shares.append((plan.content_index, index, share))
         remainder = find_remainder(len(self.part), references)
-        own, segment = self._store_extents(remainder, key, action.delta_base), None
+        if is_compressed := bool(references) and remainder.size <= MAX_COMPRESSED_BYTES:
+            own = self._store_compressed(remainder, key)
+        else:
+            own = self._store_extents(remainder, key, action.delta_base)
+        segment = None
         if output:
             output_key = key._replace(kind="output")
             stored = self._upload_object(BlockView(output), output_key, action.seal.output_digest)
@@ -64,6 +71,7 @@ class PartUpload:
             shared=tuple(references),
             shared_digests=tuple(shared_digests),
             shares=tuple(shares),
+            is_compressed=is_compressed,
         )
 
     def _locate_contents(self) -> list[tuple[ContentPlan, ExtentList]]:
@@ -96,6 +104,12 @@ class PartUpload:
             delta = self._upload_object(view, key, combine_digests([digests[i] for i in changed]))
         self.used_bases[base.digest] = base_digests
         return Share(extents.size, digest, base, delta, encode_bitmap(changed) if delta else b"")
+
+    def _store_compressed(self, extents: ExtentList, key: ObjectKey) -> Share:
+        data = extents.create_view(self.part).read_range(0, extents.size)
+        view = BlockView(memoryview(zlib.compress(data)))
+        digest = combine_digests(view.compute_block_digests())
+        return Share(view.size, digest, self._upload_object(view, key, digest))
 
     def _upload_object(self, view: BlockView, key: ObjectKey, digest: bytes) -> StoredObject:
         return self.uploader.upload(view, key, digest, self.action.placement, self.transfer)

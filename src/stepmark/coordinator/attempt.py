@@ -77,6 +77,7 @@ class CheckpointAttempt:
                     output_size,
                     reference=report.reference if self._is_own(report.upload) else b"",
                     shared=prepared.shared,
+                    is_compressed=prepared.is_compressed,
                 )
             )
         self._check_earlier_objects(replace(record, outputs=outputs), storage)

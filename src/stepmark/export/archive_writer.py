@@ -70,7 +70,8 @@ class _RankArchiver:
             stored = self._store_object(BlockView(data), index, rank, "output")
             segments.append(OutputSegment(offset, stored.size, stored))
             offset += stored.size
-        return replace(part, base=base, delta=None, changed_blocks=b""), tuple(segments)
+        part = replace(part, base=base, delta=None, changed_blocks=b"", is_compressed=False)
+        return part, tuple(segments)
 
     def _store_object(
         self, view: BlockView, index: int, rank: int, kind: Literal["part", "output"]

@@ -2,6 +2,7 @@
 
 import mmap
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 
@@ -65,6 +66,11 @@ def download_part(
     first = int.from_bytes(part.digest) % len(shares)  # Ranks start at different storage nodes.
     base_digests = {}
     for share, extents in shares[first:] + shares[:first]:
+        if share is part and part.is_compressed:
+            compressed = allocate_buffer(part.base.size)
+            download_object(source, part.base, BlockView(compressed), transfer, workspace)
+            extents.scatter_bytes(zlib.decompress(compressed), buffer)
+            continue
         padded = ExtentList([*extents.extents, (part.size, len(buffer))])
         base, view = share.base, padded.select_range(0, share.base.size).create_view(buffer)
         base_digests[base.digest] = download_object(source, base, view, transfer, workspace)

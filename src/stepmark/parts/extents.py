@@ -45,6 +45,10 @@ class ExtentList:
             return BlockView(buffer[slice(*self.extents[0])])
         return _ScatteredView(buffer, self)
 
+    def scatter_bytes(self, data: bytes, buffer: memoryview) -> None:
+        for offset, (start, end) in zip(self._offsets, self.extents, strict=False):
+            buffer[start:end] = data[offset : offset + end - start]
+
     def derive_block_digests(self, buffer: memoryview, digests: Sequence[bytes]) -> list[bytes]:
         """digests are those of the buffer's blocks. Only other blocks are hashed."""
         if self.extents == ((0, len(buffer)),):

@@ -212,6 +212,7 @@ class PreparedPart(Struct, frozen=True, array_like=True):
     """For each reference, the combined digests of its shares, as this rank's buffer has them."""
     shares: tuple[tuple[int, int, Share], ...] = ()
     """Each share that this rank stored, after the index of its content and its own index."""
+    is_compressed: bool = False
 
     def list_objects(self) -> list[StoredObject]:
         objects = (self.base, self.delta, self.output and self.output.stored)

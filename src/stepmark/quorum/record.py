@@ -98,6 +98,8 @@ class Part(Share, frozen=True, array_like=True):
     reference: bytes = b""
     """The digests of the steps after the boundary. Empty in an unverified manifest."""
     shared: tuple[SharedReference, ...] = ()
+    is_compressed: bool = False
+    """Whether base is a zlib stream. There is then no delta."""
 
 
 class OutputSegment(Struct, frozen=True, array_like=True):

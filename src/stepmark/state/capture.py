@@ -145,9 +145,14 @@ def _arrange_regions(graph: Graph) -> list[tuple[list[Region], bool]]:
         groups[region.end - region.start, (region.members[0],) in gradients].append(region)
     sizes = {key: key[0] * len(regions) for key, regions in groups.items()}
     threshold = max(_MINIMUM_ANCHORED_BYTES, sum(sizes.values()) // _MAX_ANCHOR_COUNT)
-    # Small groups come last, so that no change of a small value moves the others.
-    keys = sorted(groups, key=lambda k: (k[0] < LARGE_COPY_BYTES, sizes[k] < LARGE_COPY_BYTES))
-    return [(groups[key], sizes[key] >= threshold) for key in keys]
+
+    def get_order(key: tuple[int, bool]) -> int:
+        """Small and single values come last, so that they move no other when their size differs."""
+        if key[0] >= LARGE_COPY_BYTES:
+            return 0
+        return 1 + (sizes[key] < LARGE_COPY_BYTES) + (len(groups[key]) == 1)
+
+    return [(groups[key], sizes[key] >= threshold) for key in sorted(groups, key=get_order)]
 
 
 def group_regions(graph: Graph) -> list[Region]:

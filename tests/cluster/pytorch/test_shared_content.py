@@ -39,7 +39,7 @@ def test_checkpoint_and_archive_hold_one_state_and_resume(clusters, tmp_path, ki
     cluster.run(TARGET, kind, STEP_COUNT, **OPTIONS)
     older, newest = read_verified_record(cluster).checkpoints
     state_size = newest.parts[0].size
-    assert max(event["stored_bytes"] for event in cluster.read_events("commit")) < 1.8 * state_size
+    assert max(event["stored_bytes"] for event in cluster.read_events("commit")) < 1.7 * state_size
     assert measure_files(cluster.run_dir, "storage-*/fragments/*") < 2 * 1.8 * state_size
     archive = tmp_path / "archive"
     run_command("archive", archive, "--dir", cluster.run_dir, "--step", older.step)

@@ -18,6 +18,7 @@ from stepmark.coordinator.sharing import SharingPlanner, collect_shares, matches
 from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, combine_digests
 from stepmark.parts.download import allocate_buffer, download_part, get_buffer_size
+from stepmark.parts.extents import find_remainder
 from stepmark.parts.units import list_units, sample_digests
 from stepmark.parts.upload import Transfer, Uploader
 from stepmark.protocol.agent import Placement, Seal, Snapshot, Upload
@@ -80,7 +81,15 @@ def store_checkpoint(storage, buffers, known_bases=None, earlier=None):
     shared = collect_shares(prepared)
     assert all(matches_shares(part, shared) for part in prepared)
     parts = tuple(
-        Part(len(buffer), p.digest, p.base, p.delta, p.changed_blocks, shared=p.shared)
+        Part(
+            len(buffer),
+            p.digest,
+            p.base,
+            p.delta,
+            p.changed_blocks,
+            shared=p.shared,
+            is_compressed=p.is_compressed,
+        )
         for buffer, p in zip(buffers, prepared, strict=True)
     )
     return Checkpoint(1, GENERATION, uploads[0].snapshot.attempt, 0.0, parts, shared=shared)
@@ -155,7 +164,7 @@ def test_model_is_shared_after_arrays_whose_size_depends_on_the_rank(storage, ki
     buffers = list(map(serialize_state, states))
     checkpoint = store_checkpoint(storage, buffers)
     for rank, part in enumerate(checkpoint.parts):
-        assert part.base.size < rank * own_size + 3 * BLOCK_BYTES
+        assert find_remainder(part.size, part.shared).size < rank * own_size + 3 * BLOCK_BYTES
     assert_restored(storage, checkpoint, buffers)
 
 
