@@ -53,6 +53,9 @@ def measure_run(kind, rank_count, storage_nodes, flag):
         run_job()
         with closing(Job.open_directory(cluster.run_dir)) as job:
             record = job.get_view().record
+            cpu_time = time.process_time()
+            job.get_view().read_part(1)
+            read_seconds = time.process_time() - cpu_time
         run_command("rollback", "--dir", cluster.run_dir, "--step", record.checkpoints[0].step)
         start_time = time.time()
         run_job()
@@ -64,6 +67,7 @@ def measure_run(kind, rank_count, storage_nodes, flag):
             f"({commits[-1]['stored_bytes'] / state_size:.3f}x)",
             f"own={record.checkpoints[-1].parts[1].base.size} L={latency:.2f}",
             f"cold_restart={cluster.read_events('running')[-1]['time'] - start_time:.2f}",
+            f"read_cpu={read_seconds:.2f}",
             f"record={len(msgspec.msgpack.encode(record))}",
             flush=True,
         )
