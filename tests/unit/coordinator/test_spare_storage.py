@@ -1,0 +1,65 @@
+"""The placement of the main job: 512 parts of 400 MB, and disks of 8 GiB."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from stepmark.agent.pacing import UploadPacer
+from stepmark.coordinator.context import Context
+from stepmark.coordinator.intervals import Intervals
+from stepmark.coordinator.placement import StorageMap
+from stepmark.coordinator.registry import Registry
+from stepmark.coordinator.spares import plan_spare_storage
+from stepmark.protocol.config import JobConfig
+from stepmark.quorum.messages import NodeInfo, StorageReport
+from stepmark.quorum.record import NO_VERSION, Checkpoint, ObjectKey, Part, Record, StoredObject
+
+RANK_COUNT, PART_BYTES, FRAGMENT_BYTES, DISK_BYTES = 512, 400_000_000, 50_000_000, 8 << 30
+
+
+def list_placements(spare_count, interval_seconds):
+    """The last spare machine runs the leader."""
+    registry = Registry(5.0)
+    for node in range(RANK_COUNT + spare_count):
+        info = NodeInfo(node, 1, f"m{node}/storage", f"m{node}", f"m{node}", ("localhost", 1))
+        registry.storage[node] = StorageReport(
+            info, 1, node, 1, True, 1, 1, NO_VERSION, 0, False, capacity_bytes=DISK_BYTES
+        )
+    keys = (ObjectKey(1, 1, rank, "part") for rank in range(RANK_COUNT))
+    objects = (StoredObject(key, PART_BYTES, b"", 8, tuple(range(10))) for key in keys)
+    checkpoint = Checkpoint(1, 1, 1, 0.0, tuple(Part(PART_BYTES, b"", o) for o in objects))
+    record = Record(1, NO_VERSION, RANK_COUNT, (), parity_count=2, checkpoints=(checkpoint,))
+    group = SimpleNamespace(
+        reports=[registry.storage[rank] for rank in range(RANK_COUNT)],
+        checkpoints=SimpleNamespace(get_intervals=lambda _: Intervals(interval_seconds, None)),
+    )
+    plan = plan_spare_storage(Context(info, JobConfig(), registry), record, group, 2.0)
+    storage = StorageMap(registry.storage, (), 2, 8, spare_storage=plan)
+    return [storage.get_paced_placement(f"m{r}", r, RANK_COUNT) for r in range(RANK_COUNT)]
+
+
+@pytest.mark.parametrize(
+    ("spare_count", "interval_seconds", "expected_bytes"),
+    [
+        (88, 120, 0.8 * DISK_BYTES / 3),
+        (10, 120, 0.8 * DISK_BYTES / 3),
+        (88, 40, 10 * 125e6),
+        (201, 120, RANK_COUNT * 9 * FRAGMENT_BYTES / 200),
+    ],
+)
+def test_spares_take_what_disk_and_time_allow(spare_count, interval_seconds, expected_bytes):
+    placements = list_placements(spare_count, interval_seconds)
+    assert {len(set(placement.candidates)) for placement in placements} == {12}
+    counts = Counter(holder.node_id for p in placements for holder in p.candidates[:10])
+    *spare_counts, leader_count = (counts[RANK_COUNT + index] for index in range(spare_count))
+    for count in spare_counts:
+        assert count * FRAGMENT_BYTES == pytest.approx(expected_bytes, abs=FRAGMENT_BYTES)
+    assert leader_count <= 10
+    snapshot = SimpleNamespace(cost_seconds=0.1, held=False, part_size=PART_BYTES)
+    rate = UploadPacer(JobConfig()).choose_rate(0.0, snapshot, placements[0].bytes_per_second)
+    assert max(spare_counts) * rate / 10 == pytest.approx(125e6, rel=0.05)
+
+
+def test_frequent_checkpoints_stay_spread_over_all_machines():
+    assert set(list_placements(88, interval_seconds=5)) == {None}
