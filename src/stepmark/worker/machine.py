@@ -14,6 +14,8 @@ from stepmark.protocol.worker import WorkerDirective
 from stepmark.worker.output import OutputBuffer
 
 NOT_READY, DUE, HOLD, FINISH, NOT_FINISH, REQUESTED, LOCAL = (1 << bit for bit in range(7))
+UNVERIFIED = 1 << 7
+"""In the barrier before the first step: the rank has no reference digests."""
 OUTPUT_CHECKPOINT_BYTES = 64 << 20
 """This much uncommitted output makes a checkpoint due."""
 PERMIT_WAIT_SECONDS = 1.0

@@ -18,7 +18,7 @@ from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import Notice
 from stepmark.state.loop_state import LoopState
 from stepmark.state.sharding import reshard_modules
-from stepmark.worker.machine import RunBarrier, TakeSnapshot, Wait, WorkerAction
+from stepmark.worker.machine import UNVERIFIED, RunBarrier, TakeSnapshot, Wait, WorkerAction
 from stepmark.worker.replay import ReplayCheck
 from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
@@ -63,12 +63,12 @@ class StepLoop(Generic[BatchT]):
             restored = session.wait_until(lambda directive: directive.restored).restored
         self._snapshots = Snapshots(session, state, fingerprint)
         cursor = self._snapshots.restore(restored)
-        if restored and assignment.rank == 0:
-            self._explain_resume()
         if not machine.is_at_end():
             source.start(session.step, cursor)
             machine.step_count = source.get_step_count()
-        session.run_barrier()
+        control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
+        if restored and assignment.rank == 0:
+            self._explain_resume(is_unverified=bool(control & UNVERIFIED))
         machine.start_stepping(len(replay.reference_steps))
         session.set_activity("stepping")
         session.link.send(Notice())
@@ -124,13 +124,13 @@ class StepLoop(Generic[BatchT]):
                     session.page.set_waiting_for(WAITING_FOR_UNKNOWN_RANK)
                     session.wait_until(action.condition, action.timeout)
 
-    def _explain_resume(self) -> None:
+    def _explain_resume(self, is_unverified: bool) -> None:
         machine, step = self._session.machine, self._session.step
         is_checked = self._session.config.job.replay_check
         if machine.finish_called and step < machine.step_count:
             advice = f"to run further steps, pass --continue-after {step}"
             print(f"worker.finish() ended the job at step {step}; {advice}", file=sys.stderr)
-        elif is_checked and not machine.is_at_end() and not self._replay.reference_steps:
+        elif is_checked and not machine.is_at_end() and is_unverified:
             reason = "the checkpoint has no digests of its next step that apply to this run"
             print(f"the resume from step {step} is unverified: {reason}", file=sys.stderr)
 

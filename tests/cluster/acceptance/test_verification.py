@@ -92,6 +92,15 @@ def test_stop_raises_rollback_and_its_resume_is_verified(job):
     assert f"step {step} ran again" in job.run("process", exit_code=1, **COUNTING)
 
 
+def test_resume_is_reported_as_unverified_if_one_rank_has_no_digests(job):
+    options = OPTIONS | {"target": "verified_jobs.py:fail_after_held_snapshot"}
+    options["checkpoint_steps"] = 10**6
+    job.start(**options).wait_for_status(lambda status: status.state == "running")
+    job.call("stop")
+    step = job.cluster.wait(75).get_status().committed_step
+    assert f"the resume from step {step} is unverified" in job.run(**options)
+
+
 def test_trial_restore_finds_a_difference_that_reaches_only_the_state(job):
     job.set_flag("slow")
     job.start("process", trial_restore_seconds=3, checkpoint_seconds=3600, **COUNTING)

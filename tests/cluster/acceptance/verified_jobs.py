@@ -11,6 +11,7 @@ import numpy as np
 from jobs import CONTROL, append_line, pass_gate
 
 import stepmark
+from stepmark.worker.worker import get_session
 
 
 def depend_on_process(worker):
@@ -57,6 +58,16 @@ def differ_after_crash(worker):
             worker.emit(b"difference")
             worker.finish()
         time.sleep(0.02)
+
+
+def fail_after_held_snapshot(worker):
+    for step in worker.steps({}, range(10**6)):
+        append_line("executed", worker.generation, worker.rank, step)
+        time.sleep(0.02)
+        if worker.generation > 1:
+            worker.finish()
+        elif worker.rank == 1 and get_session(worker).machine.pending:
+            raise RuntimeError("injected error")
 
 
 def leave_descendants(worker):
