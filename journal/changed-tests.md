@@ -1,6 +1,6 @@
 # A second reading of the changed tests
 
-Every test of `c78ec48` that was changed or deleted up to `0c699fc`, except in `tests/audit`, was read by a model that
+Every test of `c78ec48` that was changed or deleted up to `d963020`, except in `tests/audit`, was read by a model that
 did not write the change. Each change below follows from an intended change of behaviour. *Strict* means that the new
 test is at least as strict as the old one, *tightened* that it was weaker and no longer is, and *obsolete* that the
 behaviour is gone. Files that only gained tests or follow a renamed interface are not listed.
