@@ -13,6 +13,7 @@ from stepmark.state.generators import GENERATORS, build_generator
 from stepmark.state.graph import KINDS
 from stepmark.state.packing import unpack_entries
 from stepmark.state.paths import get_first_paths, index_paths
+from stepmark.state.placeholders import UnsavedValue, create_placeholder
 from stepmark.state.regions import ArrayRestorer
 from stepmark.state.scalars import decode_scalar
 from stepmark.state.settings import Setting
@@ -132,7 +133,7 @@ class Builder:
             if kind in containers.COLLECTIONS:
                 return containers.build_collection(kind, items, detail, target)
         except UsageError:  # An UnsavedValue was hashed.
-            return instances.UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
+            return UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
         if kind in GENERATORS:
             return build_generator(kind, items, target)
         if kind == "module" and target is None:
@@ -146,7 +147,7 @@ class Builder:
                 return dict(zip(keys, items, strict=True)) if keys else next(iter(items), None)
             target = instances.build_instance(kind, detail, keys, items, target, self._classes)
             if target is None:
-                return instances.create_placeholder(self._paths.get(index, ""), detail)
+                return create_placeholder(self._paths.get(index, ""), detail)
             return target
         if kind == jax_values.KIND:
             return items[0] if self._classes is None else jax_values.build_array(*items)

@@ -13,8 +13,8 @@ from stepmark.state.containers import CONTAINERS
 from stepmark.state.format import Change
 from stepmark.state.graph import Graph
 from stepmark.state.inspection import Global, Locals
-from stepmark.state.instances import UnsavedValue
 from stepmark.state.library_objects import is_pure_data, is_resource
+from stepmark.state.placeholders import UnsavedValue
 from stepmark.state.variables import (
     BINDING_SUFFIX,
     CHANGED,

@@ -14,6 +14,7 @@ from stepmark.state.generators import GENERATORS, split_generator
 from stepmark.state.iterators import SEQUENCE_ITERATORS
 from stepmark.state.library_objects import is_pure_data
 from stepmark.state.memory import LARGE_COPY_BYTES, describe_ndarray, get_address
+from stepmark.state.placeholders import UnsavedValue
 from stepmark.state.scalars import encode_scalar
 
 KINDS: dict[type, str] = {
@@ -243,7 +244,7 @@ class Graph:
             paths = self._add_values(objects, objects)
             items = self._add_values(objects.values(), map(_RelativePath, objects))
             return Composite(kind, items, paths, self._add_value(detail), self._add_value(data))
-        if value_type is instances.UnsavedValue:
+        if value_type is UnsavedValue:
             raise UnsupportedValueError(f"it is {value!r}")
         owner_ids = self._owner_ids
         if owner_ids and (id(value) in owner_ids or instances.is_input_source(value_type)):

@@ -19,18 +19,17 @@ import fractions
 import functools
 import io
 import pathlib
-import sys
 import types
 from collections import deque
 from collections.abc import Collection, Iterator
-from concurrent.futures import Future
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 
-from stepmark.errors import UsageError
 from stepmark.state.containers import CONTAINERS, find_class
 from stepmark.state.jax_values import is_array_class, is_pytree_class
+from stepmark.state.placeholders import UnsavedValue
+from stepmark.state.sources import is_installed_module
 
 INSTANCE_KINDS = {"instance", "value", "iterator", "global", "enum", "reference", "unsaved"}
 _VALUE_CLASSES: dict[str, Any] = {
@@ -59,42 +58,6 @@ CODE_TYPES = (type, types.ModuleType, types.FunctionType)
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getnewargs__")
 _NUMERICAL_PACKAGES = ("math", "numpy", "scipy")
 _MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
-_OPERATORS = (
-    "call bool iter next len contains getitem setitem delitem enter hash eq ne lt le gt ge neg abs "
-    "int float index add radd sub rsub mul rmul matmul rmatmul truediv rtruediv pow"
-)
-
-
-class UnsavedValue:
-    """Replaces an attribute value that a checkpoint lacks. Overwriting it is harmless."""
-
-    _path: str
-    _type_name: str
-
-    def __init__(self, path: str, type_name: str) -> None:
-        vars(self).update(_path=path, _type_name=type_name)
-
-    def _refuse_use(self, *_arguments: Any, **_options: Any) -> NoReturn:
-        type_name = self._type_name.removeprefix("builtins:").replace(":", ".")
-        raise UsageError(
-            f"{self._path} held a {type_name}, which a checkpoint cannot save, and the "
-            "resumed job uses it; create it before the first step and keep it unchanged, or keep "
-            "its data in the state, for example in an object with state_dict and load_state_dict"
-        )
-
-    def __deepcopy__(self, _memo: object) -> "UnsavedValue":
-        return self
-
-    def __repr__(self) -> str:
-        return f"<unsaved {self._type_name} at {self._path!r}>"
-
-    __getattr__ = __setattr__ = _refuse_use
-    # isinstance reads __class__.
-    __class__ = property(_refuse_use)
-
-
-for _operator in _OPERATORS.split():
-    setattr(UnsavedValue, f"__{_operator}__", UnsavedValue._refuse_use)
 
 
 def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
@@ -166,7 +129,9 @@ def is_plain_class(cls: Any, is_job_class: bool) -> bool:
         and cls not in CONTAINERS
     ):
         return dataclasses.is_dataclass(cls) or _has_only_fields(cls)
-    is_selected = is_job_class or not _is_installed(cls) or hasattr(cls, "load_state_dict")
+    is_selected = (
+        is_job_class or not is_installed_module(cls.__module__) or hasattr(cls, "load_state_dict")
+    )
     return is_selected and _has_only_fields(cls)
 
 
@@ -176,15 +141,6 @@ def find_global_name(value: Any) -> str | None:
         if get_package(value) in _NUMERICAL_PACKAGES and find_class(name) is value:
             return name
     return None
-
-
-def create_placeholder(path: str, type_name: str) -> Any:
-    """The task of a future has ended with its process, so waiting for it is harmless."""
-    placeholder: Any = UnsavedValue(path, type_name)
-    if find_class(type_name) is Future:
-        result, placeholder = placeholder, Future()
-        placeholder.set_result(result)
-    return placeholder
 
 
 def may_hold_data(cls: type) -> bool:
@@ -228,13 +184,6 @@ def get_package(cls: type) -> str:
 
 
 @functools.lru_cache(maxsize=1024)
-def _is_installed(cls: type) -> bool:
-    if get_package(cls) in sys.stdlib_module_names or get_package(cls) == "stepmark":
-        return True
-    return "-packages/" in (getattr(sys.modules.get(cls.__module__), "__file__", None) or "")
-
-
-@functools.lru_cache(maxsize=1024)
 def _has_only_fields(cls: type) -> bool:
     """Whether the class has no base that keeps data elsewhere, such as Thread or ndarray."""
     return all(
@@ -242,7 +191,7 @@ def _has_only_fields(cls: type) -> bool:
         or base in _MUTABLE_BASES
         or base.__module__ in ("abc", "typing", "collections", "collections.abc")
         or get_package(base) == get_package(cls)
-        or not _is_installed(base)
+        or not is_installed_module(base.__module__)
         for base in cls.__mro__
     )
 

@@ -13,12 +13,13 @@ from stepmark.state.containers import CONTAINERS
 from stepmark.state.generators import GENERATORS
 from stepmark.state.instances import CODE_TYPES, may_hold_data
 from stepmark.state.memory import describe_array
+from stepmark.state.placeholders import UnsavedValue
 
 RESOURCE_PACKAGES = frozenset(
     {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
     | {"concurrent", "multiprocessing", "subprocess"}
 )
-_DATA_TYPES = (instances.UnsavedValue, io.BytesIO, io.StringIO)
+_DATA_TYPES = (UnsavedValue, io.BytesIO, io.StringIO)
 _MAX_OBJECT_COUNT = 5000
 """A larger graph, such as a figure's or a tokenizer's, is not compared at each snapshot."""
 

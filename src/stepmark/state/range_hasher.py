@@ -1,6 +1,5 @@
 """Hashes the arrays of a job's variables, and skips those that the kernel reports as unwritten."""
 
-import mmap
 import re
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +11,7 @@ from msgspec.structs import astuple
 
 from stepmark.state.digests import hash_block
 from stepmark.state.memory import describe_array, get_layout
-from stepmark.state.write_tracking import WriteTracker, may_have_pinned_pages
+from stepmark.state.write_tracking import WriteTracker, get_whole_pages, may_have_pinned_pages
 
 _MINIMUM_TRACKED_BYTES = 256 << 10
 _MINIMUM_FILE_BYTES = 16 << 20
@@ -47,8 +46,8 @@ class RangeHasher:
     def _hash_range(self, address: int, size: int) -> object:
         if size < _MINIMUM_TRACKED_BYTES:
             return hash_block((address, size))
-        head, tail = -address % mmap.PAGESIZE, (address + size) % mmap.PAGESIZE
-        pages = address + head, size - head - tail
+        pages = get_whole_pages(address, size)
+        head, tail = pages[0] - address, address + size - sum(pages)
         if size >= _MINIMUM_FILE_BYTES and pages not in self._digests and _is_in_file(address):
             return address
         edges = hash_block((address, head)), hash_block((address + size - tail, tail))

@@ -13,6 +13,7 @@ from stepmark.errors import MismatchError
 from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
 from stepmark.protocol.system_calls import create_memory_file
+from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 from stepmark.worker import user_code
 from stepmark.worker.arithmetic import compute_arithmetic_digest
 from stepmark.worker.user_code import LIBRARIES, Import, predict_import
@@ -105,7 +106,7 @@ def _compute_code_digest(entry_file: Path) -> str:
     roots = (entry_file.parent, Path.cwd())
     files = {entry_file}
     for module in list(sys.modules.values()):
-        path = user_code.resolve_uninstalled_source(user_code.get_module_file(module))
+        path = resolve_uninstalled_source(get_module_file(module))
         if path and any(map(path.is_relative_to, roots)) and path.is_file():
             files.add(path)
     digests = sorted(xxhash.xxh3_64_digest(path.read_bytes()) for path in files)

@@ -7,7 +7,6 @@ import inspect
 import json
 import os
 import sys
-import sysconfig
 from collections.abc import Callable
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader
@@ -19,6 +18,7 @@ import xxhash
 
 from stepmark.errors import UsageError
 from stepmark.protocol.config import split_target
+from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 
 SCRIPT_MODULE_NAME = "stepmark_job"
 """The module name of a target file. Snapshots store it in the names of the job's classes."""
@@ -26,10 +26,6 @@ JOB_FILE_VARIABLE = "STEPMARK_JOB_FILE"
 IMPORT_LOG_VARIABLE = "STEPMARK_IMPORT_LOG"
 """Names the file to which a worker and its child processes append their imports."""
 LIBRARIES = ("numpy", "scipy", "torch", "jax")
-_LIBRARY_DIRECTORIES = (
-    *(Path(sysconfig.get_path(name)).resolve() for name in ("stdlib", "purelib", "platlib")),
-    Path(__file__).resolve().parents[1],
-)
 _INITIAL_DIRECTORY = Path.cwd()
 _target_packages: list[str] = []
 _job_files: dict[str, str] = {}
@@ -94,19 +90,6 @@ def _list_installed_files(directory: Path) -> frozenset[str]:
         line for r in directory.glob("*.dist-info/RECORD") for line in r.read_text().split("\n")
     )
     return frozenset(f"{directory}/{line.rsplit(',', 2)[0]}" for line in lines)
-
-
-def get_module_file(module: object) -> str:
-    """Unlike getattr, this does not make a lazy module import anything."""
-    return str(getattr(module, "__dict__", {}).get("__file__") or "")
-
-
-@functools.cache
-def resolve_uninstalled_source(file: str) -> Path | None:
-    if not file.endswith(".py") or "-packages/" in file:
-        return None
-    path = Path(file).resolve()
-    return None if any(map(path.is_relative_to, _LIBRARY_DIRECTORIES)) else path
 
 
 @functools.cache

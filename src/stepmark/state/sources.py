@@ -1,0 +1,31 @@
+"""Tells the job's source files from those of installed code."""
+
+import functools
+import sys
+import sysconfig
+from pathlib import Path
+
+_LIBRARY_DIRECTORIES = (
+    *(Path(sysconfig.get_path(name)).resolve() for name in ("stdlib", "purelib", "platlib")),
+    Path(__file__).resolve().parents[1],
+)
+
+
+def is_installed_module(name: str) -> bool:
+    """A module that was loaded by path need not be in sys.modules, and is not installed."""
+    if file := get_module_file(sys.modules.get(name)):
+        return resolve_uninstalled_source(file) is None
+    return name.partition(".")[0] in sys.stdlib_module_names
+
+
+def get_module_file(module: object) -> str:
+    """Unlike getattr, this does not make a lazy module import anything."""
+    return str(getattr(module, "__dict__", {}).get("__file__") or "")
+
+
+@functools.cache
+def resolve_uninstalled_source(file: str) -> Path | None:
+    if not file.endswith(".py") or "-packages/" in file:
+        return None
+    path = Path(file).resolve()
+    return None if any(map(path.is_relative_to, _LIBRARY_DIRECTORIES)) else path
