@@ -31,7 +31,7 @@ def _read_database(connection: Any) -> bytes | None:
     with contextlib.suppress(sys.modules["sqlite3"].Error):  # Empty, closed or another thread's.
         cursor = connection.cursor()
         cursor.row_factory = None
-        if cursor.execute("PRAGMA journal_mode").fetchall() == [("memory",)]:
+        if not cursor.execute("PRAGMA database_list").fetchall()[0][2]:
             return bytes(connection.serialize())
     return None
 

@@ -13,6 +13,7 @@ from stepmark.state.containers import CONTAINERS
 from stepmark.state.format import Change
 from stepmark.state.graph import Graph
 from stepmark.state.inspection import Global, Locals
+from stepmark.state.instances import is_input_source
 from stepmark.state.library_objects import is_pure_data, is_resource
 from stepmark.state.placeholders import UnsavedValue
 from stepmark.state.variables import (
@@ -136,7 +137,7 @@ class ChangeFinder:
                 self._add_assignment(baseline, key, value)
             elif id(value) in self._baselines and not self.is_kept(value):
                 self._add_change("follow", baseline.path, key, value)
-        if type(owner) is not Locals:
+        if type(owner) is not Locals and not is_input_source(type(owner)):
             for key in (key for key in baseline.fields if key not in fields):
                 self._add_change("delete", baseline.path, key, None)
         if id(owner) in self._graph.references and len(self._variables.unsaved) > unsaved_count:
@@ -170,7 +171,8 @@ class ChangeFinder:
             is_lazy |= guards.is_assigned_on_demand(self._variables.code_objects, name)
         is_named = type(baseline.value) not in CONTAINERS
         if is_named and (is_lazy or is_constant):
-            self._lazy_values.append((baseline.path, f"{name}="))
+            effect = f"{name}=" if has_resource else f"repeated {name}="
+            self._lazy_values.append((baseline.path, effect))
         elif is_named and has_resource:
             self._lazy_values.append((baseline.path, f"only {name}="))
         if is_lazy or has_resource:

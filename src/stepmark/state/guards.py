@@ -7,7 +7,7 @@ import dis
 import functools
 import itertools
 from collections.abc import Collection, Iterable
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any
 
 from stepmark.state.frames import read_control_flow
@@ -19,8 +19,11 @@ _ORDER_OPERATORS = ("<", "<=", ">", ">=")
 def find_guard_names(code_objects: Collection[CodeType], effects: set[str]) -> set[str]:
     """Return the `flag` of each `if not flag: ...; flag = True` whose block has one of `effects`.
 
-    An effect is a name that the block uses, `owner.method`, `name=` for an assignment, or
-    `only name=` if the block does nothing but replace that file.
+    An effect is a name that the block uses, `owner.method`, or one of these assignments:
+
+    name=           Any.
+    repeated name=  The test is not one that holds in a single step, such as `step == 5 and ...`.
+    only name=      The block does nothing but replace that file.
     """
     blocks = itertools.chain.from_iterable(map(_list_guarded_blocks, code_objects))
     return {guard for guards, found in blocks if found & effects for guard in guards}
@@ -38,6 +41,8 @@ def _list_guarded_blocks(code: CodeType) -> list[tuple[set[str], set[str]]]:
             effects = {f"{a.argval}.{b.argval}" for a, b in itertools.pairwise(body)}
             if not any(i.argval in _ORDER_OPERATORS for i in test):  # As in `loss < best_loss`.
                 effects |= {f"{name}=" for name in stored}
+                if not _is_single_step_test(code, line):
+                    effects |= {f"repeated {name}=" for name in stored}
                 accessed = _collect_names(i for i in body if i.opname.endswith(_ACCESS_SUFFIXES))
                 if len(stored - guards) == 1 and accessed <= {
                     "close",
@@ -50,10 +55,23 @@ def _list_guarded_blocks(code: CodeType) -> list[tuple[set[str], set[str]]]:
     return blocks
 
 
+def _is_single_step_test(code: CodeType, line: object) -> bool:
+    """A comparison with 0 or a string recurs, as in `rank == 0` or `step % 10 == 0`."""
+    test = [i for i, _, _ in read_control_flow(code).values() if i.positions.lineno == line]
+    operands = [left for left, operator in itertools.pairwise(test) if operator.argval == "=="]
+    is_conjunction = sum("_IF_" in instruction.opname for instruction in test) > 1
+    return is_conjunction and any(i.argval != 0 and i.argrepr[:1] != "'" for i in operands)
+
+
+def is_assigned_after_creation(cls: type, name: str) -> bool:
+    methods = [v for base in cls.__mro__ for k, v in vars(base).items() if k != "__init__"]
+    return any(_find_stores(m.__code__, name) for m in methods if type(m) is FunctionType)
+
+
 def is_assigned_on_demand(code_objects: Collection[CodeType], name: Any) -> bool:
     """False if the job assigns the variable, attribute or key, but never because it is missing."""
     assigning = [code for code in code_objects if type(name) is str and _find_stores(code, name)]
-    has_flag = bool(find_guard_names(assigning, {f"{name}="}) - {name})
+    has_flag = bool(find_guard_names(assigning, {f"repeated {name}="}) - {name})
     return has_flag or not assigning or any(_has_guarded_store(code, name) for code in assigning)
 
 
@@ -74,9 +92,10 @@ def _has_guarded_store(code: CodeType, name: str) -> bool:
     flow, stores, is_tested = read_control_flow(code), _find_stores(code, name), False
     store_lines = {flow[offset][0].positions.lineno for offset in stores}
     for offset, (instruction, successors, _) in flow.items():
-        if is_tested and "_IF_" in instruction.opname:
+        line = instruction.positions.lineno
+        if is_tested and "_IF_" in instruction.opname and not _is_single_step_test(code, line):
             reached = [stores & _find_reachable(code, s, offset) for s in successors.values()]
-            if reached[0] != reached[1] or instruction.positions.lineno in store_lines:
+            if reached[0] != reached[1] or line in store_lines:
                 return True
         is_tested |= name in _collect_names([instruction])
         if True in successors or instruction.opname.startswith(("STORE", "POP")):

@@ -24,6 +24,7 @@ from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CONTAINERS
 from stepmark.state.content_index import ContentIndex
 from stepmark.state.generators import GENERATORS
+from stepmark.state.guards import is_assigned_after_creation
 from stepmark.state.library_objects import RESOURCE_PACKAGES, is_resource
 from stepmark.state.memory import describe_array
 from stepmark.state.range_hasher import RangeHasher
@@ -220,6 +221,7 @@ class Inspector:
             if name in self.used_names and not is_resource(source)
             if name in ("dataset", "sampler")
             or (has_records and (type(value) in CONTAINERS or describe_array(value)))
+            if not is_assigned_after_creation(type(source), name)  # As an open shard is.
         }
 
     def _link_globals(self, namespace: dict[str, Any], names: list[str]) -> dict[str, Global]:

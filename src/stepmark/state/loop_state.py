@@ -63,7 +63,8 @@ class LoopState:
         try:
             structure.changes = ChangeFinder(self._variables, graph).find_changes(owners)
         except LibraryChangeError as error:
-            self._variables.ignore_library_object(*error.args)
+            self._variables.ignore_library_object(path := error.args[0])
+            self._report_refusal(path, f"the changes inside {path} cannot be saved")
             return self.capture(cursor)
         structure.origins = self._origins.label_nodes(graph)
         self._origins.forget_unreachable(graph, self._variables.baselines)
@@ -97,7 +98,7 @@ class LoopState:
         """It is no error yet: the job may never resume, or may repeat the change itself."""
         if path not in self._reported_paths:
             self._reported_paths.add(path)
-            print(f"warning: this checkpoint may not resume: {reason}", file=sys.stderr)
+            print(f"warning: this checkpoint may not resume exactly: {reason}", file=sys.stderr)
 
     def _check_callables(self, saved: dict[str, str]) -> None:
         owners = self._list_owners(Target(self._state)) | self._variables.list_owners()

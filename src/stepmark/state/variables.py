@@ -37,6 +37,7 @@ class Baseline:
     links: dict[Any, Any]
     digest: object = None
     is_opaque: bool = False
+    was_in_state: bool = False
     library_path: str | None = None
     """The path of the library object without which the job's variables do not reach this one."""
 
@@ -111,7 +112,7 @@ class Variables:
                 self._state_code[get_class_name(type(owner))] = type(owner)
                 for index, hook in enumerate(list_hooks(owner)):
                     self._state_code[f"state/{path}<hook {index}>"] = hook
-            self._state_code |= {name: sys.modules.get(name) for name in MODULE_NAMES}
+            self._state_code |= {n: sys.modules[n] for n in MODULE_NAMES if n in sys.modules}
         roots |= self._state_code
         return {f"<loop {index}>": iterator for index, iterator in enumerate(loops)} | roots
 
@@ -120,7 +121,7 @@ class Variables:
         return {
             baseline.path: baseline.value
             for identity, baseline in self.baselines.items()
-            if identity not in self.inspector.state_ids
+            if identity not in self.inspector.state_ids and not baseline.was_in_state
             if any(hasattr(type(baseline.value), name) for name in ("zero_grad", "register_hook"))
         }
 
@@ -236,7 +237,7 @@ class Variables:
 
     def _create_baseline(self, path: str, value: Any) -> Baseline:
         if id(value) in self.inspector.state_ids:
-            return Baseline(path, value, {}, {}, CHANGED)
+            return Baseline(path, value, {}, {}, CHANGED, was_in_state=True)
         if issubclass(type(value), type):
             # The methods of a dataclass with slots refer to a discarded class of the same name.
             self.origins.classes.setdefault(get_class_name(value), value)

@@ -4,6 +4,7 @@ import collections
 import configparser
 import queue
 import re
+import sqlite3
 import string
 import textwrap
 import threading
@@ -90,6 +91,22 @@ def assign_local_once(worker):
             pattern = re.compile("a")
 
 
+def assign_local_in_one_step(worker):
+    pattern = None
+    for step in worker.steps({}):
+        if pattern is None and step == 1:
+            pattern = re.compile("a")
+    return pattern and pattern.findall("a")
+
+
+def assign_local_with_flag_in_one_step(worker):
+    pattern, is_compiled = None, False
+    for step in worker.steps({}):
+        if not is_compiled and step == 1:
+            pattern, is_compiled = re.compile("a"), True
+    return is_compiled and pattern.findall("a")
+
+
 def assign_item_if_better(worker):
     best = {"pattern": None, "loss": 9}
     for step in worker.steps({}):
@@ -98,7 +115,15 @@ def assign_item_if_better(worker):
     best["pattern"].findall("0")
 
 
-@pytest.mark.parametrize("job", [assign_local_once, assign_item_if_better])
+@pytest.mark.parametrize(
+    "job",
+    [
+        assign_local_once,
+        assign_local_in_one_step,
+        assign_local_with_flag_in_one_step,
+        assign_item_if_better,
+    ],
+)
 def test_unsaved_value_that_the_loop_would_not_create_again_is_refused(job):
     with pytest.raises(UsageError, match=r"pattern.* held a re\.Pattern"):
         LocalWorker(6, [3]).run_job(job)
@@ -121,6 +146,32 @@ def test_values_that_are_created_on_demand_are_created_again():
         return total
 
     check_job(train)
+
+
+def test_database_in_a_file_is_never_rolled_back(tmp_path):
+    def train(worker):
+        connection = sqlite3.connect(tmp_path / "log.db", isolation_level=None)
+        connection.executescript("PRAGMA journal_mode=memory; CREATE TABLE IF NOT EXISTS log (a)")
+        connection.execute("INSERT INTO log VALUES ('start')")
+        batches = worker.steps({})
+        for step in batches:
+            connection.execute("INSERT INTO log VALUES (?)", [step])
+        return [row[0] for row in connection.execute("SELECT a FROM log")]
+
+    assert LocalWorker(2, [1]).run_job(train) == ["start", 0, "start", 1]
+
+
+def test_change_that_the_first_step_repeats_is_accepted():
+    nn = pytest.importorskip("torch.nn")
+
+    def train(worker):
+        model, is_replaced = nn.Sequential(nn.ReLU()), False
+        for step in worker.steps({"model": model}):
+            if step >= 1 and not is_replaced:
+                model[0], is_replaced = nn.Tanh(), True
+        return repr(model[0])
+
+    assert LocalWorker(5, [2, 3]).run_job(train) == "Tanh()"
 
 
 def test_change_that_a_resume_refuses_is_reported_once_at_the_snapshot(capsys):
