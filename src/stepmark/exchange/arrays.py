@@ -1,5 +1,6 @@
-"""One representation for NumPy arrays, NumPy scalars, Python floats and CPU tensors."""
+"""One representation for NumPy arrays, NumPy scalars, Python floats, CPU tensors and JAX arrays."""
 
+import importlib
 import sys
 from dataclasses import dataclass
 from typing import Any
@@ -21,7 +22,7 @@ _X87_VALUE_BYTES = 10
 class ArrayType:
     """What restore_value needs besides the elements."""
 
-    container: str  # "array", "scalar", "python" or "tensor"
+    container: str  # "array", "scalar", "python", "tensor" or "jax"
     dtype: str  # A NumPy type string such as "<f4", or BFLOAT16.
     shape: tuple[int, ...]
 
@@ -44,9 +45,16 @@ def view_as_array(value: object) -> tuple[ArrayType, Array] | None:
         container = "scalar"
     elif type(value) in (float, complex):
         container = "python"
+    elif isinstance(value, getattr(sys.modules.get("jax"), "Array", ())):
+        container = "jax"
     else:
         return None
-    array = np.asarray(value)
+    try:
+        array = np.asarray(value)
+    except (TypeError, RuntimeError) as error:  # A PRNG key, a tracer or a donated array.
+        raise UsageError(f"cannot exchange this JAX array: {error}") from error
+    if container == "jax" and array.dtype.name == BFLOAT16:
+        return ArrayType(container, BFLOAT16, array.shape), array.view(np.int16)
     if array.dtype.kind not in "biufc":
         raise UsageError(f"cannot exchange dtype {array.dtype}, which is not numeric")
     return ArrayType(container, array.dtype.str, array.shape), array
@@ -89,6 +97,8 @@ def restore_value(array_type: ArrayType, elements: Array) -> Any:
         return array[()]
     if array_type.container == "python":
         return array.item()
+    if array_type.container == "jax":
+        return importlib.import_module("jax").device_put(array.view(array_type.dtype))
     torch = sys.modules.get("torch")
     if torch is None:
         raise UsageError("received a tensor, but this rank has not imported torch")
@@ -97,7 +107,9 @@ def restore_value(array_type: ArrayType, elements: Array) -> Any:
 
 
 def add_elements(array_type: ArrayType, left: Array, right: Array, output: Array) -> None:
-    if array_type.dtype == BFLOAT16:
+    if array_type.container == "jax":  # JAX has added bfloat16 to NumPy.
+        left, right, output = (array.view(array_type.dtype) for array in (left, right, output))
+    if array_type.dtype == BFLOAT16 and array_type.container != "jax":
         torch = sys.modules["torch"]
         tensors = [torch.from_numpy(array).view(torch.bfloat16) for array in (left, right, output)]
         torch.add(tensors[0], tensors[1], out=tensors[2])

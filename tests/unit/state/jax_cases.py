@@ -10,6 +10,8 @@ import pytest
 import safetensors
 
 from stepmark.errors import UsageError
+from stepmark.exchange import arrays
+from stepmark.exchange.values import decode_value, encode_value
 from stepmark.state import capture_state, compute_state_digests, encode_safetensors, read_state
 from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
 
@@ -74,3 +76,13 @@ def test_deleted_array():
     (array := jnp.ones(2)).delete()
     with pytest.raises(UsageError, match=r"state\['w'\].*donated"):
         capture_state({"w": array})
+
+
+def test_exchange():
+    value = jnp.asarray([1.5, 257], jnp.bfloat16)
+    assert repr(decode_value(memoryview(encode_value({"w": value})))) == repr({"w": value})
+    array_type, elements = arrays.view_as_array(value)
+    arrays.add_elements(array_type, elements, elements, total := np.empty_like(elements))
+    assert repr(arrays.restore_value(array_type, total)) == repr(value + value)
+    with pytest.raises(UsageError, match="JAX array"):
+        encode_value(jax.random.key(0))
