@@ -11,7 +11,8 @@ from typing import Any
 import torch
 
 from stepmark.state.ddp import get_hook_state, prepare_wrapper, replay_usage
-from stepmark.state.instances import UnsavedValue, get_package
+from stepmark.state.instances import get_package
+from stepmark.state.placeholders import UnsavedValue
 
 _MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
 # The first pass of a `transformers` model with output_hidden_states installs hooks and sets this

@@ -4,13 +4,10 @@ import functools
 from collections.abc import Iterable
 from typing import Any
 
-import numpy as np
-
 from stepmark.errors import MismatchError, UsageError
-from stepmark.state import containers, instances, jax_values
+from stepmark.state import containers, instances
+from stepmark.state.codecs import CODECS
 from stepmark.state.format import STATE_DICT_KINDS, Array, Composite, Scalar, Structure
-from stepmark.state.generators import GENERATORS, build_generator
-from stepmark.state.graph import KINDS
 from stepmark.state.packing import unpack_entries
 from stepmark.state.paths import get_first_paths, index_paths
 from stepmark.state.placeholders import UnsavedValue, create_placeholder
@@ -18,15 +15,10 @@ from stepmark.state.regions import ArrayRestorer
 from stepmark.state.scalars import decode_scalar
 from stepmark.state.settings import Setting
 
-_CLASS_NAMES = {
+_CLASS_NAMES = {kind: codec.target_class for kind, codec in CODECS.items()} | {
     "ndarray": "numpy:ndarray",
-    "strings": "numpy:ndarray",
-    "objects": "numpy:ndarray",
-    "bytearray": "builtins:bytearray",
     "tensor": "torch:Tensor",
     "parameter": "torch.nn.parameter:Parameter",
-    "torch.Generator": "torch._C:Generator",
-    "DTensor": "torch.distributed.tensor:DTensor",
 }
 
 
@@ -42,8 +34,8 @@ def match_targets(structure: Structure, initial_objects: dict[str, Any]) -> dict
             is_match = node.detail == cls.__qualname__
         elif node.kind == "instance":
             is_match = type(node.detail) is tuple or node.detail == instances.get_class_name(cls)
-        elif cls in KINDS:
-            is_match = KINDS[cls] == node.kind and cls not in (tuple, frozenset)
+        elif cls in containers.CONTAINERS:
+            is_match = cls.__name__ == node.kind and cls not in (tuple, frozenset)
         else:
             is_match = cls is containers.find_class(_CLASS_NAMES.get(node.kind, ""))
         if node.kind == "reference":
@@ -134,8 +126,9 @@ class Builder:
                 return containers.build_collection(kind, items, detail, target)
         except UsageError:  # An UnsavedValue was hashed.
             return UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
-        if kind in GENERATORS:
-            return build_generator(kind, items, target)
+        if codec := CODECS.get(kind):
+            build = codec.read if codec.read and self._classes is None else codec.build
+            return build(kind, items, target)
         if kind == "module" and target is None:
             return self.read_module(*items)
         if kind in STATE_DICT_KINDS:
@@ -149,31 +142,6 @@ class Builder:
             if target is None:
                 return create_placeholder(self._paths.get(index, ""), detail)
             return target
-        if kind == jax_values.KIND:
-            return items[0] if self._classes is None else jax_values.build_array(*items)
-        if kind == "bytes":
-            return b"".join(items)
-        if kind == "bytearray":
-            data = bytearray() if target is None else target
-            data[:] = memoryview(items[0])
-            return data
-        if kind in ("strings", "objects"):
-            dtype = "T" if kind == "strings" else "O"
-            strings = np.fromiter(items[1], object).astype(dtype).reshape(items[0])
-            if target is None or target.shape != strings.shape or not target.flags.writeable:
-                return strings
-            target[...] = strings
-            return target
-        if kind in ("DTensor", "DeviceMesh"):
-            from stepmark.state import dtensors
-
-            if self._classes is None:
-                return dtensors.read_value(kind, items)
-            return dtensors.build_value(kind, items, target)
-        if kind.startswith("torch."):
-            from stepmark.state import tensors
-
-            return tensors.build_value(kind, items, target)
         raise ValueError(f"unknown kind {kind!r}")
 
     def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:

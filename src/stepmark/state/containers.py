@@ -15,7 +15,7 @@ MAPPINGS: dict[str, Any] = {
 COLLECTIONS: dict[str, Any] = {
     cls.__name__: cls for cls in (list, tuple, set, frozenset, collections.deque)
 }
-CONTAINERS = frozenset({*MAPPINGS.values(), *COLLECTIONS.values()})
+CONTAINERS = {cls: kind for kind, cls in (MAPPINGS | COLLECTIONS).items()}
 # A snapshot can name only these callables. Any other default_factory comes from the restore target.
 _FACTORIES: dict[str, Any] = {
     **MAPPINGS,

@@ -13,9 +13,9 @@ import numpy as np
 import safetensors
 
 from stepmark.errors import UsageError
+from stepmark.state.codecs import split_value
 from stepmark.state.containers import compute_sort_key
 from stepmark.state.dtypes import encode_dtype
-from stepmark.state.generators import GENERATORS, split_generator
 from stepmark.state.paths import join_path
 
 _SAFETENSORS_DTYPES = {
@@ -141,11 +141,6 @@ def _split_value(value: Any, path: str) -> list[Any]:
         return sorted(value, key=compute_sort_key)
     if isinstance(value, list | tuple | collections.deque):
         return list(value)
-    if GENERATORS.get(name) is type(value):
-        return split_generator(name, value)
-    if "torch" in sys.modules:
-        from stepmark.state import tensors
-
-        if parts := tensors.split_value(value):
-            return parts[1]
+    if parts := split_value(value):
+        return parts[1]
     raise UsageError(f"cannot export key {path!r}: type {name} is not supported")

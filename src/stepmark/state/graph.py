@@ -7,23 +7,17 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state import containers, instances, jax_values, packing
+from stepmark.state import codecs, containers, instances, jax_values, packing
 from stepmark.state.dtypes import UnsupportedValueError
 from stepmark.state.format import Array, Composite, Node, Value
-from stepmark.state.generators import GENERATORS, split_generator
 from stepmark.state.iterators import SEQUENCE_ITERATORS
 from stepmark.state.library_objects import is_pure_data
-from stepmark.state.memory import LARGE_COPY_BYTES, describe_ndarray, get_address
+from stepmark.state.memory import describe_ndarray, get_address
 from stepmark.state.placeholders import UnsavedValue
 from stepmark.state.scalars import encode_scalar
 
-KINDS: dict[type, str] = {
-    cls: kind for kind, cls in (containers.MAPPINGS | containers.COLLECTIONS | GENERATORS).items()
-}
-_IMMUTABLE_KINDS = frozenset(
-    {"tuple", "frozenset", "namedtuple", "bytes", "torch.Size", "torch.dtype", "torch.device"}
-    | {jax_values.KIND}
-)
+_IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "jax.Array"}
+_IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
 _IN_PROGRESS = (-1,)
 
 
@@ -58,7 +52,8 @@ class Graph:
         self.owners: list[tuple[Any, dict[str, Any]]] = []
         # A ChangeFinder, while the job's variables are added.
         self.variables: Any = None
-        self._may_pack = may_pack
+        mode = "target" if is_target else "snapshot" if include_attributes else "digest"
+        self._packing_mode = mode if may_pack else None
         self._attribute_table: object = None
         self._include_attributes = include_attributes
         # While attributes are added: the ids of their owners, and the packages of those classes.
@@ -204,10 +199,9 @@ class Graph:
 
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
-        if dtype.kind == "T" and dtype == np.dtypes.StringDType():
-            return self._describe_parts("strings", [array.shape, array.ravel().tolist()])
-        if dtype.kind == "O" and (self._owner_ids or self.variables):
-            return self._describe_parts("objects", [array.shape, array.ravel().tolist()])
+        may_hold_objects = dtype.kind == "O" and (self._owner_ids or self.variables)
+        if may_hold_objects or (dtype.kind == "T" and dtype == np.dtypes.StringDType()):
+            return self._describe_object(array)
         if (base := array.base) is not None:
             while isinstance(base, np.ndarray | memoryview):
                 base = base.base if isinstance(base, np.ndarray) else base.obj
@@ -222,23 +216,12 @@ class Graph:
 
     def _describe_object(self, value: Any) -> Node:
         value_type = type(value)
-        if kind := KINDS.get(value_type):
-            if kind in GENERATORS:
-                return self._describe_parts(kind, split_generator(kind, value))
+        if kind := containers.CONTAINERS.get(value_type):
             keys, items, detail = containers.split_container(kind, value)
             if self.variables and detail == containers.CUSTOM_FACTORY:
                 detail = value.default_factory
-            packed = None
-            is_large = len(items) >= packing.MIN_ITEM_COUNT
-            if is_large and self._may_pack and value is not self._attribute_table:
-                packed = packing.pack_entries(
-                    keys,
-                    items,
-                    is_tuple=kind == "tuple",
-                    is_digest=not self._include_attributes,
-                    is_target=self._is_target,
-                )
-            if packed is None:
+            mode = None if value is self._attribute_table else self._packing_mode
+            if not (packed := mode and packing.pack_entries(kind, keys, items, mode)):
                 return self._describe_container(kind, keys, items, detail)
             data, objects = packed
             paths = self._add_values(objects, objects)
@@ -251,19 +234,14 @@ class Graph:
             raise UnsupportedValueError("it is saved elsewhere")
         if value_type is bytearray:
             self._check_bytearray(value)
-            return self._describe_parts("bytearray", [bytes(value)])
-        if value_type is bytes and len(value) >= LARGE_COPY_BYTES:
-            return self._describe_parts("bytes", [np.frombuffer(value, np.uint8)])
+        if parts := codecs.split_value(value):
+            return self._describe_parts(*parts)
         if scalar := encode_scalar(value):
             return scalar
-        if jax_values.is_array_class(value_type):
-            return self._describe_parts(jax_values.KIND, jax_values.split_array(value))
         if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
             if self.variables:
                 raise UnsupportedValueError("it is saved by its fields")
             return self._describe_state_dict_object(value)
-        if self._tensors and (parts := self._tensors.split_value(value)):
-            return self._describe_parts(*parts)
         if isinstance(value, tuple) and hasattr(value_type, "_fields"):
             self.classes[name := containers.get_namedtuple_name(value)] = value_type
             return self._describe_container("namedtuple", value_type._fields, value, name)

@@ -8,8 +8,6 @@ import numpy as np
 
 from stepmark.state.dtypes import UnsupportedValueError
 
-KIND = "jax.Array"
-
 
 def is_array_class(cls: type) -> bool:
     return getattr(sys.modules.get("jax"), "Array", None) in cls.__mro__

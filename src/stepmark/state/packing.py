@@ -39,18 +39,20 @@ class _NotPlainError(Exception):
 
 
 def pack_entries(
-    keys: list[Any], items: list[Any], *, is_tuple: bool, is_digest: bool, is_target: bool
+    kind: str, keys: list[Any], items: list[Any], mode: str
 ) -> tuple[bytes, dict[str, Any]] | None:
-    """Return the encoding and the separate objects by relative key path, or None if most are.
+    """Return the encoding and the separate objects by relative key path, or None for no gain.
 
-    `items` must be the only copy of the container's references. With `is_digest` the result does
-    not depend on references from outside. With `is_target` the encoding is empty.
+    In `mode` "digest" the result does not depend on references from outside, and in "target" the
+    encoding is empty. `items` must be a copy of the container's references.
     """
-    packer = _Packer(len(items) // 2, is_digest)
+    if len(items) < MIN_ITEM_COUNT:
+        return None
+    packer = _Packer(len(items) // 2, mode == "digest")
     try:
         key_column = packer.pack_keys(keys)
-        item_column, separate = packer.pack_column(items, is_tuple)
-        data = b"" if is_target else msgspec.msgpack.encode([key_column, item_column])
+        item_column, separate = packer.pack_column(items, kind == "tuple")
+        data = b"" if mode == "target" else msgspec.msgpack.encode([key_column, item_column])
     except (_NotPlainError, OverflowError, UnicodeEncodeError):  # A long integer or a surrogate.
         return None
     objects = {}
