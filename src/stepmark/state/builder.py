@@ -95,11 +95,9 @@ class Builder:
         """Where each node is, for error messages."""
         structure, paths = self._structure, {}
         for change in structure.changes:
-            name = change.path.removesuffix("<binding>")
-            name += f".{change.key}" if name == change.path else ""
             if type(change.value) is tuple and change.value[0] < len(structure.nodes):
                 found = index_paths(structure.nodes, change.value).values()
-                paths.update(dict.fromkeys(found, f"variable {name}"))
+                paths.update(dict.fromkeys(found, f"variable {change.get_name()}"))
         state_paths = get_first_paths(index_paths(structure.nodes, structure.state))
         return paths | {index: f"state key {path!r}" for index, path in state_paths.items()}
 

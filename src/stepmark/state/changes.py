@@ -200,6 +200,8 @@ class ChangeFinder:
 
     def _add_change(self, action: str, path: str, key: Any, value: Any) -> list[Any]:
         """Return the objects in key and value that cannot be saved."""
+        if not self._variables.is_enabled and id(value) not in self._graph.references:
+            return []
         (saved_key, unsaved_keys), (saved, unsaved) = self._add_value(key), self._add_value(value)
         self._changes.append(Change(action, path, saved_key, saved))
         return unsaved + unsaved_keys

@@ -79,6 +79,10 @@ class Change(msgspec.Struct, array_like=True, gc=False):
     key: Value
     value: Value
 
+    def get_name(self) -> str:
+        name = self.path.removesuffix("<binding>")
+        return f"{name}.{self.key}" if name == self.path else name
+
 
 class _CommonFields(msgspec.Struct, array_like=True):
     nodes: list[Node]

@@ -23,13 +23,21 @@ class LoopState:
     Args:
         program: Identifies the job's arguments and code.
         is_job_module: Whether the module of that name is the job's code, and not a library.
+        save_variables: If False, only the variables that refer to objects of the state are saved.
     """
 
     @suspend_garbage_collection()
-    def __init__(self, state: object, program: str, is_job_module: Callable[[str], bool]) -> None:
+    def __init__(
+        self,
+        state: object,
+        program: str,
+        is_job_module: Callable[[str], bool],
+        save_variables: bool = True,
+    ) -> None:
         self._state = state
         self._origins = Origins(state, program)
-        self._variables = Variables(state, self._origins, is_job_module)
+        self._variables = Variables(state, self._origins, is_job_module, save_variables)
+        self.restored_paths: list[str] = []
         self._restore: Restore | None = None
         self._reported_paths: set[str] = set()
         self._initial_callables: dict[str, str] | None = None
@@ -116,6 +124,9 @@ class LoopState:
         self._initial_callables = describe_callables(owners)
         if restore := self._restore:
             self._variables.resolve_members(restore.structure.origins.values())
-            self._variables.apply_changes(restore.build_changes())
+            is_enabled = self._variables.is_enabled
+            self._variables.apply_changes(restore.build_changes(only_aliases=not is_enabled))
+            changes = [c for c in restore.structure.changes if c.action in ("assign", "follow")]
+            self.restored_paths = [change.get_name() for change in changes if is_enabled]
         self._restore = None
         self._origins.release_objects()

@@ -46,9 +46,16 @@ class Restore:
             set_global_states(self._builder.get_object(structure.global_generators))
             self.cursor = self._builder.get_object(structure.cursor)
 
-    def build_changes(self) -> list[tuple[str, str, Any, Any]]:
+    def build_changes(self, *, only_aliases: bool) -> list[tuple[str, str, Any, Any]]:
         """Refill the variables' objects, and return the changes that remain to be applied."""
         builder, structure = self._builder, self.structure
+        if only_aliases:
+            return [
+                (c.action, c.path, builder.get_object(c.key), builder.get_object(c.value))
+                for c in structure.changes
+                if c.action != "import" and type(c.value) is tuple
+                if max(_get_index(c.key), c.value[0]) < self._node_count
+            ]
         for name in dict.fromkeys(c.path for c in structure.changes if c.action == "import"):
             generator_states = get_global_states()
             importlib.import_module(name)

@@ -46,9 +46,13 @@ class Variables:
     """Created inside Worker.steps. Objects that exist by then get an origin before any restore."""
 
     def __init__(
-        self, state: object, origins: Origins, is_job_module: Callable[[str], bool]
+        self,
+        state: object,
+        origins: Origins,
+        is_job_module: Callable[[str], bool],
+        is_enabled: bool,
     ) -> None:
-        self.state, self.origins = state, origins
+        self.state, self.origins, self.is_enabled = state, origins, is_enabled
         self.inspector = Inspector(is_job_module)
         self.baselines: dict[int, Baseline] = {}
         self.by_path: dict[str, Baseline] = {}
@@ -71,7 +75,7 @@ class Variables:
         """Call at the request for the first batch, with the graph of the state."""
         self._locals.clear()
         self._walk_objects(self.list_roots(graph, owners), "<before loop>")
-        for baseline in self.baselines.values():
+        for baseline in self.baselines.values() if self.is_enabled else ():
             if self.is_unreadable_iterator(baseline.value):
                 baseline.digest = CHANGED
             elif baseline.digest is None:

@@ -7,8 +7,9 @@ from typing import Any, TypeVar, overload
 from stepmark.data.contexts import set_cache_directory
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
-from stepmark.errors import UsageError
+from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
+from stepmark.protocol.text import join_names
 from stepmark.state.loop_state import LoopState
 from stepmark.worker.machine import FINISH, NOT_FINISH, Phase
 from stepmark.worker.prefault import prefault_state
@@ -18,6 +19,7 @@ from stepmark.worker.user_code import is_job_module
 
 BatchT = TypeVar("BatchT")
 ValueT = TypeVar("ValueT")
+_RESUME_NOTE_STEPS = 30
 _LEFT_LOOP = (
     "the loop over worker.steps() was left before its end, by break, return or a caught "
     "exception; to stop early, call worker.finish() on every rank"
@@ -37,20 +39,36 @@ class Worker:
         self.args = list(session.config.job.args)
         self._session = session
         self._loop: StepLoop[Any] | None = None
+        self._loop_state: LoopState | None = None
         set_cache_directory(session.cache_directory)
 
     @overload
     def steps(
-        self, state: object, loader: range, *, unverified_keys: Collection[str] = ()
+        self,
+        state: object,
+        loader: range,
+        *,
+        unverified_keys: Collection[str] = (),
+        save_variables: bool = True,
     ) -> Iterator[int]: ...
 
     @overload
     def steps(
-        self, state: object, loader: BatchSource[BatchT], *, unverified_keys: Collection[str] = ()
+        self,
+        state: object,
+        loader: BatchSource[BatchT],
+        *,
+        unverified_keys: Collection[str] = (),
+        save_variables: bool = True,
     ) -> Iterator[BatchT]: ...
 
     def steps(
-        self, state: object, loader: Any, *, unverified_keys: Collection[str] = ()
+        self,
+        state: object,
+        loader: Any,
+        *,
+        unverified_keys: Collection[str] = (),
+        save_variables: bool = True,
     ) -> Iterator[Any]:
         """Restore state in place from the newest checkpoint, and iterate over the batches.
 
@@ -62,6 +80,8 @@ class Worker:
             loader: A Loader, a TorchLoader, or a range for a job without a dataset.
             unverified_keys: Key paths that may differ when a step runs again, such as a
                 wall-clock time. They are saved and restored, but not compared.
+            save_variables: If False, a variable outside state keeps the new process's value
+                after a resume, unless it refers to an object of the state.
         """
         session = self._session
         session.check_fence()
@@ -80,7 +100,7 @@ class Worker:
         if session.assignment.start_step is not None:
             prefault_state(state)  # Before the wait for the other ranks.
         program = "{args} {code}".format_map(session.assignment.environment)
-        loop_state = LoopState(state, program, is_job_module)
+        self._loop_state = loop_state = LoopState(state, program, is_job_module, save_variables)
         self._loop = StepLoop(session, loop_state, source, unverified_keys)
         return loop_state.wrap_batches(self._loop.iterate())
 
@@ -174,6 +194,16 @@ def run_function(function: Callable[[Worker], object], session: Session) -> None
     except SystemExit as request:
         if request.code:
             raise
+    except StepmarkError:
+        raise
+    except Exception as error:
+        state, start_step = worker._loop_state, session.assignment.start_step or 0
+        if state and state.restored_paths and session.step < start_step + _RESUME_NOTE_STEPS:
+            error.add_note(
+                f"The resume restored these variables: {join_names(state.restored_paths)}. If one "
+                "describes the earlier process, pass save_variables=False to worker.steps()."
+            )
+        raise
     session.check_fence()
     if worker._loop is None:
         raise UsageError("the job's function returned without calling worker.steps()")

@@ -18,8 +18,10 @@ def take_snapshot(state, cursor=None, origins=None, *, fill=0xAA, thread_count=1
     return buffer
 
 
-def create_loop_state(state, program=""):
-    return LoopState(state, program, lambda name: name.startswith("tests.") and name != __name__)
+def create_loop_state(state, program="", **options):
+    return LoopState(
+        state, program, lambda name: name.startswith("tests.") and name != __name__, **options
+    )
 
 
 def write_snapshot(loop_state, cursor=None):
@@ -49,8 +51,8 @@ class LocalWorker:
         self.step_count, self.kill_steps, self.program = step_count, kill_steps, program
         self.generation, self.snapshot, self.loop_state = 0, None, None
 
-    def steps(self, state):
-        self.loop_state, start_step = create_loop_state(state, self.program), 0
+    def steps(self, state, **options):
+        self.loop_state, start_step = create_loop_state(state, self.program, **options), 0
         if self.snapshot is None:
             self.loop_state.capture(None)
         else:

@@ -279,6 +279,20 @@ def test_job_resumes_identically(job):
     check_job(job)
 
 
+@pytest.mark.parametrize("was_enabled", [False, True])
+def test_without_save_variables_only_aliases_of_the_state_are_restored(was_enabled):
+    def train(worker):
+        count, names, weights = 0, [], np.zeros(1)
+        state, is_enabled = {"weights": weights}, was_enabled and worker.generation == 1
+        for index, _ in enumerate(worker.steps(state, save_variables=is_enabled)):
+            state["weights"] = weights = weights + 1
+            count += 1
+            names.append(index)
+        return count, names, weights.tolist()
+
+    assert LocalWorker(5, [3]).run_job(train) == (2, [0, 1], [5])
+
+
 def test_constants_and_dead_values_are_not_saved():
     def train(worker):
         table, records = np.ones(1 << 17), [{"text": str(i)} for i in range(9999)]
