@@ -74,7 +74,7 @@ def process_group():
     """Rank 0 of three, with collectives that leave their tensors unchanged."""
     module = pytest.importorskip("stepmark.integrations.torch.process_group")
 
-    def submit(_collective, result, _sent):
+    def submit(_collective, result, *_details):
         future = torch.futures.Future()
         future.set_result(result)
         return torch._C._distributed_c10d._create_work_from_future(future)
