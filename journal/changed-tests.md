@@ -11,7 +11,7 @@ behaviour is gone. Files that only gained tests or follow a renamed interface ar
 |---|---|---|
 | `pass_gate`, `early_write_job`: no wait for a permit in a reference step | The commit waits for that step | Strict: the tests still assert the exact committed steps |
 | `test_prefetched_batches_are_not_skipped`: the gate is one step later | The same | Strict: 8 batches are still prefetched at the snapshot |
-| `forget_state`, `checked_jobs`: the defect is in `os.environ` | Loop variables are saved | Strict: the rank and the step are still named |
+| `omit_state`, `checked_jobs`: the defect is in `os.environ` | Loop variables are saved | Strict: the rank and the step are still named |
 | `test_deltas_and_large_output_survive_a_restore`: no check that old state is freed | Fresh processes | Obsolete |
 | `test_kills_before_the_first_commit_...`: every process id differs | Fresh processes | Strict |
 | `test_paused_worker_is_rejected_everywhere`: no `Rollback` from later calls | A fenced worker is killed | Strict: both ranks must now show every rejection, and exit |

@@ -30,10 +30,10 @@ from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     NO_VERSION,
     Checkpoint,
+    ControlRecord,
     ObjectKey,
     OutputSegment,
     Part,
-    Record,
     StoredObject,
 )
 from stepmark.reader.job import Job
@@ -76,7 +76,7 @@ def write_archive(url, rank_count, tensor_count, segment_count):
         for step in STEPS
     )
     outputs = {rank: tuple(create_segment(rank, offset) for offset in offsets) for rank in ranks}
-    record = Record(1, NO_VERSION, rank_count, (), checkpoints=checkpoints, outputs=outputs)
+    record = ControlRecord(1, NO_VERSION, rank_count, (), checkpoints=checkpoints, outputs=outputs)
     directory.write(RECORD_NAME, encode_envelope(record))
 
 

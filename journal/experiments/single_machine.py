@@ -82,7 +82,7 @@ def print_variants(directory, variants, worker_count):
 def print_report(report):
     pause, step, latency = report["pause"], report["step"], report["commit_latency"]
     projection = report["projected_lost_time"]
-    figures = {
+    metrics = {
         "correct": report["correct"],
         "aborts": report["aborts"],
         "generations": report["generations"],
@@ -101,7 +101,7 @@ def print_report(report):
         "lost": projection and projection["raw"]["fraction"],
         **report.get("step_overhead", {}),
     }
-    values = " ".join(f"{name}={value:.4g}" for name, value in figures.items() if value is not None)
+    values = " ".join(f"{name}={value:.4g}" for name, value in metrics.items() if value is not None)
     print(report["label"], values, f"R={[fault['recovery_seconds'] for fault in report['faults']]}")
 
 

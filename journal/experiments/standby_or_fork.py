@@ -94,7 +94,7 @@ class LoadedProcess:
 
 def run_two_generations(method, name):
     processes = [LoadedProcess(method, name) for _ in range(1 if method == "fork" else 2)]
-    results, figures = [], {}
+    results, metrics = [], {}
     for loaded in (processes[0], processes[-1]):
         start_time = time.perf_counter()
         loaded.send_line()
@@ -102,9 +102,9 @@ def run_two_generations(method, name):
         entry_time = time.perf_counter()
         results.append(loaded.read_line())
         end_time = time.perf_counter()
-        if name in JOBS and not figures:
+        if name in JOBS and not metrics:
             pids = {pid, *(other.process.pid for other in processes)}
-            figures = {
+            metrics = {
                 "start ms": (entry_time - start_time) * 1e3,
                 "first step ms": (end_time - start_time) * 1e3,
                 "anonymous MB": sum(map(read_anonymous_bytes, pids)) / 1e6,
@@ -113,7 +113,7 @@ def run_two_generations(method, name):
         loaded.send_line()
     for loaded in processes:
         loaded.process.communicate()
-    return results, figures
+    return results, metrics
 
 
 def read_anonymous_bytes(pid):
@@ -126,11 +126,11 @@ def main():
     for name in JOBS:
         rounds = {"standby": [], "fork": []}
         for _ in range(ROUND_COUNT):
-            for method, figures in rounds.items():
-                figures.append(run_two_generations(method, name)[1])
-        for method, figures in rounds.items():
-            for key in figures[0]:
-                values = [figure[key] for figure in figures]
+            for method, metrics in rounds.items():
+                metrics.append(run_two_generations(method, name)[1])
+        for method, metrics in rounds.items():
+            for key in metrics[0]:
+                values = [figure[key] for figure in metrics]
                 spread = f"{min(values):.2f}-{max(values):.2f}"
                 print(f"{name}, {method}, {key}: {statistics.median(values):.2f} ({spread})")
     for name in HAZARDS:

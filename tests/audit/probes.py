@@ -113,13 +113,13 @@ def install_coordinator_probes():
 def install_storage_probes():
     """A node may be killed between a write and its event, so each start logs the record too."""
     from stepmark.quorum.envelope import decode_envelope
-    from stepmark.quorum.record import Record
+    from stepmark.quorum.record import ControlRecord
     from stepmark.storage import control_files
 
     def log_record(state):
         if not state.encoded_record:
             return
-        record = decode_envelope(state.encoded_record, Record)
+        record = decode_envelope(state.encoded_record, ControlRecord)
         newest = record.get_newest_checkpoint()
         log_probe(
             "accepted",

@@ -15,7 +15,7 @@ from stepmark.agent.actions import (
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.machine import AgentMachine
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.worker import Notice, WorkerDirective
+from stepmark.protocol.worker import ProgressMessage, WorkerDirective
 from tests.simulation.network import Node
 from tests.simulation.transfer_model import Transfers
 from tests.simulation.worker_model import LOADED, WorkerProcess
@@ -69,7 +69,7 @@ class AgentNode(Node):
 
     def _handle_worker_message(self, message) -> None:
         self._execute(self.machine.handle_worker_message(self.read_clock(), message))
-        if isinstance(message, Notice):
+        if isinstance(message, ProgressMessage):
             self._tick()
 
     def _handle_exit(self) -> None:

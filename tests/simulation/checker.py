@@ -14,9 +14,9 @@ from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import (
     NO_VERSION,
     Checkpoint,
+    ControlRecord,
     FragmentId,
     ObjectKey,
-    Record,
     StoredObject,
     Version,
 )
@@ -38,11 +38,11 @@ def require(condition: object, check: str, message: str) -> None:
         raise Violation(check, message)
 
 
-def get_step(record: Record | None) -> int:
+def get_step(record: ControlRecord | None) -> int:
     return record.checkpoints[-1].step if record and record.checkpoints else 0
 
 
-def _encode_content(record: Record) -> bytes:
+def _encode_content(record: ControlRecord) -> bytes:
     """Equal for a record and its write-backs."""
     version = Version(0, record.version.sequence)
     return msgspec.msgpack.encode(
@@ -52,9 +52,9 @@ def _encode_content(record: Record) -> bytes:
 
 class Checker:
     def __init__(self, loop: EventLoop, world_size: int, step_count: int, keep_count: int) -> None:
-        self.newest: Record | None = None
+        self.newest: ControlRecord | None = None
         """The highest version that a coordinator has reported as committed."""
-        self.synced: dict[Version, Record] = {}
+        self.synced: dict[Version, ControlRecord] = {}
         self.stored: dict[ObjectKey, StoredObject] = {}
         """Every object that an agent has finished uploading."""
         self.live_objects: dict[ObjectKey, StoredObject] = {}
@@ -69,8 +69,8 @@ class Checker:
         self._encoded: dict[Version, tuple[bytes, bytes]] = {}
         self._sync_nodes: dict[bytes, set[int]] = defaultdict(set)
         self._committed_contents: dict[int, bytes] = {}
-        self._first_commits: dict[int, Record] = {}
-        self._last_commits: dict[int, Record] = {}
+        self._first_commits: dict[int, ControlRecord] = {}
+        self._last_commits: dict[int, ControlRecord] = {}
         self._contents: dict[ObjectKey, bytes] = {}
         self._prepare_times: dict[tuple[int, int], float] = {}
         self._loss_times: dict[tuple[int, FragmentId], float] = {}
@@ -96,7 +96,7 @@ class Checker:
         if (version := after.accepted) == NO_VERSION:
             return
         if version not in self.synced:
-            self.synced[version] = record = decode_envelope(after.encoded_record, Record)
+            self.synced[version] = record = decode_envelope(after.encoded_record, ControlRecord)
             self._encoded[version] = (after.encoded_record, _encode_content(record))
         encoded, content = self._encoded[version]
         require(encoded == after.encoded_record, "newest", f"{version} has two contents")
@@ -170,7 +170,7 @@ class Checker:
         is_committed = get_step(self._last_commits.get(generation)) == step
         require(is_committed, "durable", f"step {step} was logged as saved without a commit")
 
-    def observe_commit(self, record: Record) -> None:
+    def observe_commit(self, record: ControlRecord) -> None:
         content = _encode_content(record)
         for voters in filter(None, (record.voters, record.next_voters)):
             count = len(self._sync_nodes[content].intersection(voters))
@@ -196,7 +196,7 @@ class Checker:
             require(is_done, "complete", f"finished with {self._returned_ranks} returned")
             require(get_step(record) == self._step_count, "complete", "finished before the end")
 
-    def _check_history(self, record: Record, content: bytes) -> None:
+    def _check_history(self, record: ControlRecord, content: bytes) -> None:
         generation, sequence = record.version
         is_same = self._committed_contents.setdefault(sequence, content) == content
         require(is_same, "newest", f"sequence {sequence} was committed with two contents")
@@ -210,7 +210,7 @@ class Checker:
         if self.newest and record.version > self.newest.version:
             require(get_step(record) >= get_step(self.newest), "newest", "the saved step fell")
 
-    def _check_new_manifest(self, record: Record) -> None:
+    def _check_new_manifest(self, record: ControlRecord) -> None:
         """Check the objects of earlier attempts that the newest manifest names."""
         added = record.get_newest_checkpoint()
         if (
@@ -259,14 +259,14 @@ class Checker:
             if (content.state, content.cursor) != (self._reference.states[step][rank], step):
                 raise Violation("exactly_once", f"step {step} was saved as {content}")
 
-    def _check_output(self, record: Record) -> None:
+    def _check_output(self, record: ControlRecord) -> None:
         for rank, size in enumerate(self._reference.output_sizes[get_step(record)]):
             segments = record.outputs.get(rank, ())
             output = b"".join(self._contents[s.stored.key][: s.size] for s in segments)
             if output != self._reference.outputs[rank][:size]:
                 raise Violation("output", f"rank {rank} in {record.version} is no prefix")
 
-    def _check_bounds(self, record: Record, size: int) -> None:
+    def _check_bounds(self, record: ControlRecord, size: int) -> None:
         self.max_record_bytes = max(self.max_record_bytes, size)
         segment_count = max(map(len, record.outputs.values()), default=0)
         node_ids = {*record.voters, *record.next_voters, *record.witnesses, *record.next_witnesses}

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import Command, JobStatus
 from stepmark.quorum.acceptor import AcceptorState
-from stepmark.quorum.record import FragmentId, Record
+from stepmark.quorum.record import ControlRecord, FragmentId
 from tests.simulation.agent_node import AgentNode
 from tests.simulation.checker import Checker, get_step, require
 from tests.simulation.coordinator_node import CoordinatorNode
@@ -219,7 +219,7 @@ class Cluster:
         for node in self.list_nodes("coordinator"):
             node.call_later(0.001, node.receive, None, command)
 
-    def observe_commit(self, record: Record) -> None:
+    def observe_commit(self, record: ControlRecord) -> None:
         self.checker.observe_commit(record)
         if self.config.create:  # As the launcher does, once the job exists.
             self.config = replace(self.config, create=False)

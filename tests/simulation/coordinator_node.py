@@ -15,7 +15,7 @@ class CoordinatorNode(Node):
         priority = host.seed_addresses.index(self.info.address)
         rng = random.Random(self.info.process_id)
         self.machine = CoordinatorMachine(self.info, config, priority, rng)
-        self._is_awake = False
+        self._is_advance_scheduled = False
         self._committed = None
         self.call_periodically(config.heartbeat_seconds, self._wake)
         self.call_periodically(
@@ -47,12 +47,12 @@ class CoordinatorNode(Node):
                     stopped.handle_acknowledgement(key, now)
 
     def _wake(self) -> None:
-        if not self._is_awake:
-            self._is_awake = True
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
             self.call_later(0.03 * self.cluster.rng.random(), self._advance)
 
     def _advance(self) -> None:
-        self._is_awake = False
+        self._is_advance_scheduled = False
         try:
             actions = self.machine.advance(self.read_clock())
         finally:  # A wrong commit is reported as such, also if the leader then crashes on it.

@@ -15,7 +15,7 @@ from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import Phase, Proposer
-from stepmark.quorum.record import NO_VERSION, Record
+from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.storage.machine import StorageMachine
 from tests.simulation import sharing_model
 from tests.simulation.cluster import Cluster
@@ -130,7 +130,9 @@ def plant_unread_fragments() -> AbstractContextManager:
 
 
 def plant_shared_base() -> AbstractContextManager:
-    return patch.object(Record, "find_reusable_objects", lambda self: set(self.iterate_objects()))
+    return patch.object(
+        ControlRecord, "find_reusable_objects", lambda self: set(self.iterate_objects())
+    )
 
 
 def plant_unchecked_output() -> AbstractContextManager:
@@ -241,7 +243,7 @@ def plant_collected_share() -> AbstractContextManager:
         older = tuple(replace(checkpoint, shared=()) for checkpoint in record.checkpoints[:-1])
         return original(replace(record, checkpoints=older + record.checkpoints[-1:]))
 
-    return _wrap_method(Record, "iterate_objects", iterate_objects)
+    return _wrap_method(ControlRecord, "iterate_objects", iterate_objects)
 
 
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:

@@ -112,7 +112,7 @@ def test_node_collects_nothing_for_a_record_that_it_has_only_accepted():
     cluster.run_to_end()
 
 
-def test_delayed_commit_notices_delete_neither_the_next_attempt_nor_a_repair():
+def test_delayed_commit_announcements_delete_neither_the_next_attempt_nor_a_repair():
     cluster = start_cluster(storage_nodes=5, upload_seconds=0.1, step_count=40)
     network, history = cluster.network, []
 

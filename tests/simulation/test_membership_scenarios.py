@@ -140,7 +140,7 @@ def test_restarted_node_finds_a_leader_that_is_not_among_its_seed_addresses():
     assert cluster.find_leader().host is not seed_host
 
 
-def test_hand_over_keeps_the_addresses_of_the_other_coordinators():
+def test_leadership_release_keeps_the_addresses_of_the_other_coordinators():
     cluster = start_cluster(coordinators=1)
     (seed_host,) = cluster.list_hosts("coordinator")
     (added,) = cluster.add_hosts([("coordinator",)])
@@ -149,8 +149,10 @@ def test_hand_over_keeps_the_addresses_of_the_other_coordinators():
     messages = []
     cluster.network.filters.append(lambda _source, _target, message: messages.append(message))
     cluster.run_until(lambda: cluster.list_events("drain"))
-    hand_over = next(m for m in messages if isinstance(m, StorageDirective) and not m.active)
-    assert added.processes["coordinator"].info.address in hand_over.coordinators
+    release_leadership = next(
+        m for m in messages if isinstance(m, StorageDirective) and not m.active
+    )
+    assert added.processes["coordinator"].info.address in release_leadership.coordinators
     cluster.destroy(seed_host)
     cluster.run_to_end()
     assert cluster.find_leader().host is added

@@ -18,7 +18,12 @@ from stepmark.protocol.agent import (
     Snapshot,
     StepTotals,
 )
-from stepmark.protocol.worker import Notice, ReferenceDigests, WorkerDirective, WorkerLoaded
+from stepmark.protocol.worker import (
+    ProgressMessage,
+    ReferenceDigests,
+    WorkerDirective,
+    WorkerLoaded,
+)
 from stepmark.worker.machine import RunBarrier, TakeSnapshot, Wait, WorkerAction, WorkerMachine
 from stepmark.worker.output import OutputBuffer
 from stepmark.worker.replay import MAX_REFERENCE_STEPS
@@ -106,7 +111,7 @@ class Session:
         yield from self._run_collective(0)
         machine.start_stepping(len(self._expected_states))
         self._set_activity("stepping")
-        self._send(Notice())
+        self._send(ProgressMessage())
         while not machine.is_at_end():
             yield from self._run_step()
             yield from self._execute(machine.end_step())
@@ -118,7 +123,7 @@ class Session:
         yield from self._run_collective(0)
         checker.observe_return(self._rank, self._state)
         self._set_activity("returned")
-        self._send(Notice())
+        self._send(ProgressMessage())
         yield from self._wait_until(lambda _: False)
 
     def _set_activity(self, activity: str) -> None:

@@ -9,7 +9,7 @@ from pathlib import Path
 from statistics import fmean, median
 
 from stepmark.bench import cost
-from stepmark.bench.report import round_figures
+from stepmark.bench.report import round_metrics
 from stepmark.bench.run_log import Period, RunLog
 from stepmark.bench.timing import Fault
 
@@ -64,7 +64,7 @@ def main(directory, reference):
     for kind in ("raw", "drift_corrected"):
         delays = [cycle.compute_delay(kind) for cycle in cycles]
         report[kind] = {"mean_and_interval_95": cost.estimate_mean(delays), "delays": delays}
-    print(json.dumps(round_figures(report)))
+    print(json.dumps(round_metrics(report)))
     return 0 if report["correct"] else 1
 
 

@@ -22,7 +22,7 @@ from stepmark.protocol.agent import (
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.worker import (
-    Notice,
+    ProgressMessage,
     ReferenceDigests,
     WorkerDirective,
     WorkerLoaded,
@@ -62,7 +62,7 @@ class AgentMachine:
         self._first_generation = self._killed_import_count = 0
         self._cost_seconds = 0.0
         self._failure: Failure | None = None
-        self._notice = ""
+        self._progress_text = ""
         self._progress = Progress()
         self._steps = StepWindow(sample_seconds)
         self._progress_time = self._snapshot_time = 0.0
@@ -84,7 +84,7 @@ class AgentMachine:
         if directive.generation > current.generation:
             self._progress_time = now
             self.buffers.enter_generation()
-            self._notice = ""
+            self._progress_text = ""
             if self._failure and self._failure.cause != "replay":
                 self._failure = None
         if directive.assignment:
@@ -100,8 +100,8 @@ class AgentMachine:
                 self._worker.ready = message.error is None
                 self._environment, self._load_error = message.environment, message.error
                 self._load_seconds = message.load_seconds
-            case Notice():
-                self._notice = message.text
+            case ProgressMessage():
+                self._progress_text = message.text
             case Failure() if message.cause == "replay":
                 self._failure = message  # Kept in later generations, so that it is never lost.
             case _ if message.generation != directive.generation:
@@ -141,7 +141,7 @@ class AgentMachine:
         self, now: float, verified: bool, damage: str | None = None
     ) -> list[AgentAction]:
         """damage says why the part can never be read. Neither is set after a Cancel."""
-        directive, self._notice = self.directive, ""
+        directive, self._progress_text = self.directive, ""
         is_current = self.buffers.finish_restore(directive, verified, damage is not None)
         if is_current and damage and directive.restore and directive.assignment:
             step = directive.restore.step
@@ -250,7 +250,7 @@ class AgentMachine:
             progress=self._progress,
             stalled_seconds=now - self._progress_time,
             load_seconds=self._load_seconds,
-            notice=self._notice,
+            progress_text=self._progress_text,
             failure=self._failure,
             upload=buffers.upload,
             transferred_bytes=self.transferred_bytes,

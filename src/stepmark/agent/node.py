@@ -37,7 +37,7 @@ from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective, Progress
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
-from stepmark.protocol.worker import Notice, WorkerDirective, WorkerMessage
+from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerMessage
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.streams import Channel, CoordinatorLinks, call_in_task_group
@@ -122,7 +122,7 @@ class AgentNode:
 
     def _handle_worker_message(self, message: WorkerMessage) -> None:
         self._execute(self._machine.handle_worker_message(time.monotonic(), message))
-        if isinstance(message, Notice):
+        if isinstance(message, ProgressMessage):
             self._tick()
 
     def _handle_exit(self, exit_code: int, progress: Progress) -> None:
@@ -165,7 +165,7 @@ class AgentNode:
                 case StartRestore():
                     self._start(
                         "restore",
-                        partial(transfers.restore, action, report_wait=self._post_notice),
+                        partial(transfers.restore, action, report_wait=self._post_progress_message),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
 
@@ -177,8 +177,10 @@ class AgentNode:
             excess = max(0, self._workers.worker.read_private_bytes() - LIBRARY_BYTES)
             self._reserve.resize(size - excess)
 
-    def _post_notice(self, text: str) -> None:
-        call_in_task_group(self._loop, self._tasks, self._handle_worker_message, Notice(text))
+    def _post_progress_message(self, text: str) -> None:
+        call_in_task_group(
+            self._loop, self._tasks, self._handle_worker_message, ProgressMessage(text)
+        )
 
     def _start(
         self,

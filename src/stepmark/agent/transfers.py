@@ -74,7 +74,7 @@ class Transfers:
             prepared = upload.prepare_part(output)
         except TransferError as error:
             return Upload(action.snapshot, error=str(error))
-        self._remember_bases(upload.used_bases)
+        self._cache_bases(upload.used_bases)
         return Upload(action.snapshot, prepared, seal=action.seal)
 
     def restore(
@@ -99,7 +99,7 @@ class Transfers:
                 self.source.timeout_seconds = min(1.5 * self.source.timeout_seconds, 60.0)
                 transfer.cancelled.wait(delay)
             else:
-                self._remember_bases(digests)
+                self._cache_bases(digests)
                 return True, None
         return False, None
 
@@ -134,7 +134,7 @@ class Transfers:
         assert self._sealed
         return self._sealed[1]
 
-    def _remember_bases(self, bases: dict[bytes, list[bytes]]) -> None:
+    def _cache_bases(self, bases: dict[bytes, list[bytes]]) -> None:
         others = [known for known in self._known_bases if known.keys() != bases.keys()]
         self._known_bases = [*others, bases][-KNOWN_BASE_COUNT:]
 

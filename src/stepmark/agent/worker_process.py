@@ -39,21 +39,21 @@ class WorkerProcess:
         self._setup = setup
         self._log_name = setup.config.name
         self._channel: Channel | None = None
-        ours, theirs = socket.socketpair()
-        with theirs:
+        parent_socket, child_socket = socket.socketpair()
+        with child_socket:
             self.process = subprocess.Popen(
-                [*PYTHON_COMMAND, "stepmark.worker.main", str(theirs.fileno())],
+                [*PYTHON_COMMAND, "stepmark.worker.main", str(child_socket.fileno())],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
                 env=DEFAULT_ENVIRONMENT | os.environ,
-                pass_fds=(theirs.fileno(), *setup.list_descriptors()),
+                pass_fds=(child_socket.fileno(), *setup.list_descriptors()),
             )
         # Children of the worker may keep its socket open, so the exit is watched separately.
         self._exit_descriptor = open_pidfd(self.process.pid)
         self.log_thread = threading.Thread(target=self._copy_log, daemon=True)
         self.log_thread.start()
-        self.exit_code = tasks.create_task(self._run(ours, delay_seconds, handle_message))
+        self.exit_code = tasks.create_task(self._run(parent_socket, delay_seconds, handle_message))
 
     def send(self, directive: WorkerDirective) -> None:
         if directive.assignment:

@@ -45,13 +45,13 @@ class Cycle:
 
 def estimate_mean(samples: Sequence[float]) -> tuple[float, tuple[float, float] | None]:
     """Return the mean, and its 95% Student's t interval if there are at least 2 samples."""
-    mean, freedom = statistics.fmean(samples), len(samples) - 1
-    if not freedom:
+    mean, degrees_of_freedom = statistics.fmean(samples), len(samples) - 1
+    if not degrees_of_freedom:
         return mean, None
-    if freedom <= len(_T_QUANTILES):
-        quantile = _T_QUANTILES[freedom - 1]
+    if degrees_of_freedom <= len(_T_QUANTILES):
+        quantile = _T_QUANTILES[degrees_of_freedom - 1]
     else:  # The Cornish-Fisher expansion, which is within 0.003 from here on.
-        quantile = 1.96 + 2.372 / freedom + 2.823 / freedom**2
+        quantile = 1.96 + 2.372 / degrees_of_freedom + 2.823 / degrees_of_freedom**2
     margin = quantile * statistics.stdev(samples) / math.sqrt(len(samples))
     return mean, (mean - margin, mean + margin)
 

@@ -49,15 +49,15 @@ def train(worker: Worker) -> None:
         work_digest = workload.run_work(spec)
         work_seconds = time.time() - begin_time
         work_cpu_seconds = time.thread_time() - begin_cpu_seconds
-        _obey_control_files(directory, worker, batch.step, call_time)
+        _apply_control_files(directory, worker, batch.step, call_time)
 
-        chain = workload.absorb_batch(state["chain"], batch.records, work_digest)
+        chain = workload.extend_chain_with_batch(state["chain"], batch.records, work_digest)
         vector = workload.create_exchange_vector(pattern, *workload.derive_coefficients(chain))
         exchange_begin_time = time.time()
         total = worker.all_reduce(vector)
         exchange_end_time = time.time()
 
-        chain = workload.absorb_exchange(chain, workload.compute_vector_digest(total))
+        chain = workload.extend_chain_with_exchange(chain, workload.compute_vector_digest(total))
         key = workload.derive_key(chain)
         arrays.apply_key(key)
         state["chain"] = chain
@@ -101,7 +101,7 @@ def create_loader(spec: JobSpec, world_size: int) -> Loader:
     )
 
 
-def _obey_control_files(directory: Path, worker: Worker, step: int, call_time: float) -> None:
+def _apply_control_files(directory: Path, worker: Worker, step: int, call_time: float) -> None:
     """Hang if this rank's trigger exists, and wait while the step's gate does.
 
     A trigger from before call_time is ignored, so that a replacement does not hang too. During a

@@ -44,12 +44,12 @@ def compute_expected_output(spec: JobSpec, world_size: int) -> bytes:
     for step in range(spec.steps):
         for rank in ranks:
             records = workload.generate_records(ids[rank][step])
-            chains[rank] = workload.absorb_batch(chains[rank], records, work_digest)
+            chains[rank] = workload.extend_chain_with_batch(chains[rank], records, work_digest)
         scale, offset = map(sum, zip(*map(workload.derive_coefficients, chains), strict=True))
         total = workload.create_exchange_vector(pattern, scale, offset)
         sum_digest = workload.compute_vector_digest(total)
         for rank in ranks:
-            chains[rank] = chain = workload.absorb_exchange(chains[rank], sum_digest)
+            chains[rank] = chain = workload.extend_chain_with_exchange(chains[rank], sum_digest)
             total_keys[rank] ^= workload.derive_key(chain)
             outputs[rank] += workload.format_step_line(spec, rank, step, ids[rank][step], chain)
     for rank in ranks:

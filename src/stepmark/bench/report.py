@@ -71,11 +71,11 @@ def create_report(
     return report
 
 
-def round_figures(value: Any) -> Any:
+def round_metrics(value: Any) -> Any:
     if isinstance(value, dict):
-        return {key: round_figures(item) for key, item in value.items()}
+        return {key: round_metrics(item) for key, item in value.items()}
     if isinstance(value, list | tuple):
-        return [round_figures(item) for item in value]
+        return [round_metrics(item) for item in value]
     return round(value, 6) if isinstance(value, float) else value
 
 

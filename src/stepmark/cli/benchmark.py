@@ -166,9 +166,9 @@ def _parse_fault(text: str) -> Fault:
 
 
 def _print_report(report: dict[str, Any]) -> None:
-    from stepmark.bench.report import round_figures
+    from stepmark.bench.report import round_metrics
 
-    print(json.dumps(round_figures(report), indent=2))
+    print(json.dumps(round_metrics(report), indent=2))
     raise typer.Exit(0 if report["correct"] else 1)
 
 

@@ -17,7 +17,7 @@ from stepmark.launch.plan import plan_local_cluster
 from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 from stepmark.reader.job import Job
 
 POLL_SECONDS = 0.1
@@ -102,7 +102,7 @@ def pin_checkpoint(
     """Retain a checkpoint until it is unpinned."""
     job.get_view().find_checkpoint(step)
 
-    def is_applied(_: Record) -> bool:
+    def is_applied(_: ControlRecord) -> bool:
         return job.get_view().find_checkpoint(step).pinned != remove
 
     _edit_record(job, Command("unpin" if remove else "pin", step), timeout, is_applied)
@@ -160,7 +160,7 @@ def _repeat_until(
 
 
 def _edit_record(
-    job: Job, command: Command, timeout: float, is_applied: Callable[[Record], bool]
+    job: Job, command: Command, timeout: float, is_applied: Callable[[ControlRecord], bool]
 ) -> None:
     """An edit needs a quorum, so the storage nodes of a local job that has ended are started."""
 

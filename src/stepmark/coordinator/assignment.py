@@ -10,7 +10,7 @@ from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, describe_differences
 from stepmark.protocol.text import get_natural_order
-from stepmark.quorum.record import Checkpoint, Record
+from stepmark.quorum.record import Checkpoint, ControlRecord
 from stepmark.quorum.speeds import Move
 
 DOWNLOAD_BYTES_PER_SECOND = 200e6
@@ -20,7 +20,7 @@ Link = frozenset[int]
 
 
 def choose_environment(
-    record: Record, agents: Collection[AgentReport], allowed_changes: Collection[str]
+    record: ControlRecord, agents: Collection[AgentReport], allowed_changes: Collection[str]
 ) -> dict[str, str]:
     """Return the checkpoint's environment; where it is free, that of most agents."""
     counts = Counter(
@@ -40,7 +40,7 @@ def choose_environment(
 
 
 def find_refusal(report: AgentReport, environment: Mapping[str, str]) -> str | None:
-    """Return why the agent may not run the job, if its worker has loaded and is unfit."""
+    """Return why the agent may not run the job, if its worker has loaded and is ineligible."""
     if report.load_error:
         return f"{report.info.name} cannot load the job: {report.load_error}"
     if report.environment is None or report.environment == environment:
@@ -94,9 +94,9 @@ def assign_ranks(
                 unclaimed.append(report.info.process_id)
             else:
                 chosen[rank] = report.info.process_id
-        vacant = [rank for rank in range(world_size) if rank not in chosen]
-        chosen.update(zip(vacant, unclaimed, strict=False))
-        spares += unclaimed[len(vacant) :]
+        unassigned_ranks = [rank for rank in range(world_size) if rank not in chosen]
+        chosen.update(zip(unassigned_ranks, unclaimed, strict=False))
+        spares += unclaimed[len(unassigned_ranks) :]
     return _avoid_links(
         [chosen[rank] for rank in range(world_size)] + spares, world_size, broken_links
     )

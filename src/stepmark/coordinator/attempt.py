@@ -12,7 +12,7 @@ from stepmark.errors import MismatchError
 from stepmark.protocol.agent import AgentReport, Snapshot, Upload
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import Checkpoint, Part, Record, StoredObject, truncate_output
+from stepmark.quorum.record import Checkpoint, ControlRecord, Part, StoredObject, truncate_output
 
 
 class AttemptFailed(Exception):
@@ -39,7 +39,7 @@ class CheckpointAttempt:
         self._progress: tuple[int, ...] = ()
         self._progress_time = 0.0
 
-    def advance(self, now: float, record: Record, reports: list[AgentReport]) -> bool:
+    def advance(self, now: float, record: ControlRecord, reports: list[AgentReport]) -> bool:
         """Return whether the manifest may be committed now. reports is indexed by rank."""
         if self.confirmation is None:
             self._collect_uploads(now, reports)
@@ -52,8 +52,12 @@ class CheckpointAttempt:
         return is_confirmed
 
     def add_checkpoint(
-        self, record: Record, reports: list[AgentReport], storage: StorageMap, unix_time: float
-    ) -> Record:
+        self,
+        record: ControlRecord,
+        reports: list[AgentReport],
+        storage: StorageMap,
+        unix_time: float,
+    ) -> ControlRecord:
         snapshot = self.uploads[0].snapshot
         parts, outputs = [], dict(record.outputs)
         shared = collect_shares([upload.prepared for upload in self.uploads if upload.prepared])
@@ -100,7 +104,7 @@ class CheckpointAttempt:
             input_fingerprint=snapshot.input_fingerprint,
         )
 
-    def compute_snapshot_figures(self) -> dict[str, float]:
+    def compute_snapshot_metrics(self) -> dict[str, float]:
         snapshots = [upload.snapshot for upload in self.uploads]
         return {
             "pause_seconds": statistics.median(s.pause_seconds for s in snapshots),
@@ -113,9 +117,9 @@ class CheckpointAttempt:
         """Return the figures of the event."""
         assert self.snapshot_time is not None
         prepared = [upload.prepared for upload in self.uploads if upload.prepared]
-        figures = {
+        metrics = {
             "commit_latency_seconds": now - self.snapshot_time,
-            **self.compute_snapshot_figures(),
+            **self.compute_snapshot_metrics(),
             "part_bytes": sum(upload.snapshot.part_size for upload in self.uploads),
             "sent_bytes": sum(part.sent_bytes for part in prepared),
             "stored_bytes": sum(part.stored_bytes for part in prepared),
@@ -123,9 +127,9 @@ class CheckpointAttempt:
         }
         first = self.uploads[0].snapshot
         self._context.log_event(
-            "commit", step=first.step, attempt=self.number, held=first.held, **figures
+            "commit", step=first.step, attempt=self.number, held=first.held, **metrics
         )
-        return figures
+        return metrics
 
     def is_held(self, report: AgentReport) -> bool:
         """Whether the rank has taken a snapshot after which it runs only the reference step."""
@@ -135,7 +139,7 @@ class CheckpointAttempt:
     def _list_objects(self) -> list[StoredObject]:
         return [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
 
-    def _create_confirmation(self, record: Record) -> HolderConfirmation:
+    def _create_confirmation(self, record: ControlRecord) -> HolderConfirmation:
         """Only the final checkpoint reads all output: in each one it would take quadratic time."""
         confirmation = HolderConfirmation(
             self._context, self._generation, self.number, self._list_objects()
@@ -148,7 +152,7 @@ class CheckpointAttempt:
             )
         return confirmation
 
-    def _check_earlier_objects(self, record: Record, storage: StorageMap) -> None:
+    def _check_earlier_objects(self, record: ControlRecord, storage: StorageMap) -> None:
         """Check what this attempt did not upload. A rewrite may have replaced it meanwhile."""
         assert self.confirmation
         reusable = record.find_reusable_objects()

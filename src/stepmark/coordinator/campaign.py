@@ -1,4 +1,4 @@
-"""When a coordinator creates the job, stands for election, and steps down."""
+"""When a coordinator creates the job, starts an election, and steps down."""
 
 import random
 
@@ -9,7 +9,7 @@ from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import join_names
 from stepmark.quorum.proposer import LiveNodes, Phase, Proposer
-from stepmark.quorum.record import NO_VERSION, Record, has_majority, has_quorum
+from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_wiped_members
 
 BARE_MAJORITY_ADVICE = (
@@ -26,9 +26,9 @@ class Campaign:
         registry: Registry,
         proposer: Proposer,
         rng: random.Random,
-        archived: Record | None,
+        archived: ControlRecord | None,
     ) -> None:
-        """The coordinator of priority 0 stands first, and is the only one that creates a job."""
+        """The coordinator of priority 0 starts an election first. No other creates a job."""
         self.message = "waiting for storage nodes"
         self.is_unrecoverable = False
         """No election can succeed without an operator."""
@@ -45,7 +45,7 @@ class Campaign:
         self._unrecoverable_time: float | None = None
         self._loss_count = 0
 
-    def advance(self, now: float, may_stand: bool) -> None:
+    def advance(self, now: float, may_start_election: bool) -> None:
         proposer, registry = self._proposer, self._registry
         if proposer.committed is None:
             registry.select_most_common_job()
@@ -57,11 +57,11 @@ class Campaign:
             registry.named_witnesses = known.witnesses + known.next_witnesses
         nodes = registry.get_acceptors()
         if proposer.phase is not Phase.STANDBY:
-            self._check_competitors(now, nodes)
+            self._check_other_candidates(now, nodes)
         proposer.observe_disks(nodes)
         problem = None
-        if proposer.phase is Phase.STANDBY and may_stand:
-            problem = self._stand_if_needed(now, nodes)
+        if proposer.phase is Phase.STANDBY and may_start_election:
+            problem = self._start_election_if_due(now, nodes)
         elif proposer.phase is Phase.STANDBY:
             self.message = "standing by"
         elif proposer.phase is Phase.LEADING:
@@ -89,15 +89,15 @@ class Campaign:
             return f"{message}; if they are gone for good, and {BARE_MAJORITY_ADVICE}"
         return message
 
-    def _stand_if_needed(self, now: float, nodes: LiveNodes) -> str | None:
+    def _start_election_if_due(self, now: float, nodes: LiveNodes) -> str | None:
         """Return a problem that waiting cannot solve, if there is one."""
-        supporters = {
+        promising_nodes = {
             node: report
             for node, report in nodes.items()
             if report.leader_is_silent or report.promised_to == self._id
         }
         start_time, self._start_time = self._start_time, None
-        if not supporters:
+        if not promising_nodes:
             self.message = "standing by" if nodes else "waiting for storage nodes"
             return None
         storage = self._registry.storage
@@ -108,9 +108,9 @@ class Campaign:
         record = self._proposer.fetch_highest_record(now, nodes)
         if record is None:
             return None
-        if not self._proposer.has_quorum(record, supporters):
+        if not self._proposer.has_quorum(record, promising_nodes):
             self.message = self.describe_missing_quorum() or "standing by"
-            return self._find_lost_quorum(record, nodes) if supporters == nodes else None
+            return self._find_lost_quorum(record, nodes) if promising_nodes == nodes else None
         if start_time is None:
             backoff = self._rng.uniform(0, 2 ** min(self._loss_count, 3) - 1)
             start_time = now + (self._priority / 3 + backoff) * self._config.retry_seconds
@@ -140,8 +140,8 @@ class Campaign:
             self._proposer.known = self._create_record(nodes)
         return None
 
-    def _create_record(self, nodes: LiveNodes) -> Record:
-        record = Record(
+    def _create_record(self, nodes: LiveNodes) -> ControlRecord:
+        record = ControlRecord(
             job_id=1 + self._rng.getrandbits(62),
             version=NO_VERSION,
             world_size=self._config.workers,
@@ -171,7 +171,7 @@ class Campaign:
             outcome=archived.outcome,
         )
 
-    def _find_lost_quorum(self, record: Record, nodes: LiveNodes) -> str | None:
+    def _find_lost_quorum(self, record: ControlRecord, nodes: LiveNodes) -> str | None:
         lost = find_wiped_members(record, nodes)
         if {*record.voters, *record.next_voters} - lost - nodes.keys():
             return None  # An unreachable voter may hold a newer record, with other voters.
@@ -188,7 +188,7 @@ class Campaign:
             f"rule out an old disk image; {BARE_MAJORITY_ADVICE}"
         )
 
-    def _check_competitors(self, now: float, nodes: LiveNodes) -> None:
+    def _check_other_candidates(self, now: float, nodes: LiveNodes) -> None:
         proposer = self._proposer
         generation = proposer.generation
         is_electing = proposer.phase is Phase.ELECTING
@@ -202,7 +202,7 @@ class Campaign:
                 and report.promised_to != self._id
             )
         }
-        is_beaten = any(
+        is_superseded = any(
             nodes[node].accepted.generation >= generation + (not is_electing) for node in lost
         )
         is_creating = proposer.known is not None and proposer.known.version == NO_VERSION
@@ -211,17 +211,17 @@ class Campaign:
         timeout = (
             self._config.retry_seconds if is_electing and lost else self._config.failure_timeout
         )
-        if not is_beaten and now - (self._contested_time or now) <= timeout:
+        if not is_superseded and now - (self._contested_time or now) <= timeout:
             return
         followers = {node: report for node, report in nodes.items() if node not in lost}
         if (
-            not is_beaten
+            not is_superseded
             and not is_electing
             and proposer.known
             and proposer.has_quorum(proposer.known, followers)
         ):
             self._start_generation(nodes)  # Wins back the nodes that a failed candidate took.
         else:
-            proposer.hand_over(nodes)
+            proposer.release_leadership(nodes)
             self._contested_time = None
             self._loss_count += 1

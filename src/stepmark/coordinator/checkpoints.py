@@ -11,7 +11,7 @@ from stepmark.coordinator.intervals import Intervals, choose_intervals
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.slow_machines import choose_slow_machines
 from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 PROGRESS_TIMEOUTS = 4
 STOP_TIMEOUTS = 4
@@ -20,7 +20,11 @@ STOP_TIMEOUTS = 4
 
 class Checkpoints:
     def __init__(
-        self, context: Context, now: float, record: Record, allocate_attempt: Callable[[], int]
+        self,
+        context: Context,
+        now: float,
+        record: ControlRecord,
+        allocate_attempt: Callable[[], int],
     ) -> None:
         self.attempt: CheckpointAttempt | None = None
         self.permit: Permit | None = None
@@ -44,13 +48,13 @@ class Checkpoints:
         self._retry_time = now
         self._hold_time: float | None = None
 
-    def get_intervals(self, record: Record) -> Intervals:
+    def get_intervals(self, record: ControlRecord) -> Intervals:
         config = self._context.config
         if record.running_generation != self._generation:  # No local snapshot would be eligible.
             config = replace(config, local_snapshots=False, snapshot_seconds=None)
         return choose_intervals(config, record, self._context.gauges)
 
-    def find_due_levels(self, now: float, record: Record) -> tuple[bool, bool]:
+    def find_due_levels(self, now: float, record: ControlRecord) -> tuple[bool, bool]:
         """Return whether a checkpoint is due, and whether a local snapshot is."""
         seconds, local_seconds = self.get_intervals(record)
         due_time = math.inf if seconds is None else self.boundary_time + seconds
@@ -72,7 +76,7 @@ class Checkpoints:
     def advance(
         self,
         now: float,
-        record: Record,
+        record: ControlRecord,
         reports: list[AgentReport],
         may_start: bool,
         due: bool,
@@ -109,8 +113,8 @@ class Checkpoints:
             self.permit = Permit(attempt.number, permit.due, permit.hold or hold, attempt.is_local)
 
     def update_record(
-        self, now: float, record: Record, reports: list[AgentReport], storage: StorageMap
-    ) -> Record:
+        self, now: float, record: ControlRecord, reports: list[AgentReport], storage: StorageMap
+    ) -> ControlRecord:
         """Add the manifest if it is ready. The caller must propose the result."""
         if self.attempt is None or not self._is_ready:
             return record
@@ -132,8 +136,8 @@ class Checkpoints:
         attempt = self.attempt
         if attempt is None or attempt.snapshot_time is None or not self._is_proposed:
             return
-        figures = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
-        self._context.gauges.update(figures)
+        metrics = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
+        self._context.gauges.update(metrics)
         self.committed = attempt.uploads[0].snapshot
         self.boundary_time = self.local_time = attempt.snapshot_time
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
@@ -152,9 +156,9 @@ class Checkpoints:
     def _complete_local_attempt(self, attempt: CheckpointAttempt) -> None:
         assert attempt.snapshot_time is not None
         self.local_attempt, self.local_time = attempt.number, attempt.snapshot_time
-        figures, step = attempt.compute_snapshot_figures(), attempt.uploads[0].snapshot.step
-        self._context.gauges.update(figures)
-        self._context.log_event("snapshot", step=step, attempt=attempt.number, **figures)
+        metrics, step = attempt.compute_snapshot_metrics(), attempt.uploads[0].snapshot.step
+        self._context.gauges.update(metrics)
+        self._context.log_event("snapshot", step=step, attempt=attempt.number, **metrics)
         self._close_attempt()
 
     def _update_slow_machines(self, reports: list[AgentReport], uploads: list[Upload]) -> None:

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from stepmark.protocol.agent import Rewrite
-from stepmark.quorum.record import OutputSegment, Record, StoredObject
+from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject
 
 MERGE_COUNT = 8
 MAX_MERGED_BYTES = 1 << 30
@@ -22,7 +22,7 @@ def find_segments_to_merge(segments: tuple[OutputSegment, ...]) -> tuple[OutputS
     return ()
 
 
-def apply_merge(record: Record, rewrite: Rewrite, stored: StoredObject) -> Record:
+def apply_merge(record: ControlRecord, rewrite: Rewrite, stored: StoredObject) -> ControlRecord:
     """Replace the sources with stored, unless they have changed since the rewrite began."""
     rank, count = stored.key.rank, len(rewrite.sources)
     segments = record.outputs[rank]

@@ -18,7 +18,7 @@ from stepmark.protocol.agent import (
     Rewrite,
     SharingPlan,
 )
-from stepmark.quorum.record import Record, SharedContent, StoredObject
+from stepmark.quorum.record import ControlRecord, SharedContent, StoredObject
 from stepmark.transport.sockets import Address
 
 
@@ -26,7 +26,7 @@ from stepmark.transport.sockets import Address
 class DirectiveInputs:
     """Everything that directives depend on. They are rebuilt only when it changes."""
 
-    record: Record
+    record: ControlRecord
     storage: StorageMap
     assignments: Mapping[int, Assignment]
     restores: Mapping[int, int]
@@ -98,7 +98,7 @@ def _is_reported(directive: AgentDirective, report: AgentReport) -> bool:
     return reported >= (directive.generation, directive.sequence)
 
 
-def _choose_delta_bases(record: Record, storage: StorageMap) -> dict[int, StoredObject]:
+def _choose_delta_bases(record: ControlRecord, storage: StorageMap) -> dict[int, StoredObject]:
     """Return the newest base that each rank may reuse."""
     reusable = record.find_reusable_objects()
     return {

@@ -1,4 +1,4 @@
-"""Decides from the ranks' reports whether a generation has failed, and who is to blame."""
+"""Decides from the ranks' reports whether a generation has failed, and which ranks caused it."""
 
 from collections import Counter
 from dataclasses import dataclass, field
@@ -25,7 +25,7 @@ BROKEN_LINK_SECONDS = 600.0
 
 
 @dataclass(frozen=True)
-class Verdict:
+class FailureDiagnosis:
     cause: str
     ranks: tuple[int, ...]
     message: str
@@ -41,7 +41,7 @@ class FailureHistory:
     counts: Counter[tuple[str, int]] = field(default_factory=Counter)
     """Failures by cause and step."""
     recovery_seconds: float = 2.0
-    longest_legitimate_wait: float = 0.0
+    longest_tolerated_wait: float = 0.0
     trial_end_step: int = -1
     """No checkpoint becomes due until the trial restore has repeated this step."""
 
@@ -74,7 +74,9 @@ class FailureDetector:
         self._counters_at_failure: list[int] = []
         self._repeated_wait = 0.0
 
-    def check(self, now: float, reports: list[AgentReport], redo_seconds: float) -> Verdict | None:
+    def check(
+        self, now: float, reports: list[AgentReport], redo_seconds: float
+    ) -> FailureDiagnosis | None:
         """reports is indexed by rank. redo_seconds is the age of the rollback point."""
         failures = {
             rank: report.failure
@@ -83,12 +85,14 @@ class FailureDetector:
             and (report.failure.generation == self._generation or report.failure.cause == "replay")
         }
         if failures:
-            return self._judge_failures(now, reports, failures)
+            return self._classify_failures(now, reports, failures)
         if any(report.generation != self._generation for report in reports):
             return self._check_unreachable(reports, redo_seconds)
         return self._check_stragglers(reports, redo_seconds) or self._check_links(now, reports)
 
-    def _check_unreachable(self, reports: list[AgentReport], seconds: float) -> Verdict | None:
+    def _check_unreachable(
+        self, reports: list[AgentReport], seconds: float
+    ) -> FailureDiagnosis | None:
         """An agent whose reports arrive, but that hears no directive, never joins."""
         if seconds < 4 * self._config.failure_timeout:
             return None
@@ -96,11 +100,11 @@ class FailureDetector:
             r for r, report in enumerate(reports) if report.generation != self._generation
         )
         self._history.evicted.update(reports[rank].info.process_id for rank in ranks)
-        return Verdict("unreachable", ranks, f"rank {join_names(ranks)} did not join")
+        return FailureDiagnosis("unreachable", ranks, f"rank {join_names(ranks)} did not join")
 
-    def _judge_failures(
+    def _classify_failures(
         self, now: float, reports: list[AgentReport], failures: dict[int, Failure]
-    ) -> Verdict | None:
+    ) -> FailureDiagnosis | None:
         for rank in failures:
             self._failure_times.setdefault(rank, now)
         self._counters_at_failure = self._counters_at_failure or [r.counter for r in reports]
@@ -119,19 +123,19 @@ class FailureDetector:
         if failure.cause not in ("fatal", "exit") and not is_settled:
             return None
         if failure.cause in ("replay", "fatal"):
-            return Verdict(failure.cause, (rank,), message, stops_job=True)
+            return FailureDiagnosis(failure.cause, (rank,), message, stops_job=True)
         if failure.cause == "exchange":
             if self._may_be_dead(reports, failure.peer_rank):
                 return None  # Its next reports, its disconnection or its timeout decide.
-            return self._blame_link(now, reports, rank, failure.peer_rank, message)
+            return self._record_link_failure(now, reports, rank, failure.peer_rank, message)
         self._history.counts[failure.cause, failure.step] += 1
         count = self._history.counts[failure.cause, failure.step]
         if failure.cause == "exit" and count > 1:  # The machine may be at fault: try a spare.
             self._history.evicted.add(reports[rank].info.process_id)
         if count >= (limit if failure.cause == "exception" else EXIT_LIMIT_FACTOR * limit):
             message = f"{count} failures at the same step; the last on {message}"
-            return Verdict(failure.cause, (rank,), message, stops_job=True)
-        return Verdict(failure.cause, (rank,), message)
+            return FailureDiagnosis(failure.cause, (rank,), message, stops_job=True)
+        return FailureDiagnosis(failure.cause, (rank,), message)
 
     def _may_be_dead(self, reports: list[AgentReport], rank: int) -> bool:
         """On a loaded machine, a killed agent's connection may close long after its worker's."""
@@ -140,7 +144,9 @@ class FailureDetector:
             and reports[rank].counter - self._counters_at_failure[rank] < LIVENESS_REPORT_COUNT
         )
 
-    def _check_stragglers(self, reports: list[AgentReport], redo_seconds: float) -> Verdict | None:
+    def _check_stragglers(
+        self, reports: list[AgentReport], redo_seconds: float
+    ) -> FailureDiagnosis | None:
         config, history = self._config, self._history
         minimum_delay = min(1.0, (config.step_timeout or config.failure_timeout) / 2)
         waits = sorted((r.stalled_seconds * _is_waiting(r) for r in reports), reverse=True)
@@ -169,8 +175,8 @@ class FailureDetector:
             if delay >= timeout or stalled_seconds >= max(limit, self._get_timeout(report, 0.0)):
                 overdue.append(rank)
         if not repeated_wait:  # A step that stalled again after an eviction has now ended.
-            history.longest_legitimate_wait = max(
-                history.longest_legitimate_wait, self._repeated_wait
+            history.longest_tolerated_wait = max(
+                history.longest_tolerated_wait, self._repeated_wait
             )
         self._repeated_wait = repeated_wait
         self.lagging_ranks, self.suspected_ranks = tuple(lagging), tuple(suspected)
@@ -183,7 +189,7 @@ class FailureDetector:
             f"rank {join_names(overdue)} made no progress for {first.stalled_seconds:.1f} s "
             f"at step {first.progress.step}"
         )
-        return Verdict("straggler", tuple(overdue), message)
+        return FailureDiagnosis("straggler", tuple(overdue), message)
 
     def _get_compute_seconds(self, report: AgentReport, delay: float) -> float:
         """Return the part of delay that counts as the rank's own work, and not as a stall."""
@@ -207,9 +213,9 @@ class FailureDetector:
         elif progress.activity != "stepping":
             timeout = max(timeout, STARTUP_TIMEOUT_SECONDS)
         timeout *= self._get_backoff("straggler", report)
-        return max(timeout, 2 * self._history.longest_legitimate_wait)
+        return max(timeout, 2 * self._history.longest_tolerated_wait)
 
-    def _check_links(self, now: float, reports: list[AgentReport]) -> Verdict | None:
+    def _check_links(self, now: float, reports: list[AgentReport]) -> FailureDiagnosis | None:
         """When no rank is computing and none makes progress, a link between two has failed."""
         timeout = 2 * self._config.failure_timeout
         if not all(_is_blocked(r) and r.stalled_seconds >= timeout for r in reports):
@@ -226,16 +232,16 @@ class FailureDetector:
             waiting, key=lambda r: (waiting.get(waiting[r]) == r, reports[r].stalled_seconds)
         )
         message = f"all ranks are blocked in the exchange; rank {rank} waits for {waiting[rank]}"
-        return self._blame_link(now, reports, rank, waiting[rank], message)
+        return self._record_link_failure(now, reports, rank, waiting[rank], message)
 
-    def _blame_link(
+    def _record_link_failure(
         self, now: float, reports: list[AgentReport], rank: int, peer_rank: int, message: str
-    ) -> Verdict:
+    ) -> FailureDiagnosis:
         if not 0 <= peer_rank < len(reports):
-            return Verdict("link", (rank,), message)
+            return FailureDiagnosis("link", (rank,), message)
         link = frozenset(reports[index].info.process_id for index in (rank, peer_rank))
         self._history.broken_links[link] = now + BROKEN_LINK_SECONDS
-        return Verdict("link", (rank, peer_rank), message)
+        return FailureDiagnosis("link", (rank, peer_rank), message)
 
 
 def _is_waiting(report: AgentReport) -> bool:

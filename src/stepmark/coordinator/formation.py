@@ -16,7 +16,7 @@ from stepmark.coordinator.spares import get_slowness, list_busy_machines
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 
 class _Candidates(NamedTuple):
@@ -36,23 +36,26 @@ class GroupFormation:
         self._loading_time: float | None = None
 
     def assign(
-        self, now: float, record: Record, excluded: Collection[int]
+        self, now: float, record: ControlRecord, excluded: Collection[int]
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""
         config, history = self._context.config, self._history
         agents, environment, refusals, usable = self._find_candidates(record, excluded)
-        fit = [report for report in usable if report.environment is not None]
-        if len(fit) < record.world_size:
-            self._explain_shortage(now, record, agents, refusals)
+        eligible_agents = [report for report in usable if report.environment is not None]
+        if len(eligible_agents) < record.world_size:
+            self._describe_missing_agents(now, record, agents, refusals)
             return {}
         busy = list_busy_machines(self._context, record)
-        is_loading = len(fit) < len(usable)
-        if is_loading and sum(r.info.machine not in busy for r in fit) < record.world_size:
+        is_loading = len(eligible_agents) < len(usable)
+        if (
+            is_loading
+            and sum(r.info.machine not in busy for r in eligible_agents) < record.world_size
+        ):
             self._loading_time = self._loading_time or now
             if now - self._loading_time < config.failure_timeout:
                 return {}
         checkpoint = record.get_newest_checkpoint()
-        process_ids = self._choose_ranks(now, record, fit)
+        process_ids = self._choose_ranks(now, record, eligible_agents)
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         evicted, history.evicted = history.evicted, set()
         return {
@@ -71,7 +74,7 @@ class GroupFormation:
         }
 
     def list_preloads(
-        self, now: float, record: Record, excluded: Collection[int]
+        self, now: float, record: ControlRecord, excluded: Collection[int]
     ) -> dict[int, int]:
         """Return the rank that assign() is likely to give each agent that replaces another."""
         if not self._context.config.preload_spares:
@@ -83,7 +86,7 @@ class GroupFormation:
         process_ids = self._choose_ranks(now, record, usable)
         return {key: rank for rank, key in enumerate(process_ids) if key in new}
 
-    def _find_candidates(self, record: Record, excluded: Collection[int]) -> _Candidates:
+    def _find_candidates(self, record: ControlRecord, excluded: Collection[int]) -> _Candidates:
         agents = [
             report
             for process_id, report in self._context.registry.agents.items()
@@ -94,11 +97,13 @@ class GroupFormation:
         usable = [report for report in agents if not refusals[report.info.process_id]]
         return _Candidates(agents, environment, list(filter(None, refusals.values())), usable)
 
-    def _choose_ranks(self, now: float, record: Record, fit: list[AgentReport]) -> list[int]:
+    def _choose_ranks(
+        self, now: float, record: ControlRecord, eligible_agents: list[AgentReport]
+    ) -> list[int]:
         checkpoint, history = record.get_newest_checkpoint(), self._history
         return assign_ranks(
             record.world_size,
-            apply_moves(fit, record.speeds.moves),
+            apply_moves(eligible_agents, record.speeds.moves),
             checkpoint,
             history.evicted,
             history.list_broken_links(now),
@@ -106,8 +111,8 @@ class GroupFormation:
             partial(get_slowness, record),
         )
 
-    def _explain_shortage(
-        self, now: float, record: Record, agents: list[AgentReport], refusals: list[str]
+    def _describe_missing_agents(
+        self, now: float, record: ControlRecord, agents: list[AgentReport], refusals: list[str]
     ) -> None:
         usable_count = len(agents) - len(refusals)
         if usable_count >= record.world_size:
@@ -122,7 +127,7 @@ class GroupFormation:
             self.message = f"{len(refusals)} of {len(agents)} agents cannot run the job; {reason}"
         is_refused = len(agents) >= record.world_size
         self._refusal_time = (self._refusal_time or now) if is_refused else None
-        # An agent that is still on its way could make up for an unfit spare.
+        # An agent that is still starting could replace an ineligible spare.
         timeout = self._context.config.failure_timeout if usable_count else 0.0
         if self._refusal_time is not None and now - self._refusal_time >= timeout:
             raise MismatchError(refusals[0])

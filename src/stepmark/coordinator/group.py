@@ -6,12 +6,12 @@ from collections.abc import Callable, Collection
 from stepmark.coordinator.assignment import find_refusal
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.context import Context
-from stepmark.coordinator.failures import FailureDetector, FailureHistory, Verdict
+from stepmark.coordinator.failures import FailureDetector, FailureDiagnosis, FailureHistory
 from stepmark.coordinator.stopped_agents import StoppedAgents
 from stepmark.coordinator.trial import TrialPhase, TrialRestore
 from stepmark.protocol.agent import AgentReport, Assignment
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
@@ -28,7 +28,7 @@ class Group:
         context: Context,
         history: FailureHistory,
         now: float,
-        record: Record,
+        record: ControlRecord,
         assignments: dict[int, Assignment],
         allocate_attempt: Callable[[], int],
     ) -> None:
@@ -52,16 +52,16 @@ class Group:
         self._start_time = self._event_time = now
         self._preloads: dict[int, int] = {}
 
-    def observe(self, now: float) -> Verdict | None:
+    def observe(self, now: float) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
         if lost := tuple(a.rank for key, a in self.assignments.items() if key not in agents):
-            return Verdict(
+            return FailureDiagnosis(
                 "lost", lost, f"the agent of rank {join_names(lost)} exited or is silent"
             )
         self.reports = [agents[process_id] for process_id in self.assignments]
         for rank, report in enumerate(self.reports):
             if refusal := find_refusal(report, self.environment):
-                return Verdict("unfit", (rank,), refusal)
+                return FailureDiagnosis("unfit", (rank,), refusal)
         if all(report.progress.generation == self._generation for report in self.reports):
             self._observe_progress(now)
         if self._is_ending():
@@ -70,8 +70,8 @@ class Group:
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
         latency = self._context.gauges.get("commit_latency_seconds", 0.0)
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
-        verdict = self.detector.check(now, reports, now - rollback_time)
-        return verdict and self._limit_restarts(verdict)
+        diagnosis = self.detector.check(now, reports, now - rollback_time)
+        return diagnosis and self._limit_restarts(diagnosis)
 
     def choose_awaited_agents(self, now: float) -> list[int]:
         """Return the silent agents that do not count as lost yet."""
@@ -83,7 +83,7 @@ class Group:
         return tuple(sorted({*self.detector.lagging_ranks, *self.stopped_agents.ranks}))
 
     def advance_checkpoints(
-        self, now: float, record: Record, can_store: bool, due: bool, hold: bool
+        self, now: float, record: ControlRecord, can_store: bool, due: bool, hold: bool
     ) -> None:
         """due and hold are an operator's requests, which take priority over the trial restore."""
         checkpoints, trial, reports = self.checkpoints, self.trial, self.reports
@@ -120,15 +120,17 @@ class Group:
             is_local_due=is_local_due,
         )
 
-    def _limit_restarts(self, verdict: Verdict) -> Verdict:
+    def _limit_restarts(self, diagnosis: FailureDiagnosis) -> FailureDiagnosis:
         """A crash that depends on the clock strikes at another step each time."""
         committed, counts = self.checkpoints.committed, self._history.counts
         key = ("restart", committed.step if committed else self._start_step)
-        counts[key] += verdict.cause in ("exit", "exception")
-        if verdict.stops_job or counts[key] < RESTART_FACTOR * self._context.config.restart_limit:
-            return verdict
-        message = f"{counts[key]} failures without a new checkpoint; the last on {verdict.message}"
-        return Verdict(verdict.cause, verdict.ranks, message, stops_job=True)
+        counts[key] += diagnosis.cause in ("exit", "exception")
+        if diagnosis.stops_job or counts[key] < RESTART_FACTOR * self._context.config.restart_limit:
+            return diagnosis
+        message = (
+            f"{counts[key]} failures without a new checkpoint; the last on {diagnosis.message}"
+        )
+        return FailureDiagnosis(diagnosis.cause, diagnosis.ranks, message, stops_job=True)
 
     def _is_ending(self) -> bool:
         """Whether only a step that is discarded runs. If it fails, the manifest is unverified."""

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from stepmark.protocol.config import JobConfig
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 MINIMUM_INTERVAL_SECONDS = 1.0
 MAX_CHECKPOINT_SECONDS = 600.0
@@ -19,12 +19,14 @@ class Intervals(NamedTuple):
     snapshot_seconds: float | None
 
 
-def estimate_machine_loss_share(record: Record) -> float:
+def estimate_machine_loss_share(record: ControlRecord) -> float:
     """Return p, the share of failures that lose a machine's memory. It starts at one half."""
     return (record.machine_loss_count + 1) / (record.failure_count + 2)
 
 
-def choose_intervals(config: JobConfig, record: Record, gauges: Mapping[str, float]) -> Intervals:
+def choose_intervals(
+    config: JobConfig, record: ControlRecord, gauges: Mapping[str, float]
+) -> Intervals:
     if config.checkpoint_steps or config.checkpoint_seconds:
         return Intervals(config.checkpoint_seconds, config.snapshot_seconds)
     if not record.checkpoints:

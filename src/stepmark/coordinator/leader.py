@@ -30,7 +30,7 @@ from stepmark.quorum.record import Outcome
 class Decision(enum.Enum):
     CONTINUE = enum.auto()
     START_GENERATION = enum.auto()
-    HAND_OVER = enum.auto()
+    RELEASE_LEADERSHIP = enum.auto()
 
 
 class Leader:
@@ -98,7 +98,7 @@ class Leader:
         if self.group and self.group.is_running:
             ends = decision is not Decision.CONTINUE or self._outcome is not None
             self._profile_log.advance(now, self.group.reports, self.moves.speeds.weights, ends)
-        if decision is not Decision.HAND_OVER:
+        if decision is not Decision.RELEASE_LEADERSHIP:
             self._send_directives(now, is_last=decision is Decision.START_GENERATION)
         return decision
 
@@ -133,15 +133,15 @@ class Leader:
             self._form_group(now)
         if (group := self.group) is None:
             is_leaving = context.info.process_id in self.draining
-            return Decision.HAND_OVER if is_leaving else Decision.CONTINUE
-        if verdict := group.observe(now):
-            seconds = group.get_detection_seconds(verdict.ranks)
+            return Decision.RELEASE_LEADERSHIP if is_leaving else Decision.CONTINUE
+        if diagnosis := group.observe(now):
+            seconds = group.get_detection_seconds(diagnosis.ranks)
             context.log_event(
-                "failure", step=group.step, detection_seconds=seconds, **vars(verdict)
+                "failure", step=group.step, detection_seconds=seconds, **vars(diagnosis)
             )
-            if not verdict.stops_job:
+            if not diagnosis.stops_job:
                 return Decision.START_GENERATION
-            self._end_job("failed", verdict.message, blocking=verdict.cause == "replay")
+            self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
             return Decision.CONTINUE
         committed = group.checkpoints.committed
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
@@ -156,7 +156,7 @@ class Leader:
             if is_moving or not moves:
                 context.log_event("drain", step=group.step)
             is_leaving = context.info.process_id in self.draining
-            return Decision.HAND_OVER if is_leaving else Decision.START_GENERATION
+            return Decision.RELEASE_LEADERSHIP if is_leaving else Decision.START_GENERATION
         elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step and not self._must_stop:
             context.log_event(
                 "trial", step=self._history.trial_end_step, restored_step=record.trial_step

@@ -19,7 +19,7 @@ from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
 from stepmark.protocol.agent import AgentReport, LocalSnapshot, Permit
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 DEADLINE_TIMEOUTS = 4
 """The commit may take this many failure timeouts, or as long as the steps that it saves."""
@@ -35,7 +35,7 @@ class SetPhase(enum.Enum):
     PROPOSED = "The write that names the generation is in flight or committed."
 
 
-def list_local_sets(record: Record, reports: Iterable[AgentReport]) -> list[LocalSet]:
+def list_local_sets(record: ControlRecord, reports: Iterable[AgentReport]) -> list[LocalSet]:
     """Return the eligible sets, complete or not, that are newer than the last commit."""
     newest = record.get_newest_checkpoint()
     sets: dict[tuple[int, int], dict[int, tuple[int, LocalSnapshot]]] = defaultdict(dict)
@@ -51,7 +51,7 @@ def list_local_sets(record: Record, reports: Iterable[AgentReport]) -> list[Loca
 
 class SetCommit:
     def __init__(
-        self, context: Context, record: Record, allocate_attempt: Callable[[], int]
+        self, context: Context, record: ControlRecord, allocate_attempt: Callable[[], int]
     ) -> None:
         self._generation = record.version.generation
         self._name = self._generation if context.config.uses_local_snapshots else 0
@@ -63,7 +63,7 @@ class SetCommit:
         self._allocate_attempt = allocate_attempt
         self._start_time = self._deadline = 0.0
 
-    def is_complete(self, record: Record) -> bool:
+    def is_complete(self, record: ControlRecord) -> bool:
         return record.running_generation == self._name
 
     def get_permit(self) -> Permit | None:
@@ -72,7 +72,7 @@ class SetCommit:
     def list_open_attempts(self) -> list[int]:
         return [self.attempt.number] if self.attempt and self.phase is not SetPhase.PROPOSED else []
 
-    def advance(self, now: float, record: Record, can_store: bool, may_wait: bool) -> None:
+    def advance(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
         if self.phase is SetPhase.SEARCHING:
             self._search(now, record, can_store, may_wait)
         if self.attempt and self.phase is not SetPhase.PROPOSED:
@@ -84,7 +84,9 @@ class SetCommit:
             except AttemptFailed as error:
                 self._abandon(error)
 
-    def update_record(self, now: float, record: Record, storage: StorageMap) -> Record:
+    def update_record(
+        self, now: float, record: ControlRecord, storage: StorageMap
+    ) -> ControlRecord:
         """Name the generation, with the manifest if there is one. The caller must propose it."""
         if self.attempt and self.phase is SetPhase.PREPARED:
             unix_time = now + self._context.unix_time_offset
@@ -113,7 +115,7 @@ class SetCommit:
             self.attempt.log_commit(now, on_demand=True)
             self.attempt, self.snapshots = None, {}
 
-    def _search(self, now: float, record: Record, can_store: bool, may_wait: bool) -> None:
+    def _search(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
         config, registry = self._context.config, self._context.registry
         sets = list_local_sets(record, registry.agents.values())
         complete = [snapshots for snapshots in sets if len(snapshots) == record.world_size]
@@ -135,7 +137,7 @@ class SetCommit:
         if not (record.running_generation and may_complete and may_wait):
             self.phase = SetPhase.ABANDONED
 
-    def _lacks_rank(self, record: Record) -> bool:
+    def _lacks_rank(self, record: ControlRecord) -> bool:
         ranks = {report.last_rank for report in self._context.registry.agents.values()}
         return not ranks.issuperset(range(record.world_size))
 

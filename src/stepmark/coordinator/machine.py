@@ -27,7 +27,7 @@ from stepmark.protocol.control import (
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent
 from stepmark.quorum.proposer import Phase, Proposer
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
 LEASE_SECONDS = 15.0
@@ -41,7 +41,7 @@ class CoordinatorMachine:
         config: JobConfig,
         priority: int,
         rng: random.Random,
-        archived: Record | None = None,
+        archived: ControlRecord | None = None,
     ) -> None:
         self.registry = Registry(config.failure_timeout)
         self.context = context = Context(info, config, self.registry)
@@ -96,8 +96,8 @@ class CoordinatorMachine:
         context.leases = {step: end for step, end in context.leases.items() if end > now}
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
-        may_stand = not self._is_leaving() and not self._is_outnumbered(now)
-        self._campaign.advance(now, may_stand)
+        may_start_election = not self._is_leaving() and not self._is_outnumbered(now)
+        self._campaign.advance(now, may_start_election)
         proposer.advance(now, registry.get_acceptors())
         if proposer.phase is Phase.LEADING:
             self._lead(now)
@@ -222,5 +222,5 @@ class CoordinatorMachine:
         decision = self.leader.advance(now)
         if decision is Decision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)
-        elif decision is Decision.HAND_OVER or self._is_outnumbered(now):
-            proposer.hand_over(self.registry.get_acceptors())
+        elif decision is Decision.RELEASE_LEADERSHIP or self._is_outnumbered(now):
+            proposer.release_leadership(self.registry.get_acceptors())

@@ -9,7 +9,7 @@ from stepmark.coordinator.registry import MAX_WITNESSES
 from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import LiveNodes
-from stepmark.quorum.record import NO_VERSION, Record
+from stepmark.quorum.record import NO_VERSION, ControlRecord
 
 ABSENCE_TIMEOUTS = 3
 """A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
@@ -26,7 +26,7 @@ class Membership:
         self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
         self._absence_times: dict[int, float] = {}
 
-    def observe(self, now: float, record: Record, nodes: LiveNodes) -> None:
+    def observe(self, now: float, record: ControlRecord, nodes: LiveNodes) -> None:
         absent = record.node_names.keys() - nodes.keys()
         self._absence_times = {node: self._absence_times.get(node, now) for node in absent}
         live_names = {report.info.name for report in nodes.values()} if absent else set()
@@ -36,7 +36,9 @@ class Membership:
             if now - time < self._grace_seconds and record.node_names[node] not in live_names
         )
 
-    def update_record(self, record: Record, nodes: LiveNodes, draining: Collection[int]) -> Record:
+    def update_record(
+        self, record: ControlRecord, nodes: LiveNodes, draining: Collection[int]
+    ) -> ControlRecord:
         """Apply the next step of a membership change. record must be committed.
 
         Once one node has accepted a joint record, every election may need a quorum of the new
@@ -73,21 +75,23 @@ class Membership:
         return joint if self.candidates.has_quorum(votes) else record
 
     def _choose_members(
-        self, record: Record, nodes: LiveNodes, draining: Collection[int]
+        self, record: ControlRecord, nodes: LiveNodes, draining: Collection[int]
     ) -> Electorate | None:
         """Return the members to change to, or None if record's may stay."""
         members = record.get_members()
-        fit = {
+        eligible_nodes = {
             node
             for node, report in nodes.items()
             if report.disk_is_healthy
             and report.info.process_id not in draining
             and (report.confirmed or node in members)
         }
-        fit_witnesses = {node for node in fit if nodes[node].is_witness}
-        voters = self._choose_voters(set(record.voters), fit - fit_witnesses, nodes)
-        witnesses = [node for node in record.witnesses if node in fit | self.recently_absent]
-        witnesses += sorted(fit_witnesses - members)
+        eligible_witnesses = {node for node in eligible_nodes if nodes[node].is_witness}
+        voters = self._choose_voters(set(record.voters), eligible_nodes - eligible_witnesses, nodes)
+        witnesses = [
+            node for node in record.witnesses if node in eligible_nodes | self.recently_absent
+        ]
+        witnesses += sorted(eligible_witnesses - members)
         witness_count = MAX_WITNESSES if len(voters) <= MAX_VOTERS_WITH_WITNESSES else 0
         chosen = Electorate(tuple(sorted(voters)), tuple(witnesses[:witness_count]))
         return None if [chosen] == record.list_electorates() else chosen
@@ -103,7 +107,7 @@ class Membership:
         return target.union(leaving[: max(0, MINIMUM_VOTERS - len(target))])
 
 
-def update_node_names(record: Record, nodes: LiveNodes) -> Record:
+def update_node_names(record: ControlRecord, nodes: LiveNodes) -> ControlRecord:
     """Keep the name of every member and holder, and no other."""
     node_ids = record.get_members()
     for stored in record.iterate_objects():

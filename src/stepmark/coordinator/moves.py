@@ -12,18 +12,18 @@ from stepmark.coordinator.spares import list_busy_machines
 from stepmark.coordinator.speeds import add_moves, evaluate_moves, measure_ranks, plan_moves
 from stepmark.coordinator.trial import TrialPhase
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.speeds import Move, Speeds
 
 INITIAL_BATCHES = 2
 """One measures the spares, and one corrects for those that proved slow."""
-REPAYMENT_FACTOR = 2
+AMORTIZATION_FACTOR = 2
 TRANSFERS_PER_MOVE = 3
 """In a held checkpoint each machine sends and receives a part. Then the spare downloads one."""
 
 
 class Moves:
-    def __init__(self, context: Context, history: FailureHistory, record: Record) -> None:
+    def __init__(self, context: Context, history: FailureHistory, record: ControlRecord) -> None:
         self.speeds = record.speeds
         self.batch: list[Move] = []
         """The moves that wait for a held checkpoint."""
@@ -33,7 +33,7 @@ class Moves:
         self._lost_seconds = 0.0
         """What a batch would have saved since one last promised no gain."""
 
-    def advance(self, now: float, record: Record, group: Group, draining: set[int]) -> None:
+    def advance(self, now: float, record: ControlRecord, group: Group, draining: set[int]) -> None:
         sample_seconds = self._context.config.speed_sample_seconds
         if group.checkpoints.last_error:  # The ranks would wait for each attempt that fails.
             self.batch = []
@@ -53,11 +53,11 @@ class Moves:
             or group.step <= self._history.trial_end_step
         ):
             return
-        required = REPAYMENT_FACTOR * (self._estimate_restart(record) + measured.step_seconds)
+        required = AMORTIZATION_FACTOR * (self._estimate_restart(record) + measured.step_seconds)
         # A job of unknown length is expected to run as long again.
         steps_left = group.step if group.step_count is None else group.step_count - group.step
-        is_lasting = self.speeds.batch_count < INITIAL_BATCHES or self._lost_seconds >= required
-        if is_lasting and gain * measured.step_seconds * steps_left >= required:
+        is_persistent = self.speeds.batch_count < INITIAL_BATCHES or self._lost_seconds >= required
+        if is_persistent and gain * measured.step_seconds * steps_left >= required:
             self.batch = batch
 
     def get_speeds(self, group: Group) -> Speeds:
@@ -66,7 +66,7 @@ class Moves:
             return add_moves(self.speeds, self.batch, group.step)
         return self.speeds
 
-    def _estimate_restart(self, record: Record) -> float:
+    def _estimate_restart(self, record: ControlRecord) -> float:
         """Return the seconds from a held snapshot until the next generation runs."""
         size = max((part.size for c in record.checkpoints[-1:] for part in c.parts), default=0)
         transfer_seconds = TRANSFERS_PER_MOVE * size / DOWNLOAD_BYTES_PER_SECOND
@@ -74,7 +74,7 @@ class Moves:
         return transfer_seconds + election_seconds + self._history.recovery_seconds
 
     def _list_targets(
-        self, now: float, record: Record, group: Group, draining: set[int]
+        self, now: float, record: ControlRecord, group: Group, draining: set[int]
     ) -> list[NodeInfo]:
         excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
         busy_machines = list_busy_machines(self._context, record)

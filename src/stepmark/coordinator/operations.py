@@ -7,7 +7,7 @@ from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import Outcome, Record, truncate_output
+from stepmark.quorum.record import ControlRecord, Outcome, truncate_output
 
 
 class Operations:
@@ -40,7 +40,7 @@ class Operations:
         processes = self._list_processes() if keys else ()
         return {info.process_id for info in processes if (info.launch_id, info.machine) in keys}
 
-    def choose_draining_processes(self, record: Record) -> set[int] | None:
+    def choose_draining_processes(self, record: ControlRecord) -> set[int] | None:
         """Return the processes to move the job away from, or None if the job must stop.
 
         A drain that the job cannot afford is suspended, unless its machine leaves regardless.
@@ -51,7 +51,7 @@ class Operations:
                 return process_ids
         return None
 
-    def _can_continue_without(self, process_ids: set[int], record: Record) -> bool:
+    def _can_continue_without(self, process_ids: set[int], record: ControlRecord) -> bool:
         registry = self._registry
         storage = [r for r in registry.storage.values() if r.info.process_id not in process_ids]
         coordinators = {self._info.process_id, *registry.coordinators} - process_ids
@@ -63,7 +63,7 @@ class Operations:
             and len(storage) >= MINIMUM_VOTERS - 1
         )
 
-    def update_record(self, record: Record) -> Record:
+    def update_record(self, record: ControlRecord) -> ControlRecord:
         """Apply the queued edits of checkpoints. The caller must propose the result."""
         edits, self._edits = self._edits, []
         for edit in edits:
@@ -83,7 +83,7 @@ class Operations:
         return [self._info, *self._registry.list_processes()]
 
 
-def _roll_back(record: Record, index: int, outcome: Outcome) -> Record:
+def _roll_back(record: ControlRecord, index: int, outcome: Outcome) -> ControlRecord:
     target = record.checkpoints[index]
     outputs = {
         rank: truncate_output(segments, target.parts[rank].output_size)

@@ -9,7 +9,7 @@ from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.text import get_natural_order
 from stepmark.quorum.messages import StorageReport
 from stepmark.quorum.proposer import LiveNodes
-from stepmark.quorum.record import Record, StoredObject
+from stepmark.quorum.record import ControlRecord, StoredObject
 
 REDIRECT_CANDIDATES = 2
 
@@ -133,7 +133,7 @@ class StorageMap:
             for offset in range(len(reports)):
                 yield reports[(start * len(reports) // len(self._ring) + offset) % len(reports)]
 
-    def resolve_holders(self, record: Record, node_ids: Iterable[int]) -> tuple[Holder, ...]:
+    def resolve_holders(self, record: ControlRecord, node_ids: Iterable[int]) -> tuple[Holder, ...]:
         """A node that lost its identity answers for it: with the fragment, or that it is lost."""
         holders = []
         for node_id in dict.fromkeys(node_ids):
@@ -156,7 +156,7 @@ class StorageMap:
         is_redundant = self.get_redundancy(stored) >= self.parity_count
         return is_redundant and self._writable.issuperset(stored.holders)
 
-    def may_be_readable(self, record: Record, stored: StoredObject) -> bool:
+    def may_be_readable(self, record: ControlRecord, stored: StoredObject) -> bool:
         holders = self.resolve_holders(record, stored.holders)
         readable = [
             h for h in holders if h.address and (h.node_id, stored.key) not in self._missing

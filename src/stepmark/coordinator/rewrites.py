@@ -16,7 +16,7 @@ from stepmark.coordinator.context import Context
 from stepmark.coordinator.placement import StorageMap
 from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import Holder, Rewrite
-from stepmark.quorum.record import ObjectKey, Record, StoredObject
+from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
 
 IMPORT_FAILURE_LIMIT = 3
 
@@ -51,7 +51,9 @@ class Rewrites:
         self._retry_times: dict[ObjectKey, float] = {}
         self._failure_counts: Counter[ObjectKey] = Counter()
 
-    def plan(self, record: Record, storage: StorageMap, recently_absent: Collection[int]) -> None:
+    def plan(
+        self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
+    ) -> None:
         if self._planned_for == (inputs := (record.version, storage, recently_absent)):
             return
         self._planned_for = inputs
@@ -81,7 +83,9 @@ class Rewrites:
             if merged := find_segments_to_merge(segments):
                 self._plans.append((tuple(s.stored for s in merged), tuple(s.size for s in merged)))
 
-    def advance(self, now: float, record: Record, storage: StorageMap, agents: list[int]) -> None:
+    def advance(
+        self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
+    ) -> None:
         """agents lists the process ids that may get a task, in order of preference."""
         for process_id, task in list(self.tasks.items()):
             if error := self._advance_task(now, process_id, task):
@@ -105,7 +109,7 @@ class Rewrites:
             rewrite = Rewrite(key, sources, sizes, holders, record.archive_url)
             self.tasks[idle_agents.pop()] = _Task(rewrite, now)
 
-    def update_record(self, record: Record) -> Record:
+    def update_record(self, record: ControlRecord) -> ControlRecord:
         """Apply the finished tasks. The caller must propose the result."""
         replacements: dict[ObjectKey, StoredObject] = {}
         for process_id, task in list(self.tasks.items()):
@@ -158,6 +162,6 @@ class Rewrites:
 
 
 def _resolve_holders(
-    record: Record, storage: StorageMap, sources: tuple[StoredObject, ...]
+    record: ControlRecord, storage: StorageMap, sources: tuple[StoredObject, ...]
 ) -> tuple[Holder, ...]:
     return storage.resolve_holders(record, (node for source in sources for node in source.holders))

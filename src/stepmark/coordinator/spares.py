@@ -6,7 +6,7 @@ from stepmark.coordinator.context import Context
 from stepmark.coordinator.group import Group
 from stepmark.coordinator.placement import SpareStorage
 from stepmark.coordinator.speeds import estimate_slowness
-from stepmark.quorum.record import Record, StoredObject
+from stepmark.quorum.record import ControlRecord, StoredObject
 
 LARGE_JOB_RANKS = 64
 DISK_FRACTION = 0.8
@@ -17,7 +17,7 @@ MAX_UPLOAD_SECONDS = 25.0
 """The upload's duration is added to the rollback after each lost machine."""
 
 
-def list_busy_machines(context: Context, record: Record) -> list[str]:
+def list_busy_machines(context: Context, record: ControlRecord) -> list[str]:
     """A large job's coordinators slow a rank on their machine, and with it every step."""
     if record.world_size < LARGE_JOB_RANKS:
         return []
@@ -25,12 +25,12 @@ def list_busy_machines(context: Context, record: Record) -> list[str]:
     return [context.info.machine, *(report.info.machine for report in standbys)]
 
 
-def get_slowness(record: Record, machine: str) -> float:
+def get_slowness(record: ControlRecord, machine: str) -> float:
     step = record.checkpoints[-1].step if record.checkpoints else 0
     return estimate_slowness(record.speeds, machine, step)
 
 
-def list_spares(context: Context, record: Record, excluded: Collection[int]) -> list[int]:
+def list_spares(context: Context, record: ControlRecord, excluded: Collection[int]) -> list[int]:
     """Return the process ids of the agents that are not excluded, the fastest first."""
     busy = list_busy_machines(context, record)
     order = {
@@ -42,7 +42,7 @@ def list_spares(context: Context, record: Record, excluded: Collection[int]) -> 
 
 
 def plan_spare_storage(
-    context: Context, record: Record, group: Group, step_seconds: float
+    context: Context, record: ControlRecord, group: Group, step_seconds: float
 ) -> SpareStorage | None:
     """Return None unless machines without a rank can take more than an even share."""
     config, nodes = context.config, context.registry.storage

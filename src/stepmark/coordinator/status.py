@@ -84,9 +84,11 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
             ("waiting", leader.formation.message) if leader.formation.message else (preparing, "")
         )
     if not group.is_running:
-        blocked = [r.notice for r in group.reports if r.notice and r.restoring]
-        notice = next((report.notice for report in group.reports if report.notice), "")
-        return ("waiting", blocked[0]) if blocked else (preparing, notice)
+        blocked = [r.progress_text for r in group.reports if r.progress_text and r.restoring]
+        progress_text = next(
+            (report.progress_text for report in group.reports if report.progress_text), ""
+        )
+        return ("waiting", blocked[0]) if blocked else (preparing, progress_text)
     if not storage.can_store():
         return "running", (
             f"checkpoints need {storage.parity_count + 1} failure domains, "

@@ -7,7 +7,7 @@ state's digests with each agent, and the next generation compares them when it g
 import enum
 
 from stepmark.protocol.config import JobConfig
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 TRIAL_STEPS = 30
 
@@ -21,7 +21,7 @@ class TrialPhase(enum.Enum):
 
 
 class TrialRestore:
-    def __init__(self, config: JobConfig, record: Record) -> None:
+    def __init__(self, config: JobConfig, record: ControlRecord) -> None:
         self.phase = TrialPhase.WAITING
         is_needed = config.replay_check and record.trial_step is None
         self._delay_seconds = config.trial_restore_seconds if is_needed else None

@@ -15,12 +15,12 @@ from stepmark.data.layout import IntArray
 from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError
 
-Record = dict[str, str | bytes]
+TarRecord = dict[str, str | bytes]
 
 MAX_RECORD_BYTES = 2**31
 
 
-class TarDataset(FileDataset[list[Record]]):
+class TarDataset(FileDataset[list[TarRecord]]):
     """WebDataset shards. `Batch.records` is a list of dicts.
 
     The members 17.jpg and 17.cls give the record {"__key__": "17", "jpg": b"...", "cls": b"..."}.
@@ -56,21 +56,21 @@ class TarDataset(FileDataset[list[Record]]):
             reader.file, pack_blocks(blocks), payload_bytes, is_compressed=is_compressed(reader)
         )
 
-    def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> list[Record]:
+    def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> list[TarRecord]:
         records = []
         for block in blocks:
             with _open_archive(io.BytesIO(block.data)) as archive:
                 for key, members in groupby(
                     _list_members(archive, block.reader.path), itemgetter(0)
                 ):
-                    record: Record = {"__key__": key}
+                    record: TarRecord = {"__key__": key}
                     for _, extension, member in members:
                         start = member.offset_data
                         record[extension] = block.data[start : start + member.size]
                     records.append(record)
         return records
 
-    def take_records(self, window: list[Record], offsets: IntArray) -> list[Record]:
+    def take_records(self, window: list[TarRecord], offsets: IntArray) -> list[TarRecord]:
         return [window[offset].copy() for offset in offsets.tolist()]
 
 

@@ -73,16 +73,16 @@ class JobCheck:
             return CheckResult(False, [*lines, _DIVERGED, difference])
         restore_count = sum(step > 0 for step in restored.values())
         if restore_count < len(faults) or count_steps(run_dir) < step_count:
-            verdict = (
+            summary = (
                 f"INCONCLUSIVE: {restore_count} of {len(faults)} faults led to a restore, and "
                 f"{count_steps(run_dir)} of {step_count} steps ran"
             )
-            return CheckResult(False, [*lines, verdict])
-        verdict = (
+            return CheckResult(False, [*lines, summary])
+        summary = (
             f"IDENTICAL: state and output of {self.job.workers} ranks over {step_count} steps, "
             f"with and without {len(faults)} faults"
         )
-        return CheckResult(True, [*lines, verdict])
+        return CheckResult(True, [*lines, summary])
 
     def _run_without_faults(self, run_dir: Path) -> JobStatus:
         job = replace(self.job, restart_limit=1)

@@ -13,19 +13,26 @@ from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.extents import find_remainder, locate_shares
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import ObjectKey, OutputSegment, Part, Record, Share, StoredObject
+from stepmark.quorum.record import (
+    ControlRecord,
+    ObjectKey,
+    OutputSegment,
+    Part,
+    Share,
+    StoredObject,
+)
 
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{32}")
 
 
-def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> Record:
+def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> ControlRecord:
     """An earlier archive at url stays usable until the new record replaces its record."""
     with reader.hold_lease():
         directory = open_destination(url, overwrite)
         copies = reader.map_ranks(_RankArchiver(reader, directory).copy_rank, reader.list_ranks())
     source, parts = reader.record, tuple(part for part, _ in copies)
     shared = tuple(tuple(map(_flatten_share, content)) for content in reader.checkpoint.shared)
-    record = Record(
+    record = ControlRecord(
         job_id=source.job_id,
         version=source.version,
         world_size=source.world_size,

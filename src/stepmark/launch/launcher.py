@@ -20,7 +20,7 @@ from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.run_directory import CREATED_NAME
 
 POLL_SECONDS = 0.05
-MINIMUM_FAILURE_NOTICE_SECONDS = 3.0
+MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS = 3.0
 LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
 MAX_READER_WAIT_SECONDS = 300.0
@@ -108,7 +108,7 @@ def run_launch(
             if plan.machine and plan.machine not in status.drained and not keep_serving:
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
-                    time.sleep(max(MINIMUM_FAILURE_NOTICE_SECONDS, plan.job.failure_timeout))
+                    time.sleep(max(MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS, plan.job.failure_timeout))
                 _wait_for_readers(supervisor, poller, is_terminating)
                 supervisor.stop(["storage"])
                 _wait_for_other_machines(plan, supervisor, poller, status)

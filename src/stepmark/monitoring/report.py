@@ -53,7 +53,7 @@ def render_report(timeline: Timeline, name: str, invalid_line_count: int) -> str
 
 
 def _render_summary(timeline: Timeline) -> str:
-    figures = {
+    metrics = {
         "Outcome": timeline.state or "none yet",
         "Last commit": f"step {timeline.commits[-1][1].step:,}" if timeline.commits else "none",
         "Active time": _format_seconds(timeline.active_seconds),
@@ -63,7 +63,7 @@ def _render_summary(timeline: Timeline) -> str:
         "Failures": f"{len(timeline.failures):,}",
         "Launches": f"{timeline.launch_count:,}",
     }
-    items = (f"<div><dt>{k}</dt><dd>{escape(value)}</dd></div>" for k, value in figures.items())
+    items = (f"<div><dt>{k}</dt><dd>{escape(value)}</dd></div>" for k, value in metrics.items())
     return f"<dl>{''.join(items)}</dl>"
 
 

@@ -8,7 +8,7 @@ from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.download import matches_digest
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import Record, StoredObject
+from stepmark.quorum.record import ControlRecord, StoredObject
 
 RECORD_NAME = "record"
 OBJECT_DIRECTORY = "objects"
@@ -18,7 +18,7 @@ def get_object_name(stored: StoredObject) -> str:
     return f"{OBJECT_DIRECTORY}/{stored.digest.hex()}"
 
 
-def read_archive_record(url: str) -> Record:
+def read_archive_record(url: str) -> ControlRecord:
     """Return the record if every object is present with its size. Raises StepmarkError."""
     directory = open_external_directory(url)
     try:
@@ -27,7 +27,7 @@ def read_archive_record(url: str) -> Record:
             raise UsageError(f"{url} is not a complete archive: it has no {RECORD_NAME} file")
         encoded = bytearray(size)
         directory.read_into(RECORD_NAME, memoryview(encoded))
-        record = decode_envelope(bytes(encoded), Record)
+        record = decode_envelope(bytes(encoded), ControlRecord)
         sizes = directory.list_sizes(OBJECT_DIRECTORY)
     except OSError as error:
         raise StepmarkError(f"cannot read the archive {url}: {error}") from error

@@ -21,7 +21,7 @@ def choose_data_count(size: int, node_count: int, parity_count: int, maximum: in
     return min(node_count - parity_count, maximum, max(1, size // MINIMUM_FRAGMENT_BYTES))
 
 
-class Code:
+class ErasureCode:
     def __init__(self, view: BlockView, data_count: int, parity_count: int) -> None:
         self.view = view
         self.data_count = data_count

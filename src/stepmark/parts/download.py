@@ -10,7 +10,7 @@ import xxhash
 
 from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BlockView, combine_digests, decode_bitmap
-from stepmark.parts.coding import Code
+from stepmark.parts.coding import ErasureCode
 from stepmark.parts.extents import ExtentList, find_remainder, locate_shares
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.messages import Refusal, RefusedError
@@ -100,7 +100,7 @@ def download_object(
     Raises CorruptionError if too many fragments are known to be lost, and TransferError if
     enough may exist on nodes that do not answer now.
     """
-    code = Code(view, stored.data_count, len(stored.holders) - stored.data_count)
+    code = ErasureCode(view, stored.data_count, len(stored.holders) - stored.data_count)
     fragments = _read_enough_fragments(source, stored, code, transfer, workspace)
     if parity := {n: ranges[0] for n, ranges in fragments.items() if code.is_parity(n)}:
         code.reconstruct([n for n in range(stored.data_count) if n not in fragments], parity)
@@ -113,7 +113,7 @@ def download_object(
 def _read_enough_fragments(
     source: FragmentSource,
     stored: StoredObject,
-    code: Code,
+    code: ErasureCode,
     transfer: Transfer,
     workspace: Workspace,
 ) -> dict[int, list[memoryview]]:

@@ -11,7 +11,7 @@ import msgspec
 import xxhash
 
 from stepmark.parts.blocks import BlockView
-from stepmark.parts.coding import Code, choose_data_count
+from stepmark.parts.coding import ErasureCode, choose_data_count
 from stepmark.parts.messages import Accepted, FragmentEnd, Refusal, RefusedError, WriteFragment
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.config import JobConfig
@@ -95,7 +95,7 @@ class Uploader:
                 view.size, len(nodes), parity_count, self._config.data_fragments
             )
         ) >= 1:
-            code = Code(view, data_count, parity_count)
+            code = ErasureCode(view, data_count, parity_count)
             if holders := self._place_fragments(code, key, placement, nodes, errors, transfer):
                 self._timeout = max(self._config.failure_timeout, self._timeout * 0.9)
                 return StoredObject(key, view.size, digest, data_count, holders)
@@ -111,7 +111,7 @@ class Uploader:
 
     def _place_fragments(
         self,
-        code: Code,
+        code: ErasureCode,
         key: ObjectKey,
         placement: Placement,
         nodes: list[Holder],
@@ -148,7 +148,7 @@ class Uploader:
 
     def _send_fragments(
         self,
-        code: Code,
+        code: ErasureCode,
         key: ObjectKey,
         streams: list[_Stream],
         may_drop_node: bool,
@@ -172,7 +172,9 @@ class Uploader:
             for stream in streams:
                 stream.close()
 
-    def _open_stream(self, code: Code, key: ObjectKey, stream: _Stream, transfer: Transfer) -> None:
+    def _open_stream(
+        self, code: ErasureCode, key: ObjectKey, stream: _Stream, transfer: Transfer
+    ) -> None:
         fragment = FragmentId(key, code.data_count, stream.number)
         try:
             if stream.holder.address is None:
@@ -186,7 +188,7 @@ class Uploader:
 
     def _send_round(
         self,
-        code: Code,
+        code: ErasureCode,
         start: int,
         streams: list[_Stream],
         placement: Placement,

@@ -304,7 +304,7 @@ class AgentReport(Struct, frozen=True, tag=True):
     stalled_seconds: float
     load_seconds: float = math.inf
     """How long the last worker took to start and import the job."""
-    notice: str = ""
+    progress_text: str = ""
     failure: Failure | None = None
     upload: Upload | None = None
     transferred_bytes: int = 0

@@ -62,10 +62,10 @@ class ReferenceDigests(Struct, frozen=True, tag=True):
     encoded: bytes
 
 
-class Notice(Struct, frozen=True, tag=True):
+class ProgressMessage(Struct, frozen=True, tag=True):
     """Text for the progress display. It also asks the agent to report at once."""
 
     text: str = ""
 
 
-WorkerMessage = WorkerLoaded | Snapshot | ReferenceDigests | Failure | Notice
+WorkerMessage = WorkerLoaded | Snapshot | ReferenceDigests | Failure | ProgressMessage

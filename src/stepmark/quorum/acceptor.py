@@ -31,7 +31,7 @@ class Acceptor:
         self.probe = 0
         self._process_id = process_id
 
-    def admits(self, job_id: int, generation: int) -> bool:
+    def accepts_generation(self, job_id: int, generation: int) -> bool:
         return self.state.job_id in (0, job_id) and generation >= self.state.promised_generation
 
     def handle_directive(self, directive: StorageDirective) -> bool:

@@ -21,7 +21,7 @@ from stepmark.quorum.messages import (
     WriteRecord,
     split_relay_targets,
 )
-from stepmark.quorum.record import NO_VERSION, Record, Version, has_majority, has_quorum
+from stepmark.quorum.record import NO_VERSION, ControlRecord, Version, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_shutdown_quorum, find_wiped_members
 from stepmark.transport.sockets import Address
 
@@ -45,11 +45,11 @@ class Proposer:
     ) -> None:
         self.phase = Phase.STANDBY
         self.generation = 0
-        self.known: Record | None = None
+        self.known: ControlRecord | None = None
         """The highest record seen, committed or not. Before creation, the initial record."""
-        self.committed: Record | None = None
+        self.committed: ControlRecord | None = None
         """The newest record that this process has committed."""
-        self.pending: Record | None = None
+        self.pending: ControlRecord | None = None
         self.is_incumbent = False
         """It has led, and has not resigned since. It may be starting its next generation."""
         self.minimum_sequence = 0
@@ -75,9 +75,9 @@ class Proposer:
     def handle_content(self, content: RecordContent) -> None:
         if self.phase in (Phase.STANDBY, Phase.ELECTING):
             with suppress(CorruptionError):  # The next request goes to another holder.
-                self.known = decode_envelope(content.encoded_record, Record)
+                self.known = decode_envelope(content.encoded_record, ControlRecord)
 
-    def fetch_highest_record(self, now: float, nodes: LiveNodes) -> Record | None:
+    def fetch_highest_record(self, now: float, nodes: LiveNodes) -> ControlRecord | None:
         """Return the highest record that nodes hold, or request it and return None."""
         highest = max((report.accepted for report in nodes.values()), default=NO_VERSION)
         if self.known and self.known.version == highest:
@@ -99,7 +99,7 @@ class Proposer:
         elif self.phase is not Phase.WRITING_BACK:
             self._shutdown_quorum = find_shutdown_quorum(self.known, nodes)
 
-    def has_quorum(self, record: Record, nodes: LiveNodes) -> bool:
+    def has_quorum(self, record: ControlRecord, nodes: LiveNodes) -> bool:
         if record.version == NO_VERSION:  # Creation needs every founding node.
             return nodes.keys() >= set(record.voters)
         if self.accept_bare_majority:
@@ -130,7 +130,7 @@ class Proposer:
         self._confirmable = set()
         self._directives_sent.clear()
 
-    def hand_over(self, nodes: LiveNodes) -> None:
+    def release_leadership(self, nodes: LiveNodes) -> None:
         """Resign, and tell the nodes so that a standby need not wait for a timeout."""
         if self.known:
             directive = StorageDirective(
@@ -146,7 +146,7 @@ class Proposer:
         self._enter_phase(Phase.STANDBY)
         self.is_incumbent = False
 
-    def propose(self, record: Record, nodes: LiveNodes) -> None:
+    def propose(self, record: ControlRecord, nodes: LiveNodes) -> None:
         """Start writing record as the next version. It is committed once `pending` is None."""
         if self.phase is not Phase.LEADING or self.pending or not self.committed:
             raise RuntimeError(f"propose called in phase={self.phase} or during a write")
@@ -190,7 +190,7 @@ class Proposer:
         if self.phase is not Phase.ELECTING:
             self._send_writes(now, followers, self.known, committed)
 
-    def _has_confirmed_quorum(self, record: Record, nodes: LiveNodes) -> bool:
+    def _has_confirmed_quorum(self, record: ControlRecord, nodes: LiveNodes) -> bool:
         return has_quorum(record, {node: report.confirmed for node, report in nodes.items()})
 
     def _advance_election(self, now: float, nodes: LiveNodes) -> None:
@@ -226,12 +226,12 @@ class Proposer:
             self._probe_time = now
             self._probe_rounds.append((self._probe, process_ids))
 
-    def _write_back(self, record: Record, nodes: LiveNodes) -> None:
+    def _write_back(self, record: ControlRecord, nodes: LiveNodes) -> None:
         self.phase = Phase.WRITING_BACK
         version = Version(self.generation, record.version.sequence)
         self._start_write(replace(record, version=version, next_attempt=0, open_attempts=()), nodes)
 
-    def _start_write(self, record: Record, nodes: LiveNodes) -> None:
+    def _start_write(self, record: ControlRecord, nodes: LiveNodes) -> None:
         self.known = self.pending = record
         self._encoded_record = encode_envelope(record)
         self._writes_sent.clear()
@@ -247,7 +247,7 @@ class Proposer:
         }
 
     def _send_directives(
-        self, now: float, nodes: LiveNodes, record: Record, committed: Version
+        self, now: float, nodes: LiveNodes, record: ControlRecord, committed: Version
     ) -> None:
         common = StorageDirective(
             record.job_id,
@@ -270,7 +270,7 @@ class Proposer:
             self._directives_sent[process_id] = sent
 
     def _send_writes(
-        self, now: float, nodes: LiveNodes, record: Record, committed: Version
+        self, now: float, nodes: LiveNodes, record: ControlRecord, committed: Version
     ) -> None:
         write = WriteRecord(
             record.job_id, self._id, record.version, committed, self._encoded_record

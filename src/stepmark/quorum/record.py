@@ -144,7 +144,7 @@ class Outcome(Struct, frozen=True):
     launch_ids: tuple[int, ...] = ()
 
 
-class Record(Struct, frozen=True):
+class ControlRecord(Struct, frozen=True):
     job_id: int
     version: Version
     world_size: int
@@ -211,7 +211,7 @@ class Record(Struct, frozen=True):
             return generation < self.version.generation
         return attempt < self.next_attempt and attempt not in self.open_attempts
 
-    def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "Record":
+    def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "ControlRecord":
         checkpoints = tuple(
             replace(
                 checkpoint,
@@ -241,9 +241,9 @@ def truncate_output(segments: tuple[OutputSegment, ...], size: int) -> tuple[Out
     )
 
 
-def has_quorum(record: Record, confirmed_by_node: Mapping[int, bool]) -> bool:
+def has_quorum(record: ControlRecord, confirmed_by_node: Mapping[int, bool]) -> bool:
     return all(electorate.has_quorum(confirmed_by_node) for electorate in record.list_electorates())
 
 
-def has_majority(record: Record, nodes: Collection[int]) -> bool:
+def has_majority(record: ControlRecord, nodes: Collection[int]) -> bool:
     return all(electorate.has_majority(nodes) for electorate in record.list_electorates())

@@ -3,10 +3,10 @@
 from collections.abc import Mapping
 
 from stepmark.quorum.messages import StorageReport
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 
-def find_wiped_members(record: Record, nodes: Mapping[int, StorageReport]) -> set[int]:
+def find_wiped_members(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> set[int]:
     """Return the members whose name belongs to a node with a new identity."""
     names = record.node_names
     # A known identity under another name is a disk that has moved to that machine.
@@ -14,7 +14,7 @@ def find_wiped_members(record: Record, nodes: Mapping[int, StorageReport]) -> se
     return {node for node in record.get_members() - nodes.keys() if names[node] in taken}
 
 
-def find_shutdown_quorum(record: Record, nodes: Mapping[int, StorageReport]) -> set[int]:
+def find_shutdown_quorum(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> set[int]:
     """Return the processes that count as confirmed if all of them take part, or none.
 
     A restarted node is confirmed only by a commit. So if a majority shut down with record, the next

@@ -68,20 +68,22 @@ class ControlClient:
 
     def _find_leader(self, messages: Sequence[object], reply_type: type[ReplyT]) -> list[ReplyT]:
         """Ask the known coordinators; if none has a quorum, also those that their replies name."""
-        asked = self._addresses
-        replies = self._ask_all(asked, messages, reply_type)
+        queried_addresses = self._addresses
+        replies = self._query_coordinators(queried_addresses, messages, reply_type)
         if replies:
             self._addresses = self._seeds.union(*(reply.coordinators for reply in replies))
         if not any(reply.has_quorum for reply in replies):
-            replies += self._ask_all(self._addresses - asked, messages, reply_type)
+            replies += self._query_coordinators(
+                self._addresses - queried_addresses, messages, reply_type
+            )
         return replies
 
-    def _ask_all(
+    def _query_coordinators(
         self, addresses: set[Address], messages: Sequence[object], reply_type: type[ReplyT]
     ) -> list[ReplyT]:
         results: queue.SimpleQueue[ReplyT | None] = queue.SimpleQueue()
 
-        def ask(address: Address) -> None:
+        def query_coordinator(address: Address) -> None:
             reply, is_refusing = None, False
             try:
                 with self._pool.borrow(address, self._timeout_seconds) as connection:
@@ -100,7 +102,7 @@ class ControlClient:
         addresses = addresses - self._busy
         self._busy.update(addresses)
         for address in addresses:
-            threading.Thread(target=ask, args=(address,), daemon=True).start()
+            threading.Thread(target=query_coordinator, args=(address,), daemon=True).start()
         replies: list[ReplyT] = []
         deadline = time.monotonic() + self._timeout_seconds
         for _ in addresses:

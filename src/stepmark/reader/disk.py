@@ -9,20 +9,20 @@ from stepmark.errors import CorruptionError
 from stepmark.parts.fragment_source import OpenFragment
 from stepmark.parts.messages import Refusal, RefusedError
 from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import FragmentId, Record, has_quorum
+from stepmark.quorum.record import ControlRecord, FragmentId, has_quorum
 from stepmark.reader.run_directory import list_storage_directories, list_witness_directories
 from stepmark.storage.control_files import read_committed_record, read_state
 from stepmark.storage.fragment_store import open_fragment
 
 
-def find_committed_record(run_dir: Path) -> Record | None:
+def find_committed_record(run_dir: Path) -> ControlRecord | None:
     """Return the newest record that the files prove to be committed."""
     directories = _list_acceptor_directories(run_dir)
     states = [state for path in directories if (state := read_state(path)) and state.job_id]
     encoded = {state.accepted: state.encoded_record for state in states}
     proven = []
     for version in sorted(encoded, reverse=True):
-        record = decode_envelope(encoded[version], Record)
+        record = decode_envelope(encoded[version], ControlRecord)
         acceptors = {state.node_id: True for state in states if state.accepted == version}
         # A leader writes the next version only after it has committed the last.
         has_successor = any(
@@ -37,7 +37,7 @@ def find_committed_record(run_dir: Path) -> Record | None:
     return max(proven, key=lambda record: record.version, default=None)
 
 
-def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> Record | None:
+def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> ControlRecord | None:
     """During a write-back the nodes are split between two versions, and neither is proven."""
     deadline = time.monotonic() + timeout_seconds
     while (record := find_committed_record(run_dir)) and time.monotonic() < deadline:
@@ -54,7 +54,7 @@ def find_accepted_step(run_dir: Path) -> int:
     highest = max(states, key=lambda state: state.accepted, default=None)
     if highest is None or not highest.encoded_record:
         return 0
-    checkpoint = decode_envelope(highest.encoded_record, Record).get_newest_checkpoint()
+    checkpoint = decode_envelope(highest.encoded_record, ControlRecord).get_newest_checkpoint()
     return checkpoint.step if checkpoint else 0
 
 
@@ -63,7 +63,7 @@ def _list_acceptor_directories(run_dir: Path) -> list[Path]:
 
 
 class DiskFragmentSource:
-    def __init__(self, run_dir: Path, record: Record) -> None:
+    def __init__(self, run_dir: Path, record: ControlRecord) -> None:
         self._run_dir = run_dir
         self._names = record.node_names
 

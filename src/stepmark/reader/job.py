@@ -15,7 +15,7 @@ from stepmark.parts.upload import TransferError
 from stepmark.protocol.control import Command, JobState, JobStatus
 from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import NO_VERSION, Record
+from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, wait_for_committed_record
 from stepmark.reader.lease import find_remote_holder
@@ -176,14 +176,16 @@ class Job:
         if record is None:
             if (run_dir / CREATED_NAME).exists():
                 raise CorruptionError(f"no storage node in {run_dir} holds the job any more")
-            record = Record(job_id=0, version=NO_VERSION, world_size=0, voters=())
+            record = ControlRecord(job_id=0, version=NO_VERSION, world_size=0, voters=())
         return CommittedView(record, DiskFragmentSource(run_dir, record))
 
     def _fetch_view(self) -> CommittedView:
         deadline = time.monotonic() + READ_TIMEOUT_SECONDS
         while not (replies := self._client.get_records()):
             self._wait_for_leader(self.get_status(), deadline)
-        decoded = [(decode_envelope(reply.encoded_record, Record), reply) for reply in replies]
+        decoded = [
+            (decode_envelope(reply.encoded_record, ControlRecord), reply) for reply in replies
+        ]
         record, reply = max(decoded, key=lambda pair: pair[0].version)
         if self._view and not reply.has_quorum and record.version < self._view.record.version:
             return self._view

@@ -63,8 +63,8 @@ class DirectoryLease:
         """Raise StepmarkError if another launch has taken over."""
         with suppress(OSError):  # A failing disk is no evidence of that.
             number, holder = _read_newest(self._directory)
-            is_foreign = holder and holder.holder_id != self._holder.holder_id
-            if number > self._number or (number == self._number and is_foreign):
+            has_other_holder = holder and holder.holder_id != self._holder.holder_id
+            if number > self._number or (number == self._number and has_other_holder):
                 raise StepmarkError(
                     f"{_describe_holder(holder)} has taken over {self._run_dir}, because this "
                     f"process did not renew its lease for {EXPIRY_SECONDS:g} s"

@@ -6,7 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import pairwise
 from typing import NamedTuple
 
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 from stepmark.reader.job import Job
 
 READ_THREAD_COUNT = 16
@@ -21,7 +21,9 @@ class _Range(NamedTuple):
     end: int
 
 
-def iterate_job_output(job: Job, record: Record, ranks: Collection[int]) -> Iterator[memoryview]:
+def iterate_job_output(
+    job: Job, record: ControlRecord, ranks: Collection[int]
+) -> Iterator[memoryview]:
     """Yield the output of ranks up to record's newest checkpoint, in rank order."""
     ranges = _list_ranges(record, ranks)
     if job.local_dir is None:
@@ -53,7 +55,7 @@ def _read_concurrently(job: Job, waiting: deque[_Range]) -> Iterator[memoryview]
         executor.shutdown(wait=False, cancel_futures=True)
 
 
-def _list_ranges(record: Record, ranks: Collection[int]) -> Iterator[_Range]:
+def _list_ranges(record: ControlRecord, ranks: Collection[int]) -> Iterator[_Range]:
     checkpoint = record.get_newest_checkpoint()
     for rank, part in enumerate(checkpoint.parts if checkpoint else ()):
         if rank in ranks:

@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from stepmark.parts.blocks import BlockView, combine_digests
-from stepmark.parts.coding import Code
+from stepmark.parts.coding import ErasureCode
 from stepmark.parts.download import allocate_buffer, describe_object, is_lost, read_fragment
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.upload import ROUND_BYTES, Transfer
@@ -82,7 +82,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     if not stored.holders:
         return ObjectHealth(stored, -1, [f"{describe_object(stored)} is not yet imported"])
     blocks = BlockView(allocate_buffer(stored.size))
-    code = Code(blocks, stored.data_count, len(stored.holders) - stored.data_count)
+    code = ErasureCode(blocks, stored.data_count, len(stored.holders) - stored.data_count)
     intact: dict[int, list[memoryview]] = {}
     problems, has_silent_holder = [], False
     for number, node_id in enumerate(stored.holders):
@@ -115,7 +115,9 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     return ObjectHealth(stored, redundancy, problems, has_silent_holder)
 
 
-def _find_inconsistent_fragments(code: Code, fragments: dict[int, list[memoryview]]) -> list[int]:
+def _find_inconsistent_fragments(
+    code: ErasureCode, fragments: dict[int, list[memoryview]]
+) -> list[int]:
     """A fragment's own digest shows that it is unchanged, not that it was encoded correctly."""
     inconsistent = set()
     for start in range(0, code.share_size, ROUND_BYTES):

@@ -8,14 +8,14 @@ from stepmark.parts.download import allocate_buffer, download_object, download_p
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.upload import Transfer
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import Checkpoint, Record, StoredObject
+from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 
 
 @dataclass(frozen=True)
 class CommittedView:
     """A committed record, and access to the objects that it names."""
 
-    record: Record
+    record: ControlRecord
     source: FragmentSource
 
     def find_checkpoint(self, step: int | None = None) -> Checkpoint:

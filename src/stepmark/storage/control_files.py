@@ -10,7 +10,7 @@ from stepmark.errors import CorruptionError
 from stepmark.files import convert_media_errors, replace_file, sync_directory
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 STATE_FILE = "control"
 COMMITTED_FILE = "committed"
@@ -62,9 +62,9 @@ def write_committed_record(data_dir: Path, encoded_record: bytes, staging_dir: P
     replace_file(data_dir / COMMITTED_FILE, encoded_record, sync=False, staging_dir=staging_dir)
 
 
-def read_committed_record(data_dir: Path) -> Record | None:
+def read_committed_record(data_dir: Path) -> ControlRecord | None:
     try:
-        return decode_envelope(_read_file(data_dir / COMMITTED_FILE), Record)
+        return decode_envelope(_read_file(data_dir / COMMITTED_FILE), ControlRecord)
     except (FileNotFoundError, CorruptionError):
         return None
 

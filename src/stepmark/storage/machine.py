@@ -21,7 +21,7 @@ from stepmark.quorum.messages import (
     WriteRecord,
     split_relay_targets,
 )
-from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, Record, Version
+from stepmark.quorum.record import NO_VERSION, ControlRecord, FragmentId, ObjectKey, Version
 from stepmark.transport.sockets import Address
 
 
@@ -75,7 +75,7 @@ class StorageMachine:
         self._is_verified: dict[ConfirmFragments, bool] = {}
         """Whether the check has ended, for each request whose attempt is unresolved."""
         self._expected: set[FragmentId] = set()
-        self._commit_notice = self._applied = NO_VERSION
+        self._announced_commit = self._applied = NO_VERSION
         self._leader_time = float("-inf")
         self._persisting = False
         self._disk_is_healthy = True
@@ -86,9 +86,13 @@ class StorageMachine:
         match message:
             case ReadRecord() if acceptor.durable.encoded_record:
                 return [Reply(RecordContent(acceptor.durable.encoded_record))]
-            case StorageDirective() if acceptor.admits(message.job_id, message.generation):
+            case StorageDirective() if acceptor.accepts_generation(
+                message.job_id, message.generation
+            ):
                 return self._handle_directive(now, message)
-            case WriteRecord() if acceptor.admits(message.job_id, message.version.generation):
+            case WriteRecord() if acceptor.accepts_generation(
+                message.job_id, message.version.generation
+            ):
                 return self._handle_write(message)
             case ConfirmFragments() if not self._check_generation(message.generation):
                 return self._confirm_fragments(message)
@@ -183,12 +187,12 @@ class StorageMachine:
 
     def _apply_commit(self, committed: Version) -> list[StorageAction]:
         """Collect garbage once the record on disk is known to be committed, and only then."""
-        self._commit_notice = max(self._commit_notice, committed)
+        self._announced_commit = max(self._announced_commit, committed)
         durable = self.acceptor.durable
-        if not self._applied < durable.accepted == self._commit_notice:
+        if not self._applied < durable.accepted == self._announced_commit:
             return []
         self._applied = durable.accepted
-        record = decode_envelope(durable.encoded_record, Record)
+        record = decode_envelope(durable.encoded_record, ControlRecord)
         live_keys: set[ObjectKey] = set()
         self._expected = set()
         for stored in record.iterate_objects():

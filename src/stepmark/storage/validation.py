@@ -3,12 +3,12 @@
 from stepmark.errors import StepmarkError
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.messages import WriteRecord
-from stepmark.quorum.record import Record
+from stepmark.quorum.record import ControlRecord
 
 
 def find_write_problem(write: WriteRecord) -> str | None:
     try:
-        record = decode_envelope(write.encoded_record, Record)
+        record = decode_envelope(write.encoded_record, ControlRecord)
     except StepmarkError as error:
         return str(error)
     if (record.job_id, record.version) != (write.job_id, write.version):

@@ -20,7 +20,7 @@ from stepmark.errors import StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
 from stepmark.protocol.agent import NOT_WAITING, Failure
 from stepmark.protocol.process import bind_to_parent
-from stepmark.protocol.worker import Notice, WorkerLoaded, WorkerSetup
+from stepmark.protocol.worker import ProgressMessage, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.error_text import describe_error, is_usage_exit
@@ -91,7 +91,7 @@ def _run_generation(session: Session) -> None:
                 session.link.send(_create_failure(session, error))
         else:
             session.set_activity("returned")
-            session.link.send(Notice())
+            session.link.send(ProgressMessage())
         # The exchange stays open until the coordinator has acted, or peers would report first.
         session.link.wait_until(lambda _: False)
 

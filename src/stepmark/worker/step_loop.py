@@ -15,7 +15,7 @@ from stepmark.data.source import BatchSource, InputContext
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.agent import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.fingerprint import describe_differences
-from stepmark.protocol.worker import Notice
+from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.loop_state import LoopState
 from stepmark.state.sharding import reshard_modules
 from stepmark.worker.machine import UNVERIFIED, RunBarrier, TakeSnapshot, Wait, WorkerAction
@@ -24,7 +24,7 @@ from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
 
 BatchT = TypeVar("BatchT")
-NOTICE_SECONDS = 0.2
+PROGRESS_MESSAGE_SECONDS = 0.2
 
 
 class StepLoop(Generic[BatchT]):
@@ -41,7 +41,7 @@ class StepLoop(Generic[BatchT]):
         self._state = state
         self._source = source
         self._unverified_keys = unverified_keys
-        self._notice_time = 0.0
+        self._progress_message_time = 0.0
         self._unread_batch: weakref.ref[Batch] | None = None
         assignment, machine, restored = session.assignment, session.machine, None
         self._replay = replay = ReplayCheck(session, state, unverified_keys)
@@ -71,7 +71,7 @@ class StepLoop(Generic[BatchT]):
             self._explain_resume(is_unverified=bool(control & UNVERIFIED))
         machine.start_stepping(len(replay.reference_steps))
         session.set_activity("stepping")
-        session.link.send(Notice())
+        session.link.send(ProgressMessage())
 
     def iterate(self) -> Iterator[BatchT]:
         session, machine = self._session, self._session.machine
@@ -165,9 +165,9 @@ class StepLoop(Generic[BatchT]):
     def _report_progress(self, label: str, done: int, total: int) -> None:
         self._session.check_fence()
         self._session.set_activity("starting")
-        if time.monotonic() - self._notice_time >= NOTICE_SECONDS:
-            self._notice_time = time.monotonic()
-            self._session.link.send(Notice(f"{label} {done}/{total}"))
+        if time.monotonic() - self._progress_message_time >= PROGRESS_MESSAGE_SECONDS:
+            self._progress_message_time = time.monotonic()
+            self._session.link.send(ProgressMessage(f"{label} {done}/{total}"))
 
     def _check_not_collected(self, batch: BatchT) -> None:
         """Refuse list(worker.steps(...)) before it has committed the job with no batch applied."""

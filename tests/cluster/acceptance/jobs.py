@@ -125,7 +125,7 @@ def create_counting_loader(worker, step_count):
     return stepmark.Loader(dataset, batch_size=1)
 
 
-def forget_state(worker):
+def omit_state(worker):
     """A collective's input depends on the process's environment, which no snapshot holds."""
     state = {"large": np.random.default_rng(0).integers(0, 256, 1 << 20, np.uint8)}
     for batch in worker.steps(state, create_counting_loader(worker, 8)):

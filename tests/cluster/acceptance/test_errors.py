@@ -126,7 +126,7 @@ def test_misuse_stops_the_job_with_nothing_committed(job, function, workers, exp
 
 
 def test_replay_check_blocks_until_overridden(job):
-    options = {"target": "jobs.py:forget_state", "workers": 2, "checkpoint_steps": 4}
+    options = {"target": "jobs.py:omit_state", "workers": 2, "checkpoint_steps": 4}
     job.run_until("step-6", 4, **options)
     job.cluster.kill_node(rank=0)
     job.cluster.wait(1)
@@ -138,7 +138,7 @@ def test_replay_check_blocks_until_overridden(job):
 
 
 def test_replay_check_after_a_cold_restart(job):
-    options = {"target": "jobs.py:forget_state", "workers": 2, "checkpoint_steps": 4}
+    options = {"target": "jobs.py:omit_state", "workers": 2, "checkpoint_steps": 4}
     job.run_until("step-6", 4, upload_mb_per_second=1, **options)
     job.kill_all()
     log = job.run(exit_code=1, **options)

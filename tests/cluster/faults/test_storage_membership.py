@@ -62,7 +62,7 @@ def test_every_original_node_is_replaced_in_turn(scenario):
 
 
 @pytest.mark.parametrize("removed", [".", "fragments", "incoming"])
-def test_node_notices_that_its_directory_was_removed(scenario, removed):
+def test_node_detects_that_its_directory_was_removed(scenario, removed):
     scenario.launch_and_commit(storage_nodes=3, checkpoint_steps=None, checkpoint_seconds=0.2)
     node = scenario.find_node(name=NAMES[0])
     scenario.wipe_storage(f"{node.name}/{removed}")

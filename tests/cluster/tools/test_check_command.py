@@ -55,7 +55,7 @@ def test_job_that_fails_by_itself_is_an_error():
     assert "the job fails without faults" in text and "ValueError: a defect in the job" in text
 
 
-def test_terminated_check_gives_no_verdict(tmp_path):
+def test_terminated_check_reports_no_result(tmp_path):
     options = ("--workers", "1", "--dir", tmp_path, "--", str(10**9), "none")
     with subprocess.Popen([*COMMAND, "check", TARGET, *options], stderr=subprocess.PIPE) as check:
         try:

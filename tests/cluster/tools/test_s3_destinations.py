@@ -72,7 +72,7 @@ def test_multipart_upload_starts_over_after_an_error(s3_server, proxy):
     assert buffer == b"".join(chunks)
 
 
-def test_lasting_errors_name_the_url(s3_server, proxy, monkeypatch):
+def test_persistent_errors_name_the_url(s3_server, proxy, monkeypatch):
     monkeypatch.setattr(retries, "RETRY_DELAYS_SECONDS", (0.001,))
     url = f"s3://{s3_server.bucket}/unavailable"
     proxy.faults.extend([500] * 2)

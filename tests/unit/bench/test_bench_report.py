@@ -77,7 +77,7 @@ def summarize(directory, faults=()):
     return create_report(read_run_log(directory, faults), output, 10_800, START_TIME)
 
 
-def test_figures_equal_the_true_ones(tmp_path):
+def test_metrics_equal_the_true_values(tmp_path):
     report = summarize(tmp_path, write_logs(tmp_path, fault_step=43))
     assert report["correct"]
     assert report["label"] == "measured"

@@ -3,9 +3,9 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.intervals import choose_intervals
 from stepmark.protocol.config import JobConfig
-from stepmark.quorum.record import Checkpoint, Record, Version
+from stepmark.quorum.record import Checkpoint, ControlRecord, Version
 
-RECORD = Record(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1, 1, 1, 0.0, ()),))
+RECORD = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1, 1, 1, 0.0, ()),))
 
 
 @pytest.mark.parametrize(

@@ -11,9 +11,9 @@ from stepmark.coordinator.compaction import (
 )
 from stepmark.protocol.agent import Rewrite
 from stepmark.quorum.record import (
+    ControlRecord,
     ObjectKey,
     OutputSegment,
-    Record,
     StoredObject,
     Version,
     truncate_output,
@@ -41,7 +41,7 @@ def merge_window(segments, window) -> tuple[OutputSegment, ...]:
     sizes = tuple(segment.size for segment in window)
     stored = create_stored(-1, sum(sizes))
     rewrite = Rewrite(stored.key, tuple(segment.stored for segment in window), sizes, (), None)
-    record = Record(1, Version(1, 1), 1, (1, 2, 3), outputs={0: segments})
+    record = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), outputs={0: segments})
     return apply_merge(record, rewrite, stored).outputs[0]
 
 

@@ -96,7 +96,7 @@ def test_ranks_leave_the_leaders_machine_first():
     assert assign_ranks(3, reports[:3], None, (), (), busy) == [0, 1, 2]
 
 
-def test_worker_restarts_in_place_only_if_that_beats_a_download():
+def test_worker_restarts_in_place_only_if_that_is_faster_than_a_download():
     checkpoint = create_checkpoint(1)
     checkpoint = replace(checkpoint, parts=(replace(checkpoint.parts[0], size=400_000_000),))
 

@@ -13,7 +13,14 @@ from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.spares import plan_spare_storage
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo, StorageReport
-from stepmark.quorum.record import NO_VERSION, Checkpoint, ObjectKey, Part, Record, StoredObject
+from stepmark.quorum.record import (
+    NO_VERSION,
+    Checkpoint,
+    ControlRecord,
+    ObjectKey,
+    Part,
+    StoredObject,
+)
 
 RANK_COUNT, PART_BYTES, FRAGMENT_BYTES, DISK_BYTES = 512, 400_000_000, 50_000_000, 8 << 30
 
@@ -29,7 +36,7 @@ def list_placements(spare_count, interval_seconds):
     keys = (ObjectKey(1, 1, rank, "part") for rank in range(RANK_COUNT))
     objects = (StoredObject(key, PART_BYTES, b"", 8, tuple(range(10))) for key in keys)
     checkpoint = Checkpoint(1, 1, 1, 0.0, tuple(Part(PART_BYTES, b"", o) for o in objects))
-    record = Record(1, NO_VERSION, RANK_COUNT, (), parity_count=2, checkpoints=(checkpoint,))
+    record = ControlRecord(1, NO_VERSION, RANK_COUNT, (), parity_count=2, checkpoints=(checkpoint,))
     group = SimpleNamespace(
         reports=[registry.storage[rank] for rank in range(RANK_COUNT)],
         checkpoints=SimpleNamespace(get_intervals=lambda _: Intervals(interval_seconds, None)),

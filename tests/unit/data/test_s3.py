@@ -100,7 +100,7 @@ def test_empty_partial_content_reply_is_retried(tmp_path, s3_server, proxy, pref
     assert not proxy.faults
 
 
-def test_lasting_outage_is_a_connection_error(tmp_path, proxy, dataset):
+def test_persistent_outage_is_a_connection_error(tmp_path, proxy, dataset):
     loader = open_loader(dataset, tmp_path)
     proxy.faults.extend([500] * 100)
     with pytest.raises(ConnectionError, match=r"\.jsonl"):

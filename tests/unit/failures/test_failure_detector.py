@@ -53,8 +53,12 @@ def run_stall(
             for rank in range(world_size)
         ]
         reports = [replace(r, idle_seconds=max(0, now - compute_seconds)) for r in reports]
-        if verdict := detector.check(now, reports, age + now):
-            assert (verdict.cause, verdict.ranks, verdict.stops_job) == ("straggler", slow, False)
+        if diagnosis := detector.check(now, reports, age + now):
+            assert (diagnosis.cause, diagnosis.ranks, diagnosis.stops_job) == (
+                "straggler",
+                slow,
+                False,
+            )
             return now
     assert not detector.check(seconds, list(map(create_report, range(world_size))), age + seconds)
     return None
@@ -157,8 +161,8 @@ def test_failed_link_is_blamed_and_avoided():
     reports = [create_report(rank, 9, peer) for rank, peer in enumerate(peers)]
     assert detector.check(9, reports, 9) is None
     reports = [replace(report, stalled_seconds=10) for report in reports]
-    verdict = detector.check(10, reports, 10)
-    assert (verdict.cause, verdict.ranks) == ("link", (1, 3))
+    diagnosis = detector.check(10, reports, 10)
+    assert (diagnosis.cause, diagnosis.ranks) == ("link", (1, 3))
     order = assign_ranks(4, reports, None, (), history.list_broken_links(10))
     assert order.index(103) not in get_peer_ranks(order.index(101), 4)
     assert not history.list_broken_links(1000)
@@ -169,8 +173,8 @@ def test_external_collective_gets_a_longer_timeout_each_time():
     for timeout in (40, 160):
         for seconds in (timeout - 1, timeout):
             reports = [create_report(rank, seconds, WAITING_FOR_UNKNOWN_RANK) for rank in (0, 1)]
-            verdict = create_detector(history).check(0, reports, seconds)
-            assert bool(verdict) == (seconds == timeout)
+            diagnosis = create_detector(history).check(0, reports, seconds)
+            assert bool(diagnosis) == (seconds == timeout)
     assert not history.broken_links
 
 
@@ -181,8 +185,8 @@ def test_exchange_error_blames_the_link_only_once_the_peer_has_reported_twice():
     for now, counter in enumerate((1, 1, 2, 2)):
         assert detector.check(now, [first, replace(create_report(1), counter=counter)], 1) is None
     assert not history.broken_links
-    verdict = detector.check(4, [first, replace(create_report(1), counter=3)], 1)
-    assert (verdict.cause, verdict.ranks) == ("link", (0, 1))
+    diagnosis = detector.check(4, [first, replace(create_report(1), counter=3)], 1)
+    assert (diagnosis.cause, diagnosis.ranks) == ("link", (0, 1))
 
 
 def test_exit_of_a_peer_explains_an_exchange_error():
@@ -191,8 +195,8 @@ def test_exit_of_a_peer_explains_an_exchange_error():
     reports = [create_report(0, failure=Failure(GENERATION, "exchange", STEP, "reset", 1))]
     assert detector.check(0, [*reports, create_report(1)], 1) is None
     reports.append(create_report(1, failure=Failure(GENERATION, "exit", STEP, "killed")))
-    verdict = detector.check(0.1, reports, 1)
-    assert (verdict.cause, verdict.ranks, history.broken_links) == ("exit", (1,), {})
+    diagnosis = detector.check(0.1, reports, 1)
+    assert (diagnosis.cause, diagnosis.ranks, history.broken_links) == ("exit", (1,), {})
 
 
 @pytest.mark.parametrize(
@@ -202,9 +206,9 @@ def test_repeated_failure_at_one_step_stops_the_job(cause, limit):
     history, reports = FailureHistory(), [create_report(0, failure=Failure(3, cause, STEP, "text"))]
     for count in range(1, limit + 1):
         detector = create_detector(history)
-        verdict = detector.check(0, reports, 1) or detector.check(1, reports, 2)
-        assert verdict.stops_job == (count == limit)
-    assert f"rank 0 at step {STEP}: text" in verdict.message
+        diagnosis = detector.check(0, reports, 1) or detector.check(1, reports, 2)
+        assert diagnosis.stops_job == (count == limit)
+    assert f"rank 0 at step {STEP}: text" in diagnosis.message
 
 
 def test_second_exit_at_one_step_moves_the_rank():

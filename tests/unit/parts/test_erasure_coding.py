@@ -6,13 +6,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, decode_bitmap, encode_bitmap
-from stepmark.parts.coding import CHUNK_BYTES, Code, choose_data_count
+from stepmark.parts.coding import CHUNK_BYTES, ErasureCode, choose_data_count
 from stepmark.parts.extents import ExtentList
 
 
 def check_erasure_patterns(size, data_count, parity_count):
     data = random.Random(size).randbytes(size)
-    code = Code(BlockView(memoryview(data)), data_count, parity_count)
+    code = ErasureCode(BlockView(memoryview(data)), data_count, parity_count)
     parity = dict(enumerate(map(memoryview, code.encode_parity(0, code.share_size)), data_count))
     assert sum(map(code.get_fragment_size, range(data_count))) == size
     for erased in itertools.combinations(range(data_count + parity_count), parity_count):
@@ -20,7 +20,7 @@ def check_erasure_patterns(size, data_count, parity_count):
         if not missing:
             continue
         buffer = bytearray(data)
-        damaged = Code(BlockView(memoryview(buffer)), data_count, parity_count)
+        damaged = ErasureCode(BlockView(memoryview(buffer)), data_count, parity_count)
         for number in missing:
             for target in damaged.list_data_ranges(number, 0, code.share_size):
                 target[:] = b"\xa5" * len(target)

@@ -17,7 +17,7 @@ from stepmark.parts.download import allocate_buffer, download_object, download_p
 from stepmark.parts.extents import ExtentList
 from stepmark.parts.upload import Transfer, TransferError
 from stepmark.protocol.agent import Holder
-from stepmark.quorum.record import NO_VERSION, Checkpoint, Part, Record
+from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, Part
 from stepmark.reader.verify import verify_job
 from stepmark.reader.view import CommittedView
 from stepmark.transport.sockets import create_listener
@@ -51,7 +51,7 @@ def verify_object(storage, stored):
 
         def get_view(self, refresh=False):
             checkpoint = Checkpoint(1, 1, 1, 0.0, (Part(stored.size, stored.digest, stored),))
-            record = Record(JOB_ID, NO_VERSION, 1, (), checkpoints=(checkpoint,))
+            record = ControlRecord(JOB_ID, NO_VERSION, 1, (), checkpoints=(checkpoint,))
             return CommittedView(record, storage.create_source())
 
     (health,) = verify_job(StoredJob())

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from stepmark.parts.blocks import BlockView
-from stepmark.parts.coding import CHUNK_BYTES, Code
+from stepmark.parts.coding import CHUNK_BYTES, ErasureCode
 
 POLYNOMIAL = 0x11D
 SHARE_BYTES = 2 * CHUNK_BYTES
@@ -33,7 +33,7 @@ def check_code(data_count, parity_count, seed):
         for i in range(data_count, data_count + parity_count)
     }
     buffer = shares.copy()
-    code = Code(BlockView(memoryview(buffer.reshape(-1))), data_count, parity_count)
+    code = ErasureCode(BlockView(memoryview(buffer.reshape(-1))), data_count, parity_count)
     assert code.encode_parity(0, SHARE_BYTES) == [row.tobytes() for row in expected.values()]
     buffer[:parity_count] = 0
     code.reconstruct(list(range(parity_count)), {i: row.data for i, row in expected.items()})

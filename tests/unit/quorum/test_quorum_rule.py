@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stepmark.quorum.electorate import Electorate
-from stepmark.quorum.record import Record, Version, has_quorum
+from stepmark.quorum.record import ControlRecord, Version, has_quorum
 
 NODE_IDS = st.integers(1, 9)
 VOTER_SETS = st.lists(NODE_IDS, min_size=3, max_size=7, unique=True).map(tuple)
@@ -17,8 +17,8 @@ VOTES = st.lists(st.sampled_from([None, False, True, True]), min_size=9, max_siz
 seeded = settings(derandomize=True, deadline=None, max_examples=200)
 
 
-def create_record(voters, next_voters=()) -> Record:
-    return Record(1, Version(1, 1), 1, voters, next_voters)
+def create_record(voters, next_voters=()) -> ControlRecord:
+    return ControlRecord(1, Version(1, 1), 1, voters, next_voters)
 
 
 @seeded

@@ -3,13 +3,13 @@ import pytest
 from stepmark.errors import CorruptionError
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
-from stepmark.quorum.record import Record, Version
+from stepmark.quorum.record import ControlRecord, Version
 
-RECORD = Record(7, Version(2, 3), 4, (1, 2, 3))
+RECORD = ControlRecord(7, Version(2, 3), 4, (1, 2, 3))
 
 
 def test_padding_after_an_envelope_is_ignored():
-    assert decode_envelope(encode_envelope(RECORD) + bytes(100), Record) == RECORD
+    assert decode_envelope(encode_envelope(RECORD) + bytes(100), ControlRecord) == RECORD
 
 
 def test_every_flipped_bit_and_every_truncation_is_detected():
@@ -19,7 +19,7 @@ def test_every_flipped_bit_and_every_truncation_is_detected():
     ]
     for damaged in flipped + [data[:size] for size in range(len(data))]:
         with pytest.raises(CorruptionError):
-            decode_envelope(damaged, Record)
+            decode_envelope(damaged, ControlRecord)
 
 
 def test_intact_envelope_of_another_type_is_corrupt():

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stepmark.protocol.control import JobStatus, RecordReply, RecordRequest, StatusRequest
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import Record, Version
+from stepmark.quorum.record import ControlRecord, Version
 from stepmark.reader import client
 from stepmark.reader import job as job_module
 from stepmark.reader.job import Job
@@ -20,8 +20,8 @@ from stepmark.transport.sockets import authenticate_client, receive_message, sen
 
 CREDENTIALS = Credentials("a token of the unit tests")
 STANDBY = JobStatus(state="starting", message="standing by")
-DEPOSED = JobStatus(state="waiting", generation=1, committed_step=20, is_leader=True)
-LEADER = replace(DEPOSED, state="running", generation=2, committed_step=40, has_quorum=True)
+SUPERSEDED = JobStatus(state="waiting", generation=1, committed_step=20, is_leader=True)
+LEADER = replace(SUPERSEDED, state="running", generation=2, committed_step=40, has_quorum=True)
 
 
 class Coordinator(socketserver.ThreadingTCPServer):
@@ -44,7 +44,7 @@ class Coordinator(socketserver.ThreadingTCPServer):
 
     def _create_record_reply(self):
         status = self.status
-        record = Record(7, Version(status.generation, status.committed_step), 1, ())
+        record = ControlRecord(7, Version(status.generation, status.committed_step), 1, ())
         encoded = encode_envelope(record) if status.is_leader else b""
         return RecordReply(encoded, (), status.has_quorum, status.coordinators)
 
@@ -72,14 +72,14 @@ def read_committed_steps(job):
     return job.get_status().committed_step, job.get_view(refresh=True).record.version.sequence
 
 
-@pytest.mark.parametrize("stale", [STANDBY, DEPOSED])
+@pytest.mark.parametrize("stale", [STANDBY, SUPERSEDED])
 def test_client_waits_for_a_slower_leader(start_coordinator, stale):
     leader = start_coordinator(LEADER, delay_seconds=4 * client.GRACE_SECONDS)
     with open_job(start_coordinator(stale), leader) as job:
         assert read_committed_steps(job) == (40, 40)
 
 
-@pytest.mark.parametrize("stale", [STANDBY, DEPOSED])
+@pytest.mark.parametrize("stale", [STANDBY, SUPERSEDED])
 def test_first_request_reaches_a_leader_that_is_no_seed(start_coordinator, stale):
     seed = start_coordinator(
         replace(stale, coordinators=(start_coordinator(LEADER).server_address,))
@@ -94,7 +94,7 @@ def test_commit_does_not_go_backwards_once_only_stale_coordinators_answer(start_
     coordinator = start_coordinator(LEADER)
     with open_job(coordinator) as job:
         assert read_committed_steps(job) == (40, 40)
-        for coordinator.status in (STANDBY, DEPOSED):
+        for coordinator.status in (STANDBY, SUPERSEDED):
             status = job.get_status()
             assert (status.committed_step, status.is_leader) == (40, False)
         assert read_committed_steps(job) == (40, 40)

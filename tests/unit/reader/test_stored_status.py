@@ -4,7 +4,7 @@ import pytest
 
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.record import Checkpoint, ObjectKey, Part, Record, StoredObject, Version
+from stepmark.quorum.record import Checkpoint, ControlRecord, ObjectKey, Part, StoredObject, Version
 from stepmark.reader import disk
 from stepmark.reader.job import Job
 from stepmark.reader.run_directory import LAUNCH_NAME, list_storage_directories
@@ -39,7 +39,7 @@ def test_copy_of_a_storage_directory_is_not_a_node(tmp_path):
 
 def write_record(data_dir, node_id, version, step, parts=()):
     checkpoints = (Checkpoint(step, 1, step, 0.0, parts),)
-    record = Record(7, version, 1, voters=(1, 2, 3), checkpoints=checkpoints)
+    record = ControlRecord(7, version, 1, voters=(1, 2, 3), checkpoints=checkpoints)
     data_dir.mkdir(exist_ok=True)
     state = AcceptorState(node_id, 7, accepted=version, encoded_record=encode_envelope(record))
     write_state(data_dir, state)

@@ -140,7 +140,7 @@ def create_pruned_layer():
         create_pruned_layer,
     ],
 )
-def test_caches_of_stock_modules_cause_no_error(create_model):
+def test_caches_of_standard_modules_cause_no_error(create_model):
     def create_job():
         model = create_model()
         optimizer = torch.optim.Adam(model.parameters())

@@ -10,12 +10,12 @@ from stepmark.files import lock_directory
 from stepmark.quorum import envelope
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
-from stepmark.quorum.record import Record, Version
+from stepmark.quorum.record import ControlRecord, Version
 from stepmark.storage.control_files import STATE_FILE, load_or_create_state, read_state, write_state
 from stepmark.storage.warning_log import WarningLog
 from tests.unit.transport.mutations import iterate_mutations
 
-RECORD = Record(7, Version(2, 3), 4, (1,), node_names={1: "storage-0"})
+RECORD = ControlRecord(7, Version(2, 3), 4, (1,), node_names={1: "storage-0"})
 STATE = AcceptorState(1, 7, 2, 9, RECORD.version, encode_envelope(RECORD))
 
 

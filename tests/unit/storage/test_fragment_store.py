@@ -152,7 +152,7 @@ def test_stalled_write_never_lands_in_a_recycled_file(store):
     assert has_expected_data(store, 5, IO_BYTES)
 
 
-def test_restart_removes_partial_files_and_ignores_foreign_names(store):
+def test_restart_removes_partial_files_and_ignores_unknown_names(store):
     write_fragment(store, 1, 100)
     (store.data_dir / "incoming" / "7").write_bytes(b"partial")
     (store.data_dir / "fragments" / "notes.txt").write_bytes(b"")

@@ -22,9 +22,9 @@ class EventLog:
         self.add(running_time, "running", step=step)
 
     def add_commit(self, time, step, latency=2.0, cost=0.5, held=False):
-        figures = {"commit_latency_seconds": latency, "checkpoint_cost_seconds": cost}
-        figures |= {"pause_seconds": cost / 2, "part_bytes": 512 * 400_000_000}
-        self.add(time, "commit", step=step, held=held, **figures)
+        metrics = {"commit_latency_seconds": latency, "checkpoint_cost_seconds": cost}
+        metrics |= {"pause_seconds": cost / 2, "part_bytes": 512 * 400_000_000}
+        self.add(time, "commit", step=step, held=held, **metrics)
 
     def write(self, path):
         path.write_text("".join(json.dumps(event) + "\n" for event in self.events))

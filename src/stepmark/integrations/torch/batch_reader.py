@@ -103,16 +103,16 @@ class BatchReader:
         """Raise DataError if the epoch's steps have left batches of a finite loader unread."""
         if self.cursor.endless_epoch not in (None, self._epoch):
             return
-        for surplus_count in range(ENDLESS_BATCH_COUNT):
-            has_ended = self._epoch_reader.read_records(may_end=not surplus_count) is END
-            if has_ended and not surplus_count:
+        for excess_count in range(ENDLESS_BATCH_COUNT):
+            has_ended = self._epoch_reader.read_records(may_end=not excess_count) is END
+            if has_ended and not excess_count:
                 return
             if has_ended or self._length is not None:
                 raise DataError(
                     f"the loader has more than {self.cursor.epoch_steps} batches in one epoch; "
                     "pass a larger max_batches to TorchLoader"
                 )
-            report_progress(surplus_count, ENDLESS_BATCH_COUNT)
+            report_progress(excess_count, ENDLESS_BATCH_COUNT)
         self.cursor.endless_epoch = self._epoch
         logger.warning(
             "the loader counts as endless: it has no len() and did not end within %d batches after "

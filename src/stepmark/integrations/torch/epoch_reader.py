@@ -17,7 +17,7 @@ from stepmark.state.generators import get_global_states
 from stepmark.state.instances import get_package
 
 END = object()
-_STOCK_PACKAGES = ("torch", "torchdata", "builtins")
+_STANDARD_PACKAGES = ("torch", "torchdata", "builtins")
 
 
 def list_components(loader: Any) -> list[Any]:
@@ -40,7 +40,8 @@ def list_generators(loader: Any) -> list[torch.Generator]:
 def has_own_order(loader: Any) -> bool:
     """Whether the user's code orders the records. It then draws from EpochGenerators."""
     return isinstance(loader.dataset, IterableDataset) or any(
-        get_package(type(sampler)) not in _STOCK_PACKAGES for sampler in list_components(loader)[1:]
+        get_package(type(sampler)) not in _STANDARD_PACKAGES
+        for sampler in list_components(loader)[1:]
     )
 
 

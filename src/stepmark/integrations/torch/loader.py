@@ -70,7 +70,7 @@ class TorchLoader:
 
     def fetch_batch(self) -> Batch:
         self._invalidate_batch()
-        self._batch = self._get_reader().read_batch(self._report_surplus)
+        self._batch = self._get_reader().read_batch(self._report_excess_batches)
         return self._batch
 
     def get_cursor(self) -> object:
@@ -86,7 +86,7 @@ class TorchLoader:
             raise UsageError("the loader is not open; worker.steps(state, loader) opens it")
         return self._reader
 
-    def _report_surplus(self, done: int, total: int) -> None:
+    def _report_excess_batches(self, done: int, total: int) -> None:
         self._context.report_progress("checking that the loader is endless", done, total)
 
     def _invalidate_batch(self) -> None:
