@@ -54,7 +54,7 @@ def plant_missing_part() -> Iterator[None]:
 @contextmanager
 def plant_no_fencing() -> Iterator[None]:
     with (
-        patch.object(Acceptor, "admits", lambda *_: True),
+        patch.object(Acceptor, "accepts_generation", lambda *_: True),
         patch.object(StorageMachine, "_check_generation", lambda *_: None),
     ):
         yield
