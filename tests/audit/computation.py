@@ -100,6 +100,10 @@ def compute_array_digest(arrays):
 
 
 def _iterate_arrays(value):
+    """Of a ZeRO optimizer, a DTensor and a saved shard, only this rank's share counts."""
+    value = getattr(value, "optim", getattr(value, "local", value))
+    if hasattr(value, "to_local"):
+        value = value.to_local()
     if hasattr(value, "state_dict"):
         value = value.state_dict()
     if isinstance(value, dict):

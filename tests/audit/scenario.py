@@ -29,7 +29,7 @@ class Workload(Struct, frozen=True):
     """By rank, as are the next two fields."""
     frozen_fractions: tuple[float, ...]
     output_bytes: tuple[int, ...]
-    framework: Literal["numpy", "torch", "ddp"] = "numpy"
+    framework: Literal["numpy", "torch", "ddp", "zero", "fsdp"] = "numpy"
     uses_s3: bool = False
     """For the dataset, unless the framework is ddp, and for archives."""
     step_seconds: float = 0.0
@@ -187,7 +187,7 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     if not is_local and rng.random() < 0.15:
         final_faults = ("pause_machine_until_end",)
     workload = create_workload(seed, 4 if has_slow_rank else rng.randint(3, 5 if is_local else 4))
-    framework = rng.choices(["numpy", "torch", "ddp"], [8, 1, 1.5])[0]
+    framework = rng.choices(["numpy", "torch", "ddp", "zero", "fsdp"], [8, 0.5, 1, 0.7, 1])[0]
     workload = replace(
         workload,
         framework=framework,

@@ -1,9 +1,11 @@
-"""The audited job with a PyTorch network: by worker.all_reduce, or by DistributedDataParallel."""
+"""The audited job with a PyTorch network: by worker.all_reduce, DDP, DDP with ZeRO, or FSDP2."""
 
 import random
 from functools import partial
 
 import torch
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.data import IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
@@ -67,13 +69,26 @@ def train(worker):
 
 def prepare_network(worker, workload, directory, state):
     network.add_network(workload, worker.rank, state)
-    if workload.framework != "ddp":
+    module = state["network"]
+    if workload.framework == "ddp":
+        loader = create_torch_loader(workload, worker.rank)
+    else:
         loader = inputs.create_job_loader(workload, directory)
+    if workload.framework == "torch":
         return loader, partial(run_reduced_step, worker, state)
     init_process_group(worker)
-    wrapper = DistributedDataParallel(state["network"], bucket_cap_mb=0.005)
-    log_probe("path", name=f"DDP started on the backend {torch.distributed.get_backend()}")
-    return create_torch_loader(workload, worker.rank), partial(run_ddp_step, wrapper, state)
+    if workload.framework == "fsdp":
+        fully_shard(module[0])
+        wrapper = fully_shard(module)
+        network.add_optimizer(state, torch.optim.Adam)
+    else:
+        wrapper = DistributedDataParallel(module, bucket_cap_mb=0.005)
+    if workload.framework == "zero":
+        network.add_optimizer(
+            state, partial(ZeroRedundancyOptimizer, optimizer_class=torch.optim.Adam)
+        )
+    log_probe("path", name=f"process group on the backend {torch.distributed.get_backend()}")
+    return loader, partial(run_distributed_step, wrapper, state)
 
 
 def run_reduced_step(worker, state, records):
@@ -83,7 +98,7 @@ def run_reduced_step(worker, state, records):
     return loss
 
 
-def run_ddp_step(wrapper, state, records):
+def run_distributed_step(wrapper, state, records):
     random.random()  # The job's own draws must not change the loader's order after a resume.
     loss = network.backpropagate(wrapper, records)
     network.update_parameters(state)
