@@ -163,7 +163,7 @@ class Deployment:
         workers = str(self._scenario.workload.world_size)
         module = "job" if self._scenario.workload.framework == "numpy" else "torch_job"
         job = [f"tests.audit.{module}:train", "--workers", workers, *self.archive_options]
-        job = [] if serve_only else [*job, "--", str(self._directory)]
+        job = [] if serve_only else [*job, "--", "argument"]
         options = [*self.get_client_options(), *self._scenario.options]
         if self.is_local:
             return [*COMMAND, "run", *options, *job]

@@ -16,6 +16,7 @@ import numpy as np
 
 from tests.audit import computation, inputs
 from tests.audit.history import LOG_NAMES, EventLog
+from tests.audit.probes import DIRECTORY_VARIABLE
 from tests.audit.scenario import read_scenario
 
 THROTTLE_SECONDS = 12.0
@@ -52,7 +53,7 @@ def prepare_without_network(worker, workload, directory, state):
 
 def train(worker, prepare=prepare_without_network):
     """prepare returns the loader, and a function that trains on records and returns output."""
-    directory = Path(worker.args[0])
+    directory = Path(os.environ[DIRECTORY_VARIABLE])
     workload = read_scenario(directory / "scenario.json").workload
     # The offset keeps the generations of a job from an archive apart from those of its source.
     generation = worker.generation + int((directory / "generation_offset").read_text())

@@ -56,7 +56,7 @@ def create_remote_scenario(directory, worker_count, step_count):
 def run_node(directory, worker_count, step_count, *options):
     create_remote_scenario(directory, worker_count, step_count)
     command = [*COMMAND, "node", "tests.audit.job:train", "--workers", worker_count]
-    command += [*OPTIONS, *options, "--", directory]
+    command += [*OPTIONS, *options]
     os.execve(command[0], command, os.environ | create_probe_environment(directory))
 
 
