@@ -24,6 +24,8 @@ THROTTLE_SECONDS = 12.0
 SLOW_RANK_FACTOR = 1.6
 SLOW_MACHINE_SECONDS = 1.5
 PROCESS_ID = secrets.token_hex(4)
+DRY_RUN_STEPS = 6
+"""No early write occurs in a process's first steps, so that the background copy is enabled."""
 RECENT_ID_COUNT = 20
 RARE_READ_STEPS = 17
 TOTALS = {"record_count": 0}
@@ -76,7 +78,7 @@ def train(worker, prepare=prepare_without_network):
     batches = worker.steps(state, loader, unverified_keys=["generations"])
     log.append("restore", **describe_state(state))
     for index, batch in enumerate(batches):
-        with _write_early(workload, worker.rank, generation, batch.step, state):
+        with _write_early(workload, worker.rank, generation, index, state):
             _delay_step(directory, workload, worker.rank, batch.step)
         if json.loads((directory / "failing_step").read_text()) == [worker.rank, batch.step]:
             log.append("exception")
@@ -113,11 +115,13 @@ def _get_agent_name():
 
 
 @contextmanager
-def _write_early(workload, rank, generation, step, state):
+def _write_early(workload, rank, generation, index, state):
     """Negate values during the wait only, so that a snapshot with them differs from the model."""
-    rng = random.Random(f"early {workload.seed} {generation} {step}")
+    rng = random.Random(f"early {workload.seed} {generation} {index}")
     is_largest = workload.state_bytes[rank] == max(workload.state_bytes)
-    is_early = is_largest and rng.random() < workload.early_write_probability
+    is_early = (
+        is_largest and index >= DRY_RUN_STEPS and rng.random() < workload.early_write_probability
+    )
     values = state["weights"][-20_000:][: 10_000 * is_early]
     np.negative(values, out=values)
     yield

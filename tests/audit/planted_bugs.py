@@ -46,9 +46,7 @@ def create_directed_scenario(
 
 
 KILLS = create_directed_scenario(["kill_worker"] * 4, options=LOCAL_SNAPSHOTS, step_seconds=0.17)
-EARLY_WRITES = create_directed_scenario(
-    ["kill_worker"] * 6, options=(*UNCHECKED[:-1], "2"), **LARGE_STATE
-)
+EARLY_WRITES = create_directed_scenario([], options=(*UNCHECKED[:-1], "2"), **LARGE_STATE)
 CORRUPT_BASES = replace(
     create_directed_scenario(
         ["checkpoint"] * 3,
@@ -126,7 +124,7 @@ BUGS = {
     ),
     "corrupt_local_set_committed": PlantedBug(
         "agent/transfers.py",
-        "transfer).seal != seal",
+        "transfer).seal != action.seal",
         "transfer).seal is None",
         "unattended",
         create_directed_scenario(["pin"] * 4, "corrupt_snapshot_buffers", options=LOCAL_SNAPSHOTS),
@@ -173,7 +171,7 @@ BUGS = {
         "if self.is_network_trusted else NOISE_MODE",
         "",
         "refusals_hold",
-        create_directed_scenario(["connect_with_wrong_credentials"] * 5, is_local=False),
+        create_directed_scenario(["connect_with_wrong_credentials"] * 12, is_local=False),
     ),
     "random_hash_seed": PlantedBug(
         "agent/worker_process.py",
