@@ -138,5 +138,6 @@ def test_stop_during_the_trial_loses_at_most_the_reference_step(phase):
     cluster.send_command(Command("stop"))
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert cluster.get_committed_step() == cluster.sessions[1][0]._machine.step
+    assert cluster.checker.newest.trial_step is None
     cluster.relaunch()
     cluster.run_to_end()

@@ -240,10 +240,7 @@ class Leader:
                 record = replace(
                     updated, environment=group.environment, speeds=self.moves.get_speeds(group)
                 )
-            if group.trial.phase is TrialPhase.COMPLETE and record.trial_step is None:
-                record = replace(
-                    record, trial_step=record.checkpoints[-1].step, running_generation=0
-                )
+            record = group.trial.update_record(record)
         elif outcome is None:
             record = self.set_commit.update_record(now, record, self.storage)
         if not self._is_restoring():

@@ -6,6 +6,8 @@ state's digests with each agent, and the next generation compares them when it g
 
 import enum
 
+from msgspec.structs import replace
+
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import ControlRecord
 
@@ -47,3 +49,10 @@ class TrialRestore:
                 or seconds - self._start_seconds >= self._delay_seconds
             ):
                 self.phase = TrialPhase.HOLDING
+
+    def update_record(self, record: ControlRecord) -> ControlRecord:
+        """Note a complete trial, and withdraw the note if an operator's request cancels it."""
+        step = record.checkpoints[-1].step if self.phase is TrialPhase.COMPLETE else None
+        if self._delay_seconds is None or step == record.trial_step:
+            return record
+        return replace(record, trial_step=step, running_generation=0)
