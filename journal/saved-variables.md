@@ -22,7 +22,9 @@ variables reach at the request for the first batch, and a snapshot holds the dif
 | Finding `enumerate` | `gc.get_referrers`: scans the heap, and misses an outer `for epoch in range(n)` | The frames' value stacks, at slots computed from the bytecode. Tested on 3.11 to 3.14. |
 | Detecting writes to an array | A tensor's `_version`: `p.data.mul_()` bypasses it. Bytecode: `row = table[i]; row += 1`. | A digest, skipped while the kernel reports no write |
 | Detecting changes in 1M dicts | Hashing a pickle: 919 ms | Hashing the addresses from `gc.get_referents`: 305 ms, and 1.6 s in place of 0.9 s at the start |
-| Changed hooks and classes | Refusing the snapshot: stops a job that never resumes | Refusing the resume at its first batch, so that a job can install the hook again |
+| Changed hooks and classes | Refusing the snapshot: stops a job that never resumes | A warning at the snapshot, and a refusal after the resume's first step, which may install the hook again |
+| Changes inside a library object | A placeholder when its pickle changes: refuses every object with a cache. `__reduce_ex__`: a checkpoint could then call anything. | Its attributes are compared like those of the job's objects, unless it reaches a resource. If one change cannot be saved, none is, with a warning. |
+| An unsaved value over `None` | Always created again: the best candidate of a search came back as `None` | Created again only if a test of that variable, or of a flag, decides the assignment. Otherwise a placeholder. |
 
 ## Wrong guesses
 
@@ -31,6 +33,10 @@ variables reach at the request for the first batch, and a snapshot holds the dif
   `worker.steps` and the loop is now saved too.
 - **A flag is data.** `if not is_open: log = open(...); is_open = True` crashed with the flag restored and
   the file not. A flag that guards the creation of an unsaved value is left out.
+- **Such flags can be inferred.** Independent programs found ten that were exact with no variable restored
+  and broke with all restored. Saving the side effect fixed some (library settings, in-memory SQLite), and
+  bytecode patterns fixed others (handlers, hooks, profilers, rotated files). An index of temporary files
+  looks like any other dict, so `save_variables=False` exists.
 - **Advancing a `range` is enough.** `zip(range(n), batches)` has taken its first item before the restore
   runs. That item is replaced in `zip`'s pending tuple.
 - **`xxh3_64(data)` releases the GIL.** Only `update` does. With the constructor, 400 MB took 21 ms on 4
@@ -43,4 +49,6 @@ variables add 0.8 ms and 307 bytes to a snapshot of 400 MB. Digests of 10,000 te
 half of it to read the tensors' properties.
 
 The package grew. Deleting the reference counts removed about 350 lines, and the variables, iterators,
-callables and the migration added more than 1,500.
+callables and the migration added more than 1,500. Library objects and guards added about 450 more. One
+codec table in place of three sets of branches, and one rule for installed code, saved no lines: the
+branches were short, and the table needs its own types.

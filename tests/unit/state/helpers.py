@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from stepmark.state import capture_state, restore_state
+from stepmark.state import capture_state
 from stepmark.state.loop_state import LoopState
 from tests.unit.state.step_function_job import run_step_function
 
@@ -26,7 +26,7 @@ def create_loop_state(state, program="", **options):
 
 def write_snapshot(loop_state, cursor=None):
     capture = loop_state.capture(cursor)
-    buffer = memoryview(bytearray(capture.size_bytes))
+    buffer = memoryview(bytearray(b"\xaa") * capture.size_bytes)
     capture.write_into(buffer, 1)
     return buffer
 
@@ -34,8 +34,8 @@ def write_snapshot(loop_state, cursor=None):
 def restore_copy(state, target=None):
     """Restore a snapshot of `state` into `target`, then overwrite the snapshot."""
     target = type(state)() if target is None else target
-    buffer = take_snapshot(state)
-    restore_state(target, buffer, 1)
+    buffer = write_snapshot(LoopState(state, "", lambda _: False))
+    LoopState(target, "", lambda _: False).restore(buffer, 1)
     buffer[:] = b"\xff" * len(buffer)
     return target
 
