@@ -82,8 +82,9 @@ def _link_cache(wrapper: Any) -> dict[str, Any]:
     names = getattr(getattr(function, "__code__", None), "co_names", ())
     if wrapper.cache_info().maxsize is not None or _DRAW_NAMES.isdisjoint(names):
         return {}
-    tables = (item for item in gc.get_referents(wrapper) if type(item) is dict)
-    return {"__wrapped__": function, "<cache>": next(tables)}
+    # The first dict is the cache, and the object precedes the keyword arguments in its keys.
+    members = {type(item): item for item in reversed(gc.get_referents(wrapper))}
+    return {"__wrapped__": function, "<cache>": members[dict], "<mark>": members[object]}
 
 
 class Inspector:

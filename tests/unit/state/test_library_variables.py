@@ -2,6 +2,7 @@
 
 import collections
 import configparser
+import functools
 import queue
 import re
 import sqlite3
@@ -143,6 +144,20 @@ def test_values_that_are_created_on_demand_are_created_again():
             if late is None and step >= 2:
                 late = re.compile("aa")
             total += len((late or get_pattern()).findall("a" * step))
+        return total
+
+    check_job(train)
+
+
+def test_cache_of_random_draws_is_restored():
+    def train(worker):
+        @functools.cache
+        def draw_number(token, scale=1):
+            return scale * np.random.random()
+
+        total = 0
+        for step in worker.steps({}):
+            total += draw_number(step % 2) + draw_number(step % 3, scale=2)
         return total
 
     check_job(train)
