@@ -126,7 +126,11 @@ class LoopState:
             self._variables.resolve_members(restore.structure.origins.values())
             is_enabled = self._variables.is_enabled
             self._variables.apply_changes(restore.build_changes(only_aliases=not is_enabled))
-            changes = [c for c in restore.structure.changes if c.action in ("assign", "follow")]
-            self.restored_paths = [change.get_name() for change in changes if is_enabled]
+            self.restored_paths = [
+                change.get_name()
+                for change in restore.structure.changes
+                if is_enabled and change.action in ("assign", "follow")
+                if change.value != restore.structure.state
+            ]
         self._restore = None
         self._origins.release_objects()
