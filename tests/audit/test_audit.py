@@ -15,13 +15,14 @@ from tests.audit.scenario import Episode, Scenario, create_workload
 OPTIONS = ("--failure-timeout", "2", "--scrub-seconds", "1", "--checkpoint-steps", "5")
 LOCAL_SCENARIO = Scenario(
     seed=1,
-    workload=replace(create_workload(1, world_size=3), replica_bytes=6_000_000),
+    workload=create_workload(1, world_size=3),
     is_local=True,
     options=(*OPTIONS, "--spares", "1", "--coordinators", "2"),
     episodes=(
-        Episode(0.15, ("pin", "export")),
+        # The damage comes first: it needs a step boundary, and pin and export need its commit.
+        Episode(0.15, ("pin", "export"), damage="corrupt_parts_before_checkpoint"),
         Episode(0.1, ("kill_leader", "kill_worker"), damage="flip_fragment_bits"),
-        Episode(0.2, ("kill_everything",), damage="corrupt_parts_before_checkpoint"),
+        Episode(0.2, ("kill_everything",)),
     ),
 )
 MACHINES_SCENARIO = Scenario(
