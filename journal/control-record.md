@@ -43,7 +43,7 @@ the override, because the other failure is silent. In 10,000 simulated runs on 3
 
 Simulated, bytes that the leader sends for one commit:
 
-| Workers | Direct (`--no-relay-record`) | Relayed through 16 nodes |
+| Workers | Direct (`no_relay` in `experiments/ablations`) | Relayed through 16 nodes |
 |---|---|---|
 | 512 | 109 MB | 4.2 MB |
 | 1,024 | 433 MB | 8.5 MB |

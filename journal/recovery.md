@@ -15,7 +15,7 @@ Two groups of 21 workers and 3 spares, three silent machines each, with a 5 s fa
 
 | | R |
 |---|---|
-| Evict after the timeout (`--no-preload-spares`) | 7.5, 7.8, 8.4 s |
+| Evict after the timeout (`no_preload` in `experiments/ablations`) | 7.5, 7.8, 8.4 s |
 | Preload on suspicion (default) | 6.2, 6.3, 6.5 s |
 
 A false suspicion costs one part's download and no rollback.

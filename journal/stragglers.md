@@ -107,7 +107,7 @@ thread that holds the GIL would delay heartbeats past 5 s. It did not happen.
 | 8 | 0 | 0 | 11 | 4.1 to 6.2 s |
 | 32 | 0 | 0 | 1 | 43 s |
 
-The low priority shows in the commit latency instead. `--background-niceness 0` removes the
+The low priority shows in the commit latency instead. `normal_priority` in `experiments/ablations` removes the
 priority difference; it was not measured here.
 
 ## A failed link

@@ -29,8 +29,9 @@ from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.agent import NOT_WAITING, PreparedPart, Progress, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.worker import ReferenceDigests, WorkerDirective, WorkerLoaded
+from stepmark.quorum import messages
 from stepmark.quorum.acceptor import AcceptorState
-from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.messages import RELAY_FAN_OUT, NodeInfo
 from stepmark.quorum.record import ObjectKey, OutputSegment, StoredObject
 from stepmark.storage.machine import PersistState, Relay, StorageMachine, VerifyFragments
 from stepmark.transport.framing import HEADER, decode_body, decode_header, encode_frame
@@ -44,14 +45,13 @@ DECODER = msgspec.msgpack.Decoder(production.Request)
 
 
 class Experiment:
-    def __init__(self, workers: int, relay_record: bool) -> None:
+    def __init__(self, workers: int) -> None:
         self.config = JobConfig(
             target="job:train",
             workers=workers,
             storage_nodes=workers + 1,
             create=True,
             checkpoint_steps=CHECKPOINT_STEPS,
-            relay_record=relay_record,
         )
         self.rng = random.Random(0)
         self.now = 1.0
@@ -245,7 +245,8 @@ class Agent:
 
 
 def run_experiment(workers: int, relay_record: bool, profile: bool) -> None:
-    experiment = Experiment(workers, relay_record)
+    messages.RELAY_FAN_OUT = RELAY_FAN_OUT if relay_record else workers + 1
+    experiment = Experiment(workers)
     experiment.run_until_event("commit")
     experiment.run_for(3.0)
     experiment.profile = cProfile.Profile() if profile else None

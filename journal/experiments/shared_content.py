@@ -37,17 +37,20 @@ def train(worker):
         state["values"] += np.uint64(1 + step)
 
 
-def measure_run(kind, rank_count, storage_nodes, flag):
+def measure_run(kind, rank_count, storage_nodes, variant):
     from tests.cluster.harness import Cluster, run_command
     from tests.cluster.pytorch.test_shared_content import TARGET
 
     target = f"{__file__}:train" if kind in ("equal", "distinct") else TARGET
     options = {"workers": rank_count, "storage_nodes": storage_nodes, "checkpoint_steps": 1}
+    environment = {"PYTHONPATH": str(Path(__file__).parent / "ablations"), "ABLATIONS": variant}
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory) / "run")
 
         def run_job():
-            exit_code = cluster.start(target, kind, 3, **options, **{flag: True}).process.wait()
+            exit_code = cluster.start(
+                target, kind, 3, environment=environment, **options
+            ).process.wait()
             assert exit_code == 0, cluster.read_log()
 
         run_job()
@@ -62,7 +65,7 @@ def measure_run(kind, rank_count, storage_nodes, flag):
         commits, state_size = cluster.read_events("commit"), record.checkpoints[-1].parts[0].size
         latency = statistics.median(commit["commit_latency_seconds"] for commit in commits)
         print(
-            f"{kind} ranks={rank_count} {flag}: state={state_size}",
+            f"{kind} ranks={rank_count} {variant or 'default'}: state={state_size}",
             f"stored={commits[-1]['stored_bytes']}",
             f"({commits[-1]['stored_bytes'] / state_size:.3f}x)",
             f"own={record.checkpoints[-1].parts[1].base.size} L={latency:.2f}",
@@ -158,8 +161,8 @@ def save_with_pytorch(directory):
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["run", kind, rank_count, storage_nodes, round_count]:
-            for flag in ("deduplicate", "no_deduplicate") * int(round_count):
-                measure_run(kind, int(rank_count), int(storage_nodes), flag)
+            for variant in ("", "no_deduplication") * int(round_count):
+                measure_run(kind, int(rank_count), int(storage_nodes), variant)
         case ["plan"]:
             measure_plans()
         case ["pytorch", directory]:

@@ -46,6 +46,8 @@ class Settings:
     upload_seconds: float = 0.02
     segment_bytes: int = 16
     has_common_content: bool = False
+    has_deltas: bool = True
+    """False models a state whose blocks all change between checkpoints."""
     options: dict[str, object] = field(default_factory=dict)
     """Fields of JobConfig."""
 

@@ -26,7 +26,7 @@ TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordConten
 
 
 def draw_settings(rng: random.Random) -> Settings:
-    return Settings(
+    settings = Settings(
         workers=rng.randint(1, 4),
         spares=rng.randint(0, 1),
         storage_nodes=rng.choice((3, 3, 4, 5, 5, 6, 7)),
@@ -40,11 +40,12 @@ def draw_settings(rng: random.Random) -> Settings:
             "checkpoint_steps": rng.choice((1, 1, 2, 5, None)),
             "keep_checkpoints": rng.choice((2, 2, 3)),
             "data_fragments": rng.choice((1, 2, 8)),
-            "delta_uploads": rng.random() < 0.7,
-            "preload_spares": rng.random() < 0.8,
-            "relay_record": rng.random() < 0.7,
         },
+        has_deltas=rng.random() < 0.7,
     )
+    for _ in range(2):  # Recorded seeds depend on the position of every later draw.
+        rng.random()
+    return settings
 
 
 def create_faulty_cluster(seed: int) -> Cluster:

@@ -103,7 +103,7 @@ def test_damaged_local_snapshot_is_downloaded_again():
 
 
 def test_node_collects_nothing_for_a_record_that_it_has_only_accepted():
-    cluster = start_cluster(options={"delta_uploads": False})
+    cluster = start_cluster(has_deltas=False)
     host = cluster.list_hosts("storage")[0]
     write_manifest_to_one_node(cluster, host)
     assert_no_commit(cluster)
@@ -230,7 +230,7 @@ def test_replay_mismatch_is_stored_and_blocks_a_resume_until_it_is_overridden():
 
 
 def test_part_that_is_damaged_beyond_repair_stops_the_job_and_is_named():
-    cluster = start_cluster(options={"delta_uploads": False})
+    cluster = start_cluster(has_deltas=False)
     key = cluster.checker.newest.checkpoints[-1].parts[1].base.key
     for host in cluster.list_hosts("storage"):
         cluster.delete_fragments(host.disk, (f for f in host.disk.fragments if f.key == key))

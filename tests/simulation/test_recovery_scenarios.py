@@ -162,11 +162,3 @@ def test_damage_that_a_preload_found_is_reported_within_the_same_generation():
     finish_loading(agent)
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert "damaged beyond repair" in cluster.checker.newest.outcome.message
-
-
-def test_no_preload_spares_leaves_the_spare_idle_during_the_election():
-    cluster, spare = start_cluster_with_spare(options={"preload_spares": False})
-    drop_writes_to(cluster, cluster.hosts)
-    cluster.crash(find_agent(cluster, 1))
-    cluster.run_until(lambda: spare.machine.directive.is_last)
-    assert spare.machine.directive.restore is None

@@ -138,7 +138,7 @@ class Transfers:
                 shares.append((plan.content_index, plan.share_index, share))
         part = sharing_model.extract_remainder(part, references)
         base_block = base and self._slow_blocks.get(base.digest)
-        if self._cluster.config.delta_uploads and base_block == part[:SLOW_BLOCK_BYTES]:
+        if self._cluster.settings.has_deltas and base_block == part[:SLOW_BLOCK_BYTES]:
             delta = yield from self._store("upload", part[SLOW_BLOCK_BYTES:], key, placement)
         else:
             base = yield from self._store("upload", part, key, placement)
@@ -164,7 +164,7 @@ class Transfers:
         digest, delta = compute_digest(data), None
         base_data = self._share_bases.get(base.digest, b"") if base else b""
         changed = find_changed_blocks(base_data, data)
-        if not self._cluster.config.delta_uploads or 2 * len(changed) > len(data):
+        if not self._cluster.settings.has_deltas or 2 * len(changed) > len(data):
             base = yield from self._store("upload", data, key, placement)
             self._share_bases[digest] = data
         elif changed:

@@ -38,11 +38,11 @@ def call_and_log(role, attempt, function, *arguments):
 
 
 def patch_agent():
-    from stepmark.agent import transfers
+    from stepmark.agent import part_upload, transfers
     from stepmark.parts import blocks, upload
 
     upload_part, round_bytes = transfers.Transfers.upload, upload.ROUND_BYTES
-    delta_fraction = transfers.MAX_DELTA_FRACTION
+    delta_fraction = part_upload.MAX_DELTA_FRACTION
     compute_digests = blocks.BlockView.compute_block_digests
 
     def skip_large_digests(view):
@@ -52,12 +52,12 @@ def patch_agent():
     def upload_variant(self, action, transfer):
         attempt = action.snapshot.attempt
         if (settings := get_settings(attempt)) != ["default"]:
-            transfers.lower_thread_priority = lambda _niceness: set_priority(settings)
+            transfers.lower_thread_priority = lambda: set_priority(settings)
         if rate := get_number(settings, "rate", 0):
             transfer.bytes_per_second = rate * 1e6
         if "unpaced" in settings:
             transfer.bytes_per_second = None
-        transfers.MAX_DELTA_FRACTION = 0 if "nodelta" in settings else delta_fraction
+        part_upload.MAX_DELTA_FRACTION = 0 if "nodelta" in settings else delta_fraction
         upload.ROUND_BYTES = get_number(settings, "round", round_bytes >> 10) << 10
         blocks.BlockView.compute_block_digests = (
             skip_large_digests if "nodigest" in settings else compute_digests
@@ -75,7 +75,7 @@ def patch_storage():
     def write_variant(self, connection, request):
         attempt = request.fragment.key.attempt
         if (settings := get_settings(attempt)) != ["default"]:
-            fragment_server.lower_thread_priority = lambda _niceness: set_priority(settings)
+            fragment_server.lower_thread_priority = lambda: set_priority(settings)
         return call_and_log("receive", attempt, write_fragment, self, connection, request)
 
     fragment_server.FragmentServer._write = write_variant

@@ -15,10 +15,8 @@ CHUNK_BYTES = 16 << 20
 
 
 class MemoryReserve:
-    def __init__(self, niceness: int) -> None:
-        self._executor = ThreadPoolExecutor(
-            1, initializer=lower_thread_priority, initargs=(niceness,)
-        )
+    def __init__(self) -> None:
+        self._executor = ThreadPoolExecutor(1, initializer=lower_thread_priority)
         self._chunks: list[mmap.mmap] = []
         self._chunk_count = 0
 

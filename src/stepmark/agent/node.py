@@ -63,7 +63,7 @@ class AgentNode:
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
         self._running: dict[str, Transfer] = {}
-        self._reserve = MemoryReserve(config.job.background_niceness)
+        self._reserve = MemoryReserve()
         self._cpu = CpuActivity()
         self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
         self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(

@@ -43,13 +43,13 @@ class Transfers:
         """The last snapshot that was sealed, and the digests of its part's blocks."""
 
     def seal(self, action: StartSeal, _transfer: Transfer) -> Upload:
-        lower_thread_priority(self._job.background_niceness)
+        lower_thread_priority()
         if action.snapshot.error:
             return Upload(action.snapshot, error=action.snapshot.error)
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
         self._sealed = (action.snapshot, BlockView(part).compute_block_digests())
         digests = self._sealed[1]
-        is_compared = self._job.deduplicate and len(part) >= MINIMUM_PART_BYTES
+        is_compared = len(part) >= MINIMUM_PART_BYTES
         seal = Seal(
             combine_digests(digests),
             combine_digests(BlockView(output).compute_block_digests()),
@@ -67,7 +67,7 @@ class Transfers:
 
     def upload(self, action: StartUpload, transfer: Transfer) -> Upload:
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
-        known_bases = ChainMap(*(self._known_bases if self._job.delta_uploads else ()))
+        known_bases = ChainMap(*self._known_bases)
         try:
             digests = self._get_sealed_digests(action, transfer)
             upload = PartUpload(action, part, digests, self._uploader, transfer, known_bases)
@@ -104,7 +104,7 @@ class Transfers:
         return False, None
 
     def rewrite(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
-        lower_thread_priority(self._job.background_niceness)
+        lower_thread_priority()
         key, (first, *others) = action.rewrite.key, action.rewrite.sources
         try:
             view = self._spool_sources(action.rewrite, transfer)

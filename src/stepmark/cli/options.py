@@ -125,27 +125,8 @@ def create_job_config(
     upload_mb_per_second: Annotated[
         float | None, create_positive_option("Upload rate. Default: from measured cost.", "Tuning")
     ] = None,
-    background_niceness: Annotated[
-        int, Option(min=0, max=19, help="Nice value of upload threads.", rich_help_panel="Tuning")
-    ] = DEFAULTS.background_niceness,
     background_copy: Annotated[
         bool, Option(help="Copy large arrays during the next step.", rich_help_panel="Tuning")
-    ] = True,
-    avoid_slow_machines: Annotated[
-        bool, Option(help="Store no fragments on the slowest machines.", rich_help_panel="Tuning")
-    ] = True,
-    delta_uploads: Annotated[
-        bool,
-        Option(help="Send only changed blocks if most are unchanged.", rich_help_panel="Tuning"),
-    ] = True,
-    deduplicate: Annotated[
-        bool, Option(help="Store bytes that ranks have in common once.", rich_help_panel="Tuning")
-    ] = True,
-    preload_spares: Annotated[
-        bool, Option(help="Load a part before its rank is assigned.", rich_help_panel="Tuning")
-    ] = True,
-    relay_record: Annotated[
-        bool, Option(help="Spread the control record through a tree.", rich_help_panel="Tuning")
     ] = True,
     scrub_seconds: Annotated[
         float, create_positive_option("Interval between checks of stored fragments.", "Tuning")
@@ -174,13 +155,7 @@ def create_job_config(
         continue_after=continue_after,
         data_fragments=data_fragments,
         upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,
-        background_niceness=background_niceness,
         background_copy=background_copy,
-        avoid_slow_machines=avoid_slow_machines,
-        delta_uploads=delta_uploads,
-        deduplicate=deduplicate,
-        preload_spares=preload_spares,
-        relay_record=relay_record,
         scrub_seconds=scrub_seconds,
         trace_state=trace_state,
     )

@@ -125,8 +125,7 @@ class Checkpoints:
             self._abort(now, error)
         else:
             self._is_proposed = True
-            if self._context.config.avoid_slow_machines:
-                self._update_slow_machines(reports, self.attempt.uploads)
+            self._update_slow_machines(reports, self.attempt.uploads)
         return record
 
     def list_open_attempts(self) -> list[int]:

@@ -77,8 +77,6 @@ class GroupFormation:
         self, now: float, record: ControlRecord, excluded: Collection[int]
     ) -> dict[int, int]:
         """Return the rank that assign() is likely to give each agent that replaces another."""
-        if not self._context.config.preload_spares:
-            return {}
         usable = self._find_candidates(record, excluded).usable
         new = {report.info.process_id for report in usable if report.last_rank is None}
         if len(usable) < record.world_size or len(new) == len(usable):  # Or a cold start.

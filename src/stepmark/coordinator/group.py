@@ -162,7 +162,7 @@ class Group:
         if not self.is_running:
             return {key: assignment.rank for key, assignment in self.assignments.items()}
         config, registry = self._context.config, self._context.registry
-        if not config.preload_spares or not spares:
+        if not spares:
             return {}
         limit = max(SUSPICION_HEARTBEATS * config.heartbeat_seconds, config.failure_timeout / 4)
         suspects = set(self.detector.suspected_ranks).union(

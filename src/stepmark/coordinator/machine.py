@@ -45,9 +45,7 @@ class CoordinatorMachine:
     ) -> None:
         self.registry = Registry(config.failure_timeout)
         self.context = context = Context(info, config, self.registry)
-        self.proposer = Proposer(
-            info.process_id, config.retry_seconds, context.send, config.relay_record
-        )
+        self.proposer = Proposer(info.process_id, config.retry_seconds, context.send)
         self.proposer.accept_bare_majority = config.accept_bare_majority
         self.leader: Leader | None = None
         self._campaign = Campaign(

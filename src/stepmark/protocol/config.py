@@ -56,15 +56,9 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     """1 replicates, which needs no decoding but nearly doubles C; see journal/coding.md."""
     upload_bytes_per_second: float | None = None
     """None derives it from the measured cost; see journal/upload-pacing.md."""
-    background_niceness: int = 10
     background_copy: bool = True
-    avoid_slow_machines: bool = True
     speed_sample_seconds: float = SPEED_SAMPLE_SECONDS
     """It has no option. The simulator shortens it, as it does the steps."""
-    delta_uploads: bool = True
-    deduplicate: bool = True
-    preload_spares: bool = True
-    relay_record: bool = True
     scrub_seconds: float = 600.0
     trace_state: bool = False
     """Digests the whole state at every step, so only `stepmark check` turns it on."""

@@ -37,11 +37,7 @@ class Phase(enum.Enum):
 
 class Proposer:
     def __init__(
-        self,
-        coordinator_id: int,
-        retry_seconds: float,
-        send: Callable[[int, object], None],
-        relay: bool = True,
+        self, coordinator_id: int, retry_seconds: float, send: Callable[[int, object], None]
     ) -> None:
         self.phase = Phase.STANDBY
         self.generation = 0
@@ -60,7 +56,6 @@ class Proposer:
         self._proof_sequence = 0
         self._retry_seconds = retry_seconds
         self._send = send
-        self._relay = relay
         self._probe = 0
         self._probe_rounds: list[tuple[int, set[int]]] = []
         self._probe_time = self._read_time = float("-inf")
@@ -276,7 +271,7 @@ class Proposer:
             record.job_id, self._id, record.version, committed, self._encoded_record
         )
         behind = [report for report in nodes.values() if report.accepted < record.version]
-        if self._relay and not self._writes_sent:
+        if not self._writes_sent:
             # Sending n parts to n nodes is quadratic, so the first transmission uses a tree.
             targets = sorted((r.info for r in behind if not r.is_witness), key=lambda i: i.name)
             addresses = tuple(info.address for info in targets)

@@ -118,7 +118,7 @@ class FragmentServer:
 
     def _write(self, connection: socket.socket, request: WriteFragment) -> Refusal | None:
         # Writers keep their own connections, so restores are still served at normal priority.
-        lower_thread_priority(self._config.job.background_niceness)
+        lower_thread_priority()
         try:
             self._store.write(
                 request.fragment,

@@ -35,11 +35,7 @@ class FragmentVerifier:
         self._machine = machine
         self._lock = machine_lock
         self._warnings = WarningLog(logger)
-        self._readers = ThreadPoolExecutor(
-            READ_THREAD_COUNT,
-            initializer=lower_thread_priority,
-            initargs=(config.background_niceness,),
-        )
+        self._readers = ThreadPoolExecutor(READ_THREAD_COUNT, initializer=lower_thread_priority)
 
     async def verify(self, request: ConfirmFragments) -> bool:
         """Discard the damaged fragments of request. Return whether every check has ended."""
@@ -50,7 +46,7 @@ class FragmentVerifier:
 
     def scrub_periodically(self) -> None:
         """Check each fragment that has outlived one interval. Newer ones were just verified."""
-        lower_thread_priority(self._config.background_niceness)
+        lower_thread_priority()
         previous: set[FragmentId] = set()
         while True:
             with self._lock:

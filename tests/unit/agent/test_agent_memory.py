@@ -80,7 +80,7 @@ def transfers(storage, buffers, tmp_path):
         run_dir=str(tmp_path),
         coordinators=(),
         credentials=CREDENTIALS,
-        job=JobConfig(background_niceness=0, failure_timeout=TIMEOUT_SECONDS),
+        job=JobConfig(failure_timeout=TIMEOUT_SECONDS),
     )
     transfers = Transfers(config, buffers)
     transfers.source.job_id = JOB_ID
@@ -130,7 +130,7 @@ def test_restore_decodes_within_the_snapshot_buffers(damaged, buffers, transfers
 
 
 def test_reserve_is_resident_until_it_is_released():
-    reserve, size = MemoryReserve(niceness=0), 4 * CHUNK_BYTES
+    reserve, size = MemoryReserve(), 4 * CHUNK_BYTES
     before = read_status_bytes("RssAnon")
     reserve.resize(size).result()
     held = read_status_bytes("RssAnon")

@@ -51,7 +51,7 @@ class Server:
             run_dir=str(directory),
             coordinators=(),
             credentials=CREDENTIALS,
-            job=JobConfig(background_niceness=0),
+            job=JobConfig(),
         )
         server = FragmentServer(config, self.store, self.machine, threading.Lock(), print)
         server.start(self.listener)
