@@ -39,16 +39,15 @@ class BuiltinBackend:
         self.listener, self.rank, self.addresses = listener, rank, addresses
         self.round_cost_bytes = round_cost_bytes
 
-    def connect(self, generation):
+    def connect(self, run_index):
         algorithms.ROUND_COST_BYTES = self.round_cost_bytes
         self.group = ExchangeGroup(
             self.listener,
-            CREDENTIALS,
-            generation,
             self.rank,
             len(self.addresses),
             self.addresses,
             report_wait=lambda peer_rank: None,
+            name=f"run-{run_index}",
         )
         self.group.connect()
 
@@ -63,8 +62,8 @@ class GlooBackend:
     def __init__(self, store, rank, world_size):
         self.store, self.rank, self.world_size = store, rank, world_size
 
-    def connect(self, generation):
-        store = dist.PrefixStore(f"generation-{generation}", self.store)
+    def connect(self, run_index):
+        store = dist.PrefixStore(f"run-{run_index}", self.store)
         self.group = dist.ProcessGroupGloo(store, self.rank, self.world_size, TIMEOUT)
 
     def all_reduce(self, array):
@@ -76,17 +75,17 @@ class GlooBackend:
         del self.group
 
 
-def measure_backend(backend, generation, control_group, options):
+def measure_backend(backend, run_index, control_group, options):
     """Return this rank's regroup time, and its wall and CPU time for each step."""
     rank, world_size = control_group.rank, control_group.world_size
     control_group.barrier(0, 0)
     start_time = time.perf_counter()
-    backend.connect(generation)
+    backend.connect(run_index)
     backend.all_reduce(np.zeros(1, np.float32))
     regroup_seconds = time.perf_counter() - start_time
 
     # Small integers have the same float32 sum in every order, so both backends can be checked.
-    pattern = np.random.default_rng(generation).integers(0, 16, options.bytes // 4).astype("f4")
+    pattern = np.random.default_rng(run_index).integers(0, 16, options.bytes // 4).astype("f4")
     step_seconds, cpu_seconds = [], []
     for step in range(WARMUP_STEPS + options.steps):
         array = pattern + np.float32(rank + step)
@@ -109,7 +108,7 @@ def run_rank(options):
     hosts, rank = options.hosts.split(","), options.rank
     addresses = {index: (host, options.port + 1 + index) for index, host in enumerate(hosts)}
     store = dist.TCPStore(hosts[0], options.port, len(hosts), rank == 0, TIMEOUT)
-    listener = ExchangeListener(create_listener(options.bind, addresses[rank][1]), CREDENTIALS)
+    listener = ExchangeListener(create_listener(options.bind, addresses[rank][1]), CREDENTIALS, 1)
     backends = {
         "builtin": BuiltinBackend(listener, rank, addresses),
         "halving": BuiltinBackend(listener, rank, addresses, 0),
@@ -122,11 +121,13 @@ def run_rank(options):
     control_addresses = {
         index: (host, port + len(hosts)) for index, (host, port) in addresses.items()
     }
-    control = BuiltinBackend(ExchangeListener(control_socket, CREDENTIALS), rank, control_addresses)
+    control = BuiltinBackend(
+        ExchangeListener(control_socket, CREDENTIALS, 1), rank, control_addresses
+    )
     control.connect(0)
 
-    for generation, name in enumerate(options.backends.split(",") * options.runs):
-        timings = measure_backend(backends[name], generation, control.group, options)
+    for run_index, name in enumerate(options.backends.split(",") * options.runs):
+        timings = measure_backend(backends[name], run_index, control.group, options)
         gathered, _ = control.group.all_gather(timings, 0, 0)
         regroup_seconds, step_seconds, cpu_seconds = zip(*gathered, strict=True)
         slowest_rank_seconds = np.max(step_seconds, axis=0)

@@ -16,7 +16,6 @@ from stepmark.exchange.link import Call, Link
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.exchange.values import check_payload_size, decode_value, encode_value
-from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
 __all__ = ["ExchangeError", "ExchangeGroup"]
@@ -31,7 +30,7 @@ class ExchangeGroup:
 
     Calls have no timeout. report_wait(peer_rank) runs before each wait and after each piece of
     progress, so that a supervisor can detect a stall and abort the group. The groups that share a
-    listener in one generation need distinct names.
+    listener need distinct names.
     """
 
     list_peer_ranks = staticmethod(get_peer_ranks)
@@ -39,8 +38,6 @@ class ExchangeGroup:
     def __init__(
         self,
         listener: ExchangeListener,
-        credentials: Credentials,
-        generation: int,
         rank: int,
         world_size: int,
         peer_addresses: dict[int, Address],
@@ -51,13 +48,17 @@ class ExchangeGroup:
         peer_ranks = self.list_peer_ranks(rank, world_size)
         if missing_ranks := [peer for peer in peer_ranks if peer not in peer_addresses]:
             raise UsageError(f"peer_addresses lacks ranks {missing_ranks}, peers of rank {rank}")
-        self.generation = generation
+        self.generation = listener.generation
         self.rank = rank
         self.world_size = world_size
         self._listener = listener
         self._report_wait = report_wait
         self._connector = Connector(
-            credentials, generation, rank, {peer: peer_addresses[peer] for peer in peer_ranks}, name
+            listener.credentials,
+            listener.generation,
+            rank,
+            {peer: peer_addresses[peer] for peer in peer_ranks},
+            name,
         )
         self._links: dict[int, Link] | None = None
         self._scratch = ScratchBuffer()
@@ -65,7 +66,7 @@ class ExchangeGroup:
         self._failure: Exception | None = None
 
     def connect(self) -> None:
-        """Fence the listener at this generation and block until every peer is connected."""
+        """Block until every peer is connected."""
         with self._record_failure():
             if self._links is not None:
                 return

@@ -1,7 +1,8 @@
 """Accepts peer connections for the groups of one worker process.
 
 After authentication the client sends a PeerHello. The server answers with one byte, once its own
-group of that generation has connected or once it knows that it never will.
+group of that name has connected or once it knows that it never will. A connection of a newer
+generation waits until this process ends, and its client then connects to the next process.
 """
 
 import contextlib
@@ -49,12 +50,14 @@ def refuse_connection(connection: socket.socket, reply: bytes) -> None:
 class ExchangeListener:
     """Owns listener_socket. All methods are thread-safe."""
 
-    def __init__(self, listener_socket: socket.socket, credentials: Credentials) -> None:
+    def __init__(
+        self, listener_socket: socket.socket, credentials: Credentials, generation: int
+    ) -> None:
+        self.credentials = credentials
+        self.generation = generation
         self._socket = listener_socket
         self._socket.setblocking(False)
-        self._credentials = credentials
-        self._lock = threading.RLock()
-        self._minimum_generation = 0
+        self._lock = threading.Lock()
         self._subscribers: dict[str, Subscriber] = {}
         self._pending: list[tuple[PeerHello, socket.socket]] = []
         self._closed = threading.Event()
@@ -64,21 +67,12 @@ class ExchangeListener:
         )
         self._thread.start()
 
-    def fence(self, generation: int) -> None:
-        """Refuse connections below generation, and abort the groups below it."""
+    def subscribe(self, group_name: str, subscriber: Subscriber) -> None:
+        """Pass this group's connections to subscriber."""
         with self._lock:
-            if generation > self._minimum_generation:
-                self._minimum_generation = generation
-                self._abort_subscribers()
-                self._dispatch_pending()
-
-    def subscribe(self, generation: int, group_name: str, subscriber: Subscriber) -> None:
-        """Fence older generations and pass this group's connections to subscriber."""
-        with self._lock:
-            if generation < self._minimum_generation or self._closed.is_set():
+            if self._closed.is_set():
                 subscriber.abort()
                 return
-            self.fence(generation)
             if previous := self._subscribers.get(group_name):
                 previous.abort()
             self._subscribers[group_name] = subscriber
@@ -89,7 +83,8 @@ class ExchangeListener:
             if self._closed.is_set():
                 return
             self._closed.set()
-            self._abort_subscribers()
+            while self._subscribers:
+                self._subscribers.popitem()[1].abort()
             self._dispatch_pending()
         # A shutdown would also stop the socket in the process that it was inherited from.
         os.eventfd_write(self._close_descriptor, 1)
@@ -97,21 +92,14 @@ class ExchangeListener:
         os.close(self._close_descriptor)
         self._socket.close()
 
-    def _abort_subscribers(self) -> None:
-        while self._subscribers:
-            self._subscribers.popitem()[1].abort()
-
     def _dispatch_pending(self) -> None:
         pending, self._pending = self._pending, []
         for hello, connection in pending:
             if self._closed.is_set():
                 connection.close()
-            elif hello.generation < self._minimum_generation:
+            elif hello.generation < self.generation:
                 refuse_connection(connection, STALE_GENERATION)
-            elif (
-                hello.generation == self._minimum_generation
-                and hello.group_name in self._subscribers
-            ):
+            elif hello.generation == self.generation and hello.group_name in self._subscribers:
                 self._subscribers[hello.group_name].adopt_connection(hello, connection)
             else:
                 self._pending.append((hello, connection))
@@ -132,7 +120,7 @@ class ExchangeListener:
 
     def _receive_hello(self, connection: socket.socket) -> None:
         try:
-            connection = authenticate_client(connection, self._credentials)
+            connection = authenticate_client(connection, self.credentials)
             hello = receive_message(connection, _HELLO_DECODER)
         except OSError:
             connection.close()

@@ -16,9 +16,11 @@ class LocalRanks:
     def __init__(self, world_size: int, credentials: Credentials = CREDENTIALS) -> None:
         self.world_size = world_size
         self.credentials = credentials
-        sockets = [create_listener("127.0.0.1", 0) for _ in range(world_size)]
-        self.addresses = {rank: server.getsockname() for rank, server in enumerate(sockets)}
-        self.listeners = [ExchangeListener(server, credentials) for server in sockets]
+        self._sockets = [create_listener("127.0.0.1", 0) for _ in range(world_size)]
+        self.addresses = {rank: server.getsockname() for rank, server in enumerate(self._sockets)}
+        self.listeners = [
+            ExchangeListener(server.dup(), credentials, 1) for server in self._sockets
+        ]
         self.groups: list[ExchangeGroup] = []
         self._created_groups: list[ExchangeGroup] = []
         self._executor = ThreadPoolExecutor(world_size + 2)
@@ -31,27 +33,31 @@ class LocalRanks:
         for group in self._created_groups:
             group.abort()
         self._executor.shutdown()
-        for resource in self._created_groups + self.listeners:
+        for resource in self._created_groups + self.listeners + self._sockets:
             resource.close()
 
-    def create_group(
-        self, rank: int, generation: int = 1, group_class=ExchangeGroup, **overrides
-    ) -> ExchangeGroup:
+    def restart_rank(
+        self, rank: int, generation: int, credentials: Credentials | None = None
+    ) -> None:
+        """Replace the rank's listener, as a new worker process does with its agent's socket."""
+        self.listeners[rank].close()
+        self.listeners[rank] = ExchangeListener(
+            self._sockets[rank].dup(), credentials or self.credentials, generation
+        )
+
+    def create_group(self, rank: int, group_class=ExchangeGroup, **overrides) -> ExchangeGroup:
         arguments = {
             "listener": self.listeners[rank],
-            "credentials": self.credentials,
             "world_size": self.world_size,
             "peer_addresses": self.addresses,
             "report_wait": lambda peer_rank: None,
         }
-        group = group_class(generation=generation, rank=rank, **arguments | overrides)
+        group = group_class(rank=rank, **arguments | overrides)
         self._created_groups.append(group)
         return group
 
-    def connect_all(self, generation: int = 1, **overrides) -> "LocalRanks":
-        self.groups = [
-            self.create_group(rank, generation, **overrides) for rank in range(self.world_size)
-        ]
+    def connect_all(self, **overrides) -> "LocalRanks":
+        self.groups = [self.create_group(rank, **overrides) for rank in range(self.world_size)]
         self.run_all(ExchangeGroup.connect)
         return self
 

@@ -10,7 +10,7 @@ import pytest
 from stepmark.errors import UsageError
 from stepmark.exchange import link
 from stepmark.exchange.group import ExchangeError
-from stepmark.exchange.listener import STALE_GENERATION, ExchangeListener, PeerHello
+from stepmark.exchange.listener import ExchangeListener
 from stepmark.transport import sockets
 from stepmark.transport.handshake import Credentials
 from tests.tls_files import create_tls_files
@@ -61,8 +61,8 @@ def test_mismatched_calls_are_named_and_no_rank_gets_a_result(case, deviating_ra
     assert all(future.exception() is not None for future in futures)
 
 
-@pytest.mark.parametrize("use_fence", [False, True])
-def test_blocked_collective_sleeps_until_it_is_aborted(use_fence):
+@pytest.mark.parametrize("closes_listener", [False, True])
+def test_blocked_collective_sleeps_until_it_is_aborted(closes_listener):
     waits = queue.SimpleQueue()
     with LocalRanks(2) as ranks:
         group = ranks.connect_all(report_wait=waits.put).groups[0]
@@ -72,8 +72,8 @@ def test_blocked_collective_sleeps_until_it_is_aborted(use_fence):
         assert waits.get(timeout=TIMEOUT_SECONDS) == 1
         time.sleep(0.05)
         assert waits.empty()
-        if use_fence:
-            ranks.listeners[0].fence(2)
+        if closes_listener:
+            ranks.listeners[0].close()
         else:
             group.abort()
         expect_exchange_error(future, None)
@@ -100,7 +100,9 @@ def test_closed_peer_is_named_and_the_next_generation_works():
         future = ranks.submit(ranks.groups[0].all_reduce, LARGE, 0, 0)
         ranks.groups[1].close()
         expect_exchange_error(future, 1)
-        ranks.connect_all(generation=2)
+        for rank in range(2):
+            ranks.restart_rank(rank, generation=2)
+        ranks.connect_all()
         assert ranks.run_all(lambda group: group.all_reduce(1.0, 0, 0)) == [(2.0, 0)] * 2
 
 
@@ -120,24 +122,25 @@ def test_corrupted_payload_is_not_summed(monkeypatch):
 
 def test_old_generation_is_refused():
     with LocalRanks(2) as ranks:
-        ranks.listeners[0].fence(5)
-        ranks.listeners[0].fence(3)
-        future = ranks.submit(ranks.create_group(1, generation=4).connect)
+        ranks.restart_rank(0, generation=5)
+        ranks.restart_rank(1, generation=4)
+        future = ranks.submit(ranks.create_group(1).connect)
         expect_exchange_error(future, 0, "generation 4 has ended")
-        expect_exchange_error(ranks.submit(ranks.create_group(0, generation=4).connect), None)
 
 
-def test_newer_generation_is_kept_and_a_skipped_one_is_refused():
-    with LocalRanks(2) as ranks:
-        ranks.connect_all(generation=1)
-        with sockets.connect(ranks.addresses[0], CREDENTIALS, TIMEOUT_SECONDS) as skipped:
-            sockets.send_message(skipped, PeerHello(2, 1, 0))
-            future = ranks.submit(ranks.create_group(1, generation=3).connect)
-            time.sleep(0.05)
-            assert not future.done()
-            ranks.create_group(0, generation=3).connect()
-            future.result(TIMEOUT_SECONDS)
-            assert skipped.recv(1) == STALE_GENERATION
+def test_newer_generation_waits_for_the_restart_and_a_skipped_one_is_refused():
+    with LocalRanks(2) as ranks, LocalRanks(2) as skipped:
+        ranks.connect_all()
+        skipped.restart_rank(1, generation=2)
+        refused = skipped.submit(skipped.create_group(1, peer_addresses=ranks.addresses).connect)
+        ranks.restart_rank(1, generation=3)
+        future = ranks.submit(ranks.create_group(1).connect)
+        time.sleep(0.05)
+        assert not future.done() and not refused.done()
+        ranks.restart_rank(0, generation=3)
+        ranks.create_group(0).connect()
+        future.result(TIMEOUT_SECONDS)
+        expect_exchange_error(refused, 0, "generation 2 has ended")
 
 
 def test_connection_for_another_rank_is_refused():
@@ -155,7 +158,7 @@ def test_connect_retries_until_the_peer_listens():
         time.sleep(0.05)
         assert not future.done()
         server.listen()
-        with contextlib.closing(ExchangeListener(server, CREDENTIALS)) as listener:
+        with contextlib.closing(ExchangeListener(server, CREDENTIALS, 1)) as listener:
             ranks.create_group(0, listener=listener).connect()
             future.result(TIMEOUT_SECONDS)
 
@@ -173,12 +176,13 @@ def test_stalled_and_malformed_connections_do_not_block_peers():
         assert ranks.connect_all().run_all(lambda group: group.barrier(0, 2)) == [2, 2]
 
 
-def test_wrong_token_and_foreign_certificate_are_refused(tmp_path):
+def test_wrong_token_and_untrusted_certificate_are_refused(tmp_path):
     tls_files = create_tls_files(tmp_path / "job")
     with LocalRanks(2, Credentials("token", tls=tls_files)) as ranks:
         for credentials, message in (
             (Credentials("other", tls=tls_files), "different job token"),
             (Credentials("token", tls=create_tls_files(tmp_path / "other")), "CERTIFICATE"),
         ):
-            group = ranks.create_group(1, credentials=credentials)
+            ranks.restart_rank(1, generation=1, credentials=credentials)
+            group = ranks.create_group(1)
             expect_exchange_error(ranks.submit(group.connect), 0, message)

@@ -37,7 +37,7 @@ def test_sum_in_place_follows_the_reference_tree(world_size, round_cost_bytes, m
     assert inputs.tobytes() == expected.tobytes()
 
 
-def test_named_group_shares_the_listeners_and_their_fence():
+def test_named_group_shares_the_listeners_and_ends_with_them():
     with LocalRanks(3) as ranks:
         ranks.connect_all()
         members = [2, 0]
@@ -57,7 +57,7 @@ def test_named_group_shares_the_listeners_and_their_fence():
         futures = [ranks.submit(gather_ranks, group) for group in pair]
         assert ranks.run_all(gather_ranks) == [[0, 1, 2]] * 3
         assert [future.result(TIMEOUT_SECONDS) for future in futures] == [[0, 1]] * 2
-        ranks.listeners[2].fence(2)
+        ranks.listeners[2].close()
         for group in (pair[0], ranks.groups[2]):
-            with pytest.raises(ExchangeError, match="fenced"):
+            with pytest.raises(ExchangeError, match="aborted or closed"):
                 group.barrier(0, 0)

@@ -61,8 +61,6 @@ class CollectiveThread:
         self._channel_peer = members[1 - rank] if is_channel else NOT_WAITING
         self.group = ShareGroup(
             session.listener,
-            session.config.credentials,
-            session.generation,
             rank,
             len(members),
             {index: addresses[member] for index, member in enumerate(members)},
