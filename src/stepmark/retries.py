@@ -4,7 +4,7 @@ import errno
 import logging
 import threading
 from collections.abc import Callable
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from stepmark.errors import StepmarkError
 
@@ -32,18 +32,32 @@ def call_with_retries(
     function: Callable[[], ResultT], description: str, cancelled: threading.Event | None = None
 ) -> ResultT:
     """Raise a permanent error as it is, and ConnectionError after the last retry."""
+    import tenacity  # Only processes that use a remote file system pay for the import.
+
     cancelled = cancelled or threading.Event()
-    delays = iter(RETRY_DELAYS_SECONDS)
-    while True:
-        try:
-            return function()
-        except Exception as error:  # fsspec backends share no base class for network errors.
-            if is_permanent(error):
-                raise
-            message = f"{description}: {error!r}"
-            delay = next(delays, None)
-            if delay is not None and not cancelled.is_set():
-                logger.warning("%s; retrying in %s s", message, delay)
-            if delay is None or cancelled.wait(delay):
-                # Not a StepmarkError: a restart of the worker can outlast the outage.
-                raise ConnectionError(message) from error
+
+    def raise_connection_error(state: tenacity.RetryCallState) -> NoReturn:
+        # Not a StepmarkError: a restart of the worker can outlast the outage.
+        error = state.outcome.exception() if state.outcome else None
+        raise ConnectionError(f"{description}: {error!r}") from error
+
+    def log_retry(state: tenacity.RetryCallState) -> None:
+        error = state.outcome and state.outcome.exception()
+        logger.warning("%s: %r; retrying in %s s", description, error, state.upcoming_sleep)
+
+    def sleep_unless_cancelled(seconds: float) -> None:
+        if cancelled.wait(seconds):
+            raise ConnectionError(f"{description}: the retry was cancelled")
+
+    return tenacity.Retrying(
+        # fsspec backends share no base class for network errors.
+        retry=tenacity.retry_if_exception(
+            lambda error: isinstance(error, Exception) and not is_permanent(error)
+        ),
+        stop=tenacity.stop_after_attempt(len(RETRY_DELAYS_SECONDS) + 1)
+        | tenacity.stop_when_event_set(cancelled),
+        wait=tenacity.wait_chain(*map(tenacity.wait_fixed, RETRY_DELAYS_SECONDS)),
+        before_sleep=log_retry,
+        sleep=sleep_unless_cancelled,
+        retry_error_callback=raise_connection_error,
+    )(function)
