@@ -1,5 +1,6 @@
 """The sequence of checkpoint attempts in one generation: when each is due, and how it ended."""
 
+import enum
 import math
 from collections.abc import Callable
 
@@ -16,6 +17,14 @@ from stepmark.quorum.record import ControlRecord
 PROGRESS_TIMEOUTS = 4
 STOP_TIMEOUTS = 4
 """In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
+
+
+class AttemptPhase(enum.Enum):
+    OPEN = enum.auto()
+    PREPARED = enum.auto()
+    """The next record write may add the manifest."""
+    PROPOSED = enum.auto()
+    """The pending record holds the manifest, so the attempt can no longer be aborted."""
 
 
 class Checkpoints:
@@ -42,7 +51,7 @@ class Checkpoints:
         self._context = context
         self._generation = record.version.generation
         self._allocate_attempt = allocate_attempt
-        self._is_ready = self._is_proposed = False
+        self._phase = AttemptPhase.OPEN
         self._abort_count = 0
         self._is_retry_due = False
         self._retry_time = now
@@ -84,7 +93,7 @@ class Checkpoints:
         may_commit: bool = True,
         is_local_due: bool = False,
     ) -> None:
-        if self._is_proposed or (self.committed and self.committed.held):
+        if self._phase is AttemptPhase.PROPOSED or (self.committed and self.committed.held):
             return
         if self.attempt is None:
             if now < self._retry_time or not may_start:
@@ -101,10 +110,11 @@ class Checkpoints:
         is_open = not (permit and permit.due) and attempt.snapshot_time is None
         attempt.is_local = not due and (attempt.is_local or (is_open and is_local_due))
         try:
-            self._is_ready = attempt.advance(now, record, reports) and may_commit
+            is_prepared = attempt.advance(now, record, reports) and may_commit
         except AttemptFailed as error:
             self._abort(now, error)
             return
+        self._phase = AttemptPhase.PREPARED if is_prepared else AttemptPhase.OPEN
         if attempt.is_local and attempt.uploads:
             self._complete_local_attempt(attempt)
         elif attempt.snapshot_time is None or permit is None:
@@ -116,7 +126,7 @@ class Checkpoints:
         self, now: float, record: ControlRecord, reports: list[AgentReport], storage: StorageMap
     ) -> ControlRecord:
         """Add the manifest if it is ready. The caller must propose the result."""
-        if self.attempt is None or not self._is_ready:
+        if self.attempt is None or self._phase is not AttemptPhase.PREPARED:
             return record
         unix_time = now + self._context.unix_time_offset
         try:
@@ -124,16 +134,21 @@ class Checkpoints:
         except AttemptFailed as error:
             self._abort(now, error)
         else:
-            self._is_proposed = True
+            self._phase = AttemptPhase.PROPOSED
             self._update_slow_machines(reports, self.attempt.uploads)
         return record
 
     def list_open_attempts(self) -> list[int]:
-        return [self.attempt.number] if self.attempt and not self._is_proposed else []
+        is_open = self._phase is not AttemptPhase.PROPOSED
+        return [self.attempt.number] if self.attempt and is_open else []
 
     def handle_write_committed(self, now: float) -> None:
         attempt = self.attempt
-        if attempt is None or attempt.snapshot_time is None or not self._is_proposed:
+        if (
+            attempt is None
+            or attempt.snapshot_time is None
+            or self._phase is not AttemptPhase.PROPOSED
+        ):
             return
         metrics = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
         self._context.gauges.update(metrics)
@@ -182,4 +197,4 @@ class Checkpoints:
 
     def _close_attempt(self) -> None:
         self.attempt = self.permit = None
-        self._is_ready = self._is_proposed = False
+        self._phase = AttemptPhase.OPEN
