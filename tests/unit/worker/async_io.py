@@ -5,6 +5,7 @@ import mmap
 import os
 import platform
 import struct
+import tempfile
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -56,7 +57,9 @@ class Ring:
 
     def read_zeros(self):
         address, size = self._array.ctypes.data, self._array.nbytes
-        with open("/dev/zero", "rb") as file:
+        # A read of /dev/zero ends early when the scheduler needs the CPU.
+        with tempfile.TemporaryFile() as file:
+            file.truncate(size)
             entry = (OP_READ_FIXED, file.fileno(), 0, address, size)
             struct.pack_into("B3xiQQI", self._entries, 0, *entry)
             struct.pack_into("I", self._rings, self._get_offset(SQ_TAIL_FIELD), 1)
