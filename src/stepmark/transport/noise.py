@@ -10,6 +10,7 @@ nor recording traffic yields anything to test guessed tokens on. See journal/enc
 """
 
 import hashlib
+import os
 import struct
 import threading
 from collections.abc import Generator
@@ -23,6 +24,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.hazmat.primitives.kdf.scrypt import Scrypt
 
+from stepmark.errors import ForkError
 from stepmark.transport.handshake import (
     MAGIC,
     NOISE_MODE,
@@ -52,10 +54,13 @@ class Cipher:
     def __init__(self, key: bytes) -> None:
         self._aead = AESGCM(key)
         self._message_count = 0
+        self._pid = os.getpid()
 
     def encrypt_into(
         self, plaintext: bytes | memoryview, output: memoryview, associated: bytes | None = None
     ) -> None:
+        if os.getpid() != self._pid:  # Both processes would use the same key and nonce.
+            raise ForkError("a forked process cannot send on its parent's encrypted connection")
         self._aead.encrypt_into(_NONCE.pack(self._message_count), plaintext, associated, output)
         self._count_message()
 

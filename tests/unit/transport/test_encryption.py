@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import itertools
+import multiprocessing
 import random
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from stepmark.errors import ForkError
 from stepmark.transport import noise
 from stepmark.transport.handshake import AuthenticationError, Credentials, ProtocolError
 from stepmark.transport.records import (
@@ -229,3 +231,27 @@ def test_node_of_a_local_cluster_also_serves_a_client_with_default_options(echo)
     for client in (local, CREDENTIALS):
         with create_listener("127.0.0.1", 0) as listener:
             assert asyncio.run(echo(listener, client, local, "status")) == "status"
+
+
+def test_forked_process_cannot_repeat_a_nonce():
+    def send_from_child():
+        with pytest.raises(ForkError, match="forked"):
+            connection.sendall(b"child")
+
+    sender, receiver = socket.socketpair()
+    with wrap_socket(sender) as connection, wrap_socket(receiver) as peer:
+        child = multiprocessing.get_context("fork").Process(target=send_from_child)
+        child.start()
+        child.join()
+        connection.sendall(b"parent")
+        assert (receive_exactly(peer, 6), child.exitcode) == (b"parent", 0)
+
+
+def test_changed_record_leaves_no_plaintext_in_the_buffer():
+    record = bytearray(encrypt_records(noise.Cipher(KEY), memoryview(b"state")))
+    record[2] ^= 1
+    (sender, receiver), buffer = socket.socketpair(), bytearray(5)
+    with sender, wrap_socket(receiver) as connection, pytest.raises(ProtocolError):
+        sender.sendall(record)
+        connection.recv_into(buffer)
+    assert buffer == bytes(5)
