@@ -3,9 +3,11 @@
 import functools
 import importlib
 import importlib.metadata
+import importlib.util
 import inspect
 import json
 import os
+import py_compile
 import sys
 from collections.abc import Callable
 from contextlib import suppress
@@ -26,6 +28,7 @@ JOB_FILE_VARIABLE = "STEPMARK_JOB_FILE"
 IMPORT_LOG_VARIABLE = "STEPMARK_IMPORT_LOG"
 """Names the file to which a worker and its child processes append their imports."""
 LIBRARIES = ("numpy", "scipy", "torch", "jax")
+_CHECKED_HASH_FLAGS = b"\3\0\0\0"
 _INITIAL_DIRECTORY = Path.cwd()
 _target_packages: list[str] = []
 _job_files: dict[str, str] = {}
@@ -106,9 +109,30 @@ def install_import_hook() -> None:
             relative_path = os.path.relpath(path, _get_job_directory())
             key = _create_module_key(self.name, path) or f"./{relative_path}"
             _log_import(key, _compute_file_digest(path), relative_path)
+            if not _prepare_bytecode(self):
+                return self.source_to_code(self.get_data(self.path), self.path)
         return get_code(self, fullname)
 
     SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]
+
+
+def _prepare_bytecode(loader: SourceFileLoader) -> bool:
+    """Return whether the cached bytecode is validated by a hash of the source (PEP 552).
+
+    By default Python compares only the size and the mtime in whole seconds, so it may run other
+    code than the digest describes. A subclass of the loader may transform the code.
+    """
+    if type(loader) is not SourceFileLoader:
+        return False
+    with suppress(OSError), open(importlib.util.cache_from_source(loader.path), "rb") as file:
+        if file.read(8) == importlib.util.MAGIC_NUMBER + _CHECKED_HASH_FLAGS:
+            return True
+    if sys.dont_write_bytecode:
+        return False
+    with suppress(OSError):
+        mode = py_compile.PycInvalidationMode.CHECKED_HASH
+        return bool(py_compile.compile(loader.path, invalidation_mode=mode, quiet=2))
+    return False
 
 
 def _get_job_directory() -> Path:

@@ -1,6 +1,8 @@
 """Child processes can import the job's file, and a resume compares what the job has imported."""
 
 import multiprocessing
+import os
+import py_compile
 
 import pytest
 
@@ -76,3 +78,13 @@ def test_edited_module_that_one_rank_imported_in_a_step_is_refused_by_name(clust
     path.write_text("TEXT = b'new'")
     assert f"{path} has changed (--allow-change code" in run_job(5, exit_code=1).read_log()
     assert run_job(7, allow_change="code").read_output() == b"old new"
+
+
+def test_stale_bytecode_of_a_file_with_the_same_size_and_time_does_not_run(cluster, tmp_path):
+    source = "def train(worker):\n    for _ in worker.steps({}, range(1)): worker.emit(b'old')"
+    target, path = write_job(tmp_path, source), tmp_path / "job.py"
+    os.utime(path, (1, 1))
+    py_compile.compile(path, invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+    path.write_text(source.replace("old", "new"))
+    os.utime(path, (1, 1))
+    assert cluster.run(target, workers=1, storage_nodes=3).read_output() == b"new"
