@@ -3,9 +3,8 @@
 import math
 import os
 from contextlib import suppress
-from pathlib import Path
 
-from stepmark.protocol.process import read_stat_fields
+from stepmark.protocol.process import list_children, read_stat_fields
 
 SAMPLE_SECONDS = 1.0
 MINIMUM_CPU_SHARE = 0.05
@@ -32,8 +31,5 @@ def _count_cpu_ticks(pid: int) -> int:
     tick_count = 0
     with suppress(OSError):  # A process or thread may exit at any time.
         tick_count = sum(map(int, read_stat_fields(pid)[11:15]))
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with suppress(OSError):
-                children = (thread / "children").read_text().split()
-                tick_count += sum(_count_cpu_ticks(int(child)) for child in children)
+        tick_count += sum(map(_count_cpu_ticks, list_children(pid)))
     return tick_count

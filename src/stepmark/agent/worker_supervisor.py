@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from stepmark.agent.worker_process import WorkerProcess
 from stepmark.protocol.agent import Progress
@@ -15,6 +16,7 @@ from stepmark.protocol.system_calls import create_memory_file
 from stepmark.protocol.worker import WorkerDirective, WorkerMessage, WorkerSetup
 
 EXIT_TIMEOUT_SECONDS = 5.0
+REAP_INTERVAL_SECONDS = 1.0
 STANDBY_DELAY_SECONDS = 1.0
 """The standby starts this long after the first step, so that its import delays no recovery."""
 
@@ -42,7 +44,10 @@ class WorkerSupervisor:
         delay = 0.0
         while True:
             start_time = time.monotonic() + delay
-            exit_code = await self.worker.exit_code
+            while not self.worker.exit_code.done():
+                self._reap_orphans()
+                await asyncio.wait([self.worker.exit_code], timeout=REAP_INTERVAL_SECONDS)
+            exit_code = self.worker.exit_code.result()
             progress = self._page.read()
             self._page.set_activity(0, "idle")
             await self._kill_orphans()
@@ -92,11 +97,23 @@ class WorkerSupervisor:
         standby.process.send_signal(signal.SIGCONT)
         return standby
 
-    async def _kill_orphans(self) -> None:
+    def _list_orphans(self) -> list[int]:
         """The children of a process that has exited become children of the agent."""
-        standby_pid = self._standby and self._standby.process.pid
-        while orphans := [pid for pid in list_children(os.getpid()) if pid != standby_pid]:
-            for pid in orphans:
-                os.kill(pid, signal.SIGKILL)
-            for pid in orphans:
-                await asyncio.to_thread(os.waitpid, pid, 0)
+        processes = [worker.process for worker in (self.worker, self._standby) if worker]
+        own_pids = {process.pid for process in processes if process.returncode is None}
+        return [pid for pid in list_children(os.getpid()) if pid not in own_pids]
+
+    def _reap_orphans(self) -> None:
+        """Each background command of the job would otherwise hold a pid until the worker exits."""
+        for pid in self._list_orphans():
+            with suppress(ChildProcessError):
+                os.waitpid(pid, os.WNOHANG)
+
+    async def _kill_orphans(self) -> None:
+        """A discarded standby is among them, and its own task may reap it first."""
+        while orphans := self._list_orphans():
+            with suppress(ProcessLookupError, ChildProcessError):
+                for pid in orphans:
+                    os.kill(pid, signal.SIGKILL)
+                for pid in orphans:
+                    await asyncio.to_thread(os.waitpid, pid, 0)

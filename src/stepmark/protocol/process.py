@@ -4,12 +4,15 @@ import ctypes
 import os
 import signal
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 PYTHON_COMMAND = (sys.executable, "-u", "-P", "-m", "stepmark.protocol.entry_point")
 """Takes the name of a module that has a main(), and its arguments."""
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
+_HAS_CHILDREN_FILES = os.path.exists("/proc/thread-self/children")
+"""They need CONFIG_PROC_CHILDREN. Without them, a lookup reads every process of the machine."""
 
 
 def bind_to_parent() -> None:
@@ -28,8 +31,15 @@ def adopt_orphans() -> None:
 
 
 def list_children(pid: int) -> list[int]:
-    """Return the processes that the main thread of pid has started or adopted, oldest first."""
-    return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+    """Return the processes that pid has started or adopted, those of its main thread first."""
+    children: list[int] = []
+    for name in os.listdir(f"/proc/{pid}/task" if _HAS_CHILDREN_FILES else "/proc"):
+        with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            if _HAS_CHILDREN_FILES:
+                children += map(int, Path(f"/proc/{pid}/task/{name}/children").read_text().split())
+            elif name.isdecimal() and int(read_stat_fields(int(name))[1]) == pid:
+                children.append(int(name))
+    return children
 
 
 def read_stat_fields(pid: int) -> list[bytes]:
