@@ -44,7 +44,9 @@ def main() -> None:
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.
     try:
         app(prog_name="stepmark")
-    except (StepmarkError, OSError, MemoryError) as error:
+    except Exception as error:
+        if not (isinstance(error, StepmarkError | OSError | MemoryError) or describe_limit(error)):
+            raise
         print(
             f"error: {escape_controls(str(error) or repr(error))}{describe_limit(error)}",
             file=sys.stderr,

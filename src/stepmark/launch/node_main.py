@@ -1,7 +1,7 @@
 """Entry point of a storage node, coordinator or agent.
 
 Standard input delivers the NodeConfig, which holds the token. Its end tells the node to exit.
-A byte in the other direction tells the launcher that the node got SIGTERM.
+Bytes in the other direction report that the node has imported its code, or got SIGTERM.
 """
 
 import asyncio
@@ -27,6 +27,7 @@ from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.sockets import receive_message
 
 PERMANENT_FAILURE_EXIT_CODE = os.EX_CONFIG
+IMPORTED_REPORT, SIGTERM_REPORT = b"I", b"T"
 
 
 class Node(Protocol):
@@ -82,7 +83,10 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
     exit_code = 0
     try:
         async with asyncio.TaskGroup() as tasks:
-            node = _import_node_class(config.role)(config, info, tasks)
+            node_class = _import_node_class(config.role)
+            with suppress(ConnectionError):
+                launcher.send(IMPORTED_REPORT)
+            node = node_class(config, info, tasks)
             tasks.create_task(node.run(socket.socket(fileno=config.listener_descriptor)))
             for name, directory in config.witnesses:
                 witness = replace(
@@ -90,7 +94,7 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
                 )
                 tasks.create_task(_run_witness(config, witness, tasks))
             launcher.setblocking(False)
-            with suppress(ConnectionResetError):  # The launcher left a SIGTERM report unread.
+            with suppress(ConnectionResetError):  # The launcher left a report unread.
                 await asyncio.get_running_loop().sock_recv(launcher, 1)
             raise _Shutdown
     except* _Shutdown:
@@ -100,7 +104,7 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
         exit_code = PERMANENT_FAILURE_EXIT_CODE
     except* Exception as errors:
         error = errors.exceptions[0]
-        if isinstance(error, OSError) and error.errno == errno.EFBIG:
+        if describe_limit(error) or (isinstance(error, OSError) and error.errno == errno.EFBIG):
             logging.error("%s%s", error, describe_limit(error))
             exit_code = PERMANENT_FAILURE_EXIT_CODE
         else:
@@ -115,7 +119,7 @@ def main() -> None:
 
     def report_sigterm(*_: object) -> None:
         with suppress(OSError):
-            launcher.send(b"T", socket.MSG_DONTWAIT)
+            launcher.send(SIGTERM_REPORT, socket.MSG_DONTWAIT)
 
     signal.signal(signal.SIGTERM, report_sigterm)
     config = receive_message(launcher, msgspec.msgpack.Decoder(NodeConfig))

@@ -13,14 +13,17 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
-from stepmark.launch.node_main import PERMANENT_FAILURE_EXIT_CODE
+from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CODE, SIGTERM_REPORT
 from stepmark.protocol.config import AgentMemory, NodeConfig, Role
+from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
 from stepmark.protocol.system_calls import create_memory_file, open_pidfd
 from stepmark.reader.lease import RENEWAL_SECONDS, DirectoryLease
 from stepmark.transport.sockets import send_message
 
 EXIT_TIMEOUT_SECONDS = 6.0
+IMPORT_CRASH_LIMIT = 5
+"""A node that crashes this often in a row before it has imported its code ends the launch."""
 SIGTERM_GRACE_SECONDS = 1.0
 """A node that got SIGTERM is restarted, unless the launcher gets SIGTERM within this time too."""
 SUSPENSION_LIMIT_SECONDS = 120.0
@@ -38,6 +41,8 @@ class _Slot:
     running_time: float = 0.0
     """When the process was last seen not to be suspended."""
     sigterm_time: float | None = None
+    crash_count: int = 0
+    """Crashes since the node last imported its code."""
 
 
 def _add_memory(config: NodeConfig) -> NodeConfig:
@@ -52,6 +57,16 @@ def _add_memory(config: NodeConfig) -> NodeConfig:
 def _list_memory_descriptors(config: NodeConfig) -> tuple[int, ...]:
     memory = config.memory
     return (*memory.buffers, memory.index, memory.digests) if memory else ()
+
+
+def _read_reports(slot: _Slot, now: float) -> None:
+    assert slot.connection
+    with suppress(BlockingIOError, ConnectionError):
+        reports = slot.connection.recv(4096, socket.MSG_DONTWAIT)
+        if IMPORTED_REPORT in reports:
+            slot.crash_count = 0
+        if SIGTERM_REPORT in reports:
+            slot.sigterm_time = slot.sigterm_time or now
 
 
 class Supervisor:
@@ -82,8 +97,16 @@ class Supervisor:
             self._kill_suspended(now)
         for key, _ in self._selector.select(timeout_seconds):
             slot = key.data
-            if self._reap(slot) == PERMANENT_FAILURE_EXIT_CODE:
+            _read_reports(slot, now)
+            exit_code = self._reap(slot)
+            if exit_code == PERMANENT_FAILURE_EXIT_CODE:
                 raise StepmarkError(f"{slot.config.name} cannot run; its error is above")
+            slot.crash_count += exit_code not in (-signal.SIGKILL, -signal.SIGTERM)
+            if slot.crash_count >= IMPORT_CRASH_LIMIT:
+                raise StepmarkError(
+                    f"{slot.config.name} exits with code {exit_code} while it imports its "
+                    f"libraries; its error is above{describe_limit(MemoryError())}"
+                )
             is_crash_loop = time.monotonic() - slot.start_time < 1.0
             slot.restart_delay = min(2 * slot.restart_delay + 0.02, 5.0) if is_crash_loop else 0.0
             slot.start_time = time.monotonic() + slot.restart_delay
@@ -145,9 +168,7 @@ class Supervisor:
     def _kill_if_signalled(self, slot: _Slot, now: float) -> None:
         if slot.process is None or slot.connection is None:
             return
-        with suppress(BlockingIOError, ConnectionError):
-            if slot.connection.recv(1, socket.MSG_DONTWAIT):
-                slot.sigterm_time = slot.sigterm_time or now
+        _read_reports(slot, now)
         if slot.sigterm_time and now - slot.sigterm_time > SIGTERM_GRACE_SECONDS:
             os.killpg(slot.process.pid, signal.SIGKILL)
 

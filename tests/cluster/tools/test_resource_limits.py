@@ -1,3 +1,4 @@
+import os
 import re
 from pathlib import Path
 
@@ -25,3 +26,13 @@ def test_failure_names_the_limit_and_the_size(cluster, limit, state_bytes, patte
     prefix = ["prlimit", limit]
     cluster.process = start_command(arguments, cluster.log_path, environment, command_prefix=prefix)
     assert re.search(pattern, cluster.wait(1).read_log())
+
+
+def test_node_that_a_library_ends_during_its_import_is_not_restarted_forever(cluster, tmp_path):
+    """OpenBLAS calls exit(1) if it cannot allocate its buffers."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, sys\nif sys.orig_argv[-1] == 'agent-0': os._exit(1)"
+    )
+    environment = {"PYTHONPATH": f"{tmp_path}:{os.environ.get('PYTHONPATH', '')}"}
+    cluster.run(TARGET, 10, workers=1, storage_nodes=3, environment=environment, exit_code=1)
+    assert "agent-0 exits with code 1 while it imports" in cluster.read_log()
