@@ -18,7 +18,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 from stepmark.data.digests import compute_batch_digest  # noqa: E402
 from stepmark.data.source import InputContext  # noqa: E402
 from stepmark.errors import DataError, MismatchError, UsageError  # noqa: E402
-from stepmark.integrations.torch import TorchLoader, trial_process  # noqa: E402
+from stepmark.integrations.torch import TorchLoader, batch_reader, trial_process  # noqa: E402
 from stepmark.state import restore_state  # noqa: E402
 from tests.cluster.pytorch import loader_kinds as kinds  # noqa: E402
 from tests.unit.state.helpers import take_snapshot  # noqa: E402
@@ -226,7 +226,9 @@ def test_loader_that_deadlocks_after_a_fork_resumes(kind, monkeypatch):
     assert read_with_resumes(create_options, [17]) == read_with_resumes(create_options, [])
 
 
-def test_endless_stream_runs_for_max_batches(caplog):
+def test_endless_stream_runs_for_max_batches(caplog, monkeypatch):
+    monkeypatch.setattr(batch_reader, "END_SEARCH_SECONDS", 0.2)
+
     def create_options():
         return {"dataset": kinds.Endless(), "batch_size": 1}
 
@@ -234,6 +236,33 @@ def test_endless_stream_runs_for_max_batches(caplog):
     assert [records for records, _ in expected[:EPOCH_STEPS]] == [[i] for i in range(EPOCH_STEPS)]
     assert caplog.text.count("counts as endless") == 1
     assert read_with_resumes(create_options, [17, 24, 25, 26, 50, 70]) == expected
+
+
+@pytest.mark.parametrize("num_workers", [0, 1])
+def test_long_finite_stream_is_not_cut_at_max_batches(num_workers, monkeypatch):
+    class Finite(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            yield from range(1000)
+
+    monkeypatch.setattr(batch_reader, "END_SEARCH_SECONDS", 600)
+    with pytest.raises(DataError, match=f"more than {EPOCH_STEPS} batches"):
+        Run({"dataset": Finite(), "num_workers": num_workers}).read_until(EPOCH_STEPS)
+
+
+@pytest.mark.parametrize("persistent_workers", [False, True])
+def test_search_for_the_end_does_not_change_later_epochs(persistent_workers, monkeypatch):
+    class Counter(torch.utils.data.IterableDataset):
+        counter = itertools.count()
+
+        def __iter__(self):
+            yield from map(int, self.counter)
+
+    results = []
+    for seconds in (0, 0.3):
+        monkeypatch.setattr(batch_reader, "END_SEARCH_SECONDS", seconds)
+        options = {"num_workers": 1, "persistent_workers": persistent_workers, "batch_size": 1}
+        results.append(Run(options | {"dataset": Counter()}).read_until(STEP_COUNT))
+    assert results[0] == results[1]
 
 
 def test_endless_stream_continues_with_a_larger_max_batches():

@@ -2,6 +2,7 @@
 
 import copy
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -17,6 +18,7 @@ from stepmark.errors import DataError
 from stepmark.integrations.torch.epoch_reader import (
     END,
     EpochReader,
+    can_seek,
     has_own_order,
     list_generators,
 )
@@ -24,12 +26,17 @@ from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step, encode_cursor
 from stepmark.integrations.torch.loader_variables import VariableMonitor
 from stepmark.integrations.torch.process_seeds import draw_keys
+from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
 from stepmark.state.generators import get_global_states
 
 logger = logging.getLogger(__name__)
 
 ENDLESS_BATCH_COUNT = 256
-"""A loader without a length is endless if it has this many batches after an epoch's last step."""
+"""An endless loader has no length, and at least this many batches after an epoch's last step."""
+END_SEARCH_SECONDS = 5.0
+END_SEARCH_SHARE = 0.1
+"""A copy of it must not end within END_SEARCH_SECONDS plus this share of the epoch's time."""
+_HAS_ENDED = "the loader has ended"
 _NO_IDS = np.empty(0, np.int64)
 
 
@@ -50,6 +57,7 @@ class BatchReader:
         self.monitor = VariableMonitor({name: getattr(loader, name) for name in names}, generators)
         self.cursor = Cursor([generator.initial_seed() for generator in generators], epoch_steps)
         self.step = 0
+        self._start_time = time.monotonic()
         self._position_interval: int = max(4, 2 * loader.num_workers)
         self._length = get_length(loader)
         self._is_iterable = isinstance(loader.dataset, IterableDataset)
@@ -108,17 +116,41 @@ class BatchReader:
             if has_ended and not excess_count:
                 return
             if has_ended or self._length is not None:
-                raise DataError(
-                    f"the loader has more than {self.cursor.epoch_steps} batches in one epoch; "
-                    "pass a larger max_batches to TorchLoader"
-                )
+                raise self._create_excess_error()
             report_progress(excess_count, ENDLESS_BATCH_COUNT)
+        is_undecided = self.cursor.endless_epoch is None
+        if is_undecided and run_trial(self._search_end, report_progress) == _HAS_ENDED:
+            raise self._create_excess_error()
         self.cursor.endless_epoch = self._epoch
         logger.warning(
             "the loader counts as endless: it has no len() and did not end within %d batches after "
             "max_batches. Each epoch applies only its first %d batches.",
             ENDLESS_BATCH_COUNT,
             self.cursor.epoch_steps,
+        )
+
+    def _search_end(self, report_progress: ReportProgress) -> str:
+        """Runs in a forked process, so that later batches do not depend on how far it gets."""
+        seconds = END_SEARCH_SECONDS + END_SEARCH_SHARE * (time.monotonic() - self._start_time)
+        reader = self._epoch_reader
+        if self.loader.num_workers:  # The loader processes belong to the parent.
+            assert self._epoch is not None
+            state, keys = reader.save_state(), self.cursor.epoch_keys[self._epoch]
+            state = state if can_seek(state) else {}
+            reader = EpochReader(
+                self.loader, self.monitor, self._epoch, self.cursor.seeds, keys, state
+            )
+        start_time = time.monotonic()
+        while reader.read_records(may_end=False) is not END:
+            if (elapsed := time.monotonic() - start_time) > seconds:
+                return ""
+            report_progress(int(1000 * elapsed), int(1000 * seconds))
+        return _HAS_ENDED
+
+    def _create_excess_error(self) -> DataError:
+        return DataError(
+            f"the loader has more than {self.cursor.epoch_steps} batches in one epoch; "
+            "pass a larger max_batches to TorchLoader"
         )
 
     def compute_changes(self) -> dict[str, dict[str, int]]:
