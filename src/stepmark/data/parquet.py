@@ -59,6 +59,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         self._partition_types = dict(sorted((partition_types or {}).items()))
         self._templates: dict[bytes, FooterTemplate] = {}
         self._max_gap_bytes = _MAX_GAP_BYTES if self._columns else math.inf
+        self._has_partition_columns = True
         options = "".join(f", {name!r}: {value}" for name, value in self._partition_types.items())
         format_name = f"parquet(columns={self._columns}{options})"
         super().__init__(paths, storage_options, format_name, "**/*.parquet")
@@ -66,9 +67,11 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
     def open(self, context: InputContext) -> Layout:
         layout = super().open(context)
         saved, (description, _, _) = context.saved_dataset, layout.fingerprint.rpartition(" ")
-        if self._columns and saved != layout.fingerprint and saved.startswith(description):
-            # Version 0.1.0 digested the columns between the selected ones too.
+        if saved != layout.fingerprint and saved.startswith(description):
+            # Version 0.1.0 digested the columns between the selected ones too, and its
+            # records had no partition columns. A job that it has started keeps both.
             variant = copy.copy(self)
+            variant._has_partition_columns = bool(self._columns)
             variant._max_gap_bytes, variant._format_name = (
                 math.inf,
                 f"{self._format_name} with gaps",
@@ -88,7 +91,9 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         partition = {
             name: value
             for name, value in parse_partition(reader.files.root, reader.file.name).items()
-            if name not in schema.names and name in (self._columns or [name])
+            if self._has_partition_columns
+            and name not in schema.names
+            and name in (self._columns or [name])
         }
         fields = self._select_fields(reader.path, schema, partition)
         blocks, all_chunks, payload_bytes = [], [], 0

@@ -227,6 +227,18 @@ def test_fingerprint_that_covers_the_gaps_between_columns_resumes(tmp_path, monk
     assert read_batches(loader)[0][3] == [{"a": 1, "b": 2}]
 
 
+def test_job_that_started_without_partition_columns_resumes_without_them(tmp_path):
+    for name in ("plain", "label=cat"):
+        (tmp_path / name).mkdir()
+        pq.write_table(pa.table({"a": [1]}), tmp_path / name / "part.parquet")
+    saved = open_loader(ParquetDataset(tmp_path / "plain"), tmp_path).get_fingerprint()
+    loader = open_loader(ParquetDataset(tmp_path / "label=cat"), tmp_path)
+    assert loader.get_fingerprint() != saved
+    loader.open(dataclasses.replace(create_context(tmp_path), saved_dataset=saved["dataset"]))
+    assert loader.get_fingerprint() == saved
+    assert read_batches(loader)[0][3] == [{"a": 1}]
+
+
 def test_window_has_64_bit_offsets(tmp_path, monkeypatch):
     """With 32-bit offsets, a window with over 2 GiB of strings overflows."""
     dataset = write_shards(tmp_path, {"text": ["a"], "images": [[b"a"]]})
