@@ -53,7 +53,9 @@ def main():
         command = [sys.executable, "-m", "stepmark", "run", f"{__file__}:train"]
         command += [f"--workers={RANK_COUNT}", f"--dir={directory}/run", "--no-trial-restore"]
         command += ["--restart-limit=100", "--", directory]
-        launcher = subprocess.Popen(command, env=environment, stderr=subprocess.DEVNULL)
+        launcher = subprocess.Popen(
+            command, env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        )
         try:
             markers = wait_for_ranks(launcher, directory, earlier_markers)
             for _ in range(arguments.repeats):

@@ -4,7 +4,7 @@ python journal/experiments/step_times.py [--repeats 3] [STRATEGY:MODEL:RANKS ...
 
 Both run the same function with one thread for each rank. A figure is the mean time from one step to
 the next after the warm-up, so it includes Stepmark's loop and replay check. The models have random
-weights, and `distilgpt2` has the configuration of that model. No checkpoint falls into the steps.
+weights, and `distilgpt2` has the configuration of that model. Snapshots are left out.
 """
 
 import argparse
@@ -22,7 +22,7 @@ from transformers import GPT2Config, GPT2LMHeadModel
 
 # The configuration, the batch's shape, and the counts of warm-up steps and of timed steps.
 MODELS = {
-    "distilgpt2": ({"n_layer": 6}, (2, 128), 3, 6),
+    "distilgpt2": ({"n_layer": 6}, (2, 128), 2, 5),
     "small": ({"n_layer": 4, "n_embd": 128, "n_head": 4, "vocab_size": 2048}, (8, 64), 10, 60),
 }
 CASES = [f"{s}:{model}:{ranks}" for model in MODELS for s in ("ddp", "fsdp") for ranks in (3, 4)]
@@ -42,8 +42,10 @@ def run_steps(iterate_steps):
     torch.manual_seed(dist.get_rank())
     start_times = []
     state = {"model": model, "optimizer": optimizer}
-    for _ in iterate_steps(state, range(warmup_count + timed_count + 1)):
+    for step in iterate_steps(state, range(warmup_count + timed_count + 1)):
         start_times.append(time.perf_counter())
+        if step == warmup_count + timed_count:
+            continue  # This step only ends the last interval.
         tokens = torch.randint(2048, batch_shape)
         model(tokens, labels=tokens).loss.backward()
         optimizer.step()
@@ -66,6 +68,7 @@ def measure_step(case, launcher):
         if launcher == "stepmark":
             command = ["stepmark", "run", f"{__file__}:train", f"--workers={rank_count}"]
             command += [f"--dir={directory}/run", "--checkpoint-seconds=3600"]
+            command += ["--no-local-snapshots", "--no-trial-restore"]
         else:
             command = ["torch.distributed.run", f"--nproc-per-node={rank_count}", "--standalone"]
             command += ["--local-addr=127.0.0.1", __file__]
