@@ -1,16 +1,7 @@
 # Four ranks and one spare. Set the image and the target, and create the token first:
 #   head -c 32 /dev/urandom | base64 |
 #     kubectl create secret generic stepmark-token --from-file=token=/dev/stdin
-# For a new job only, allow its creation during the next 30 minutes:
-#   kubectl create configmap stepmark-new-job --from-literal=DEADLINE=$(($(date +%s) + 1800))
-# docs/schedulers.md explains the rest.
-apiVersion: v1
-kind: ConfigMap
-metadata:
-  name: stepmark-resume
-data:
-  DEADLINE: "0" # Empty storage is an error.
----
+# Empty storage is an error. docs/schedulers.md shows how to create a new job.
 apiVersion: v1
 kind: Service
 metadata:
@@ -56,18 +47,20 @@ spec:
       containers:
         - name: stepmark
           image: registry.example/training:1 # Has stepmark, and train.py in its working directory.
-          command: [stepmark, node]
+          command: # The file allows one start to create the job, and is lost with the volume.
+            - sh
+            - -c
+            - |
+              if rm /var/lib/stepmark/create 2>/dev/null; then set -- --create "$@"; fi
+              exec stepmark node "$@"
+            - stepmark
           args:
             - train.py:train
             - --workers=4
-            - --create # Until STEPMARK_CREATE_DEADLINE.
             - --keep-serving # A StatefulSet restarts a container that exits.
             - --join=stepmark-0.stepmark,stepmark-1.stepmark,stepmark-2.stepmark
             - --host=$(POD_NAME).stepmark
             - --dir=/var/lib/stepmark/run
-          envFrom: # The last source of a variable takes precedence.
-            - {prefix: STEPMARK_CREATE_, configMapRef: {name: stepmark-resume}}
-            - {prefix: STEPMARK_CREATE_, configMapRef: {name: stepmark-new-job, optional: true}}
           env:
             - name: POD_NAME
               valueFrom:

@@ -39,5 +39,5 @@ its return on two FUSE mounts. Nothing was run on NFS itself.
 
 A scheduler repeats one command, and nothing on storage that is lost can tell the first start from a
 later one. The evidence has to come from the scheduler. Slurm has `SLURM_RESTART_COUNT`. A StatefulSet
-has no such count, so the permission is a ConfigMap outside the manifest. A plain flag there would be
-unsafe if nobody removed it, so it holds a deadline. Both set `--create-deadline`.
+has no such count, so the permission is a file that the operator puts on the volume. A ConfigMap with a
+deadline came first, and left a window; see [defaults.md](defaults.md).
