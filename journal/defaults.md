@@ -165,3 +165,22 @@ Figures are from single runs at a load average of 70 to 280. Pauses are CPU time
 
 Not fixed: a pure Python tokenizer with 50,000 merge pairs in an attribute takes the pause from 1 ms to
 235 ms. Skipping large unchanged containers would be wrong for a module-level model.
+
+## Endless loaders, creation under Kubernetes, and partition columns
+
+**A finite loader that counts as endless.** With 256 or more batches beyond `max_batches`, a loader
+without a length was cut with only a warning. No finite test tells the two apart.
+
+| Option | Verdict |
+|---|---|
+| Always a `DataError`, and a second argument for endless loaders | The only complete fix. An endless stream with `max_batches=steps` would fail at its last step |
+| Read as many batches again as the epoch had | Doubles the input cost of every endless job |
+| Look for `while True` in the dataset's code | Misses wrappers, and needs a case for each spelling |
+| Read on for a time in the worker | Later batches and the state would depend on the machine's speed |
+| Read on in a forked process, for 5 s plus a tenth of the epoch's time | Chosen. A stream whose end lies beyond that is still cut with the warning |
+
+**Kubernetes.** For 30 minutes, every pod that started could create the job on empty storage. The
+permission is now a file on the volume. One start consumes it, and lost storage takes it along.
+
+**Partition columns.** A job of version 0.1.0 on `label=cat/` directories could not resume, because its
+records would gain a column. It now resumes with the records that it had.

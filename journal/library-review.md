@@ -101,3 +101,26 @@ No code uses `wait_for` or awaits `Server.wait_closed`, whose behaviour changed 
 | A shard edited with its size and mtime kept | Not a fault: the index compares ctime too, and each block is verified when read |
 | `--allow-change` | Explicit, for one named setting. Changing the data order within an epoch repeats or skips records, and any use drops the stored replay digests |
 | `--create` on wiped storage | The `created` marker refuses it while the run directory survives. If all directories are gone, nothing tells the job from a new one |
+
+## Encryption, process trees, bytecode and input formats
+
+Opened: sections 9.2 and 9.3 and the security considerations of the Noise specification, and
+`proc_tid_children(5)`. The other rows come from reading our code and running the installed libraries.
+
+| Finding | Result |
+|---|---|
+| A forked process that sends on an inherited `EncryptedSocket` repeats the parent's key and nonce. Only the worker's collectives checked for a fork | The cipher raises `ForkError` |
+| Python validates a `.pyc` by the source's size and its mtime in whole seconds. With both equal, the old code ran under the new code's digest | The job's bytecode is validated by a hash. Never caching it would compile each editable package in every recovery |
+| The agent adopts orphans, but reaped them only after the worker's exit: 50 background commands left 50 zombies | It reaps them every second |
+| `/proc/PID/task/PID/children` needs `CONFIG_PROC_CHILDREN`. Without it the agent would crash at each exit of a worker. Not run on such a kernel | It then reads each process's parent |
+| The file may omit a child while another exits | The agent lists and kills until the list is empty. An unreaped child's pid cannot be reused |
+| A discarded standby has two waiters, and the slower one gets `ECHILD`. Not reproduced | Ignored |
+| OpenBLAS calls `exit(1)` if it cannot allocate its buffers, so agents restarted forever under `ulimit -v 150000` | Five crashes in a row before a node has imported its code end the launch. So does a node's error that a resource limit explains |
+
+| Checked | Result |
+|---|---|
+| Noise: tokens, nonces, reflection | `e` is mixed into the key, as a PSK pattern requires. Each direction has its own key and counter |
+| Noise: downgrade, truncation | The mode is in the prologue, and no peer can turn encryption off. Each frame states its length, so an early end is an error |
+| Noise: data before authentication | Handshake messages have fixed sizes. `decrypt_into` leaves zeros after a wrong tag, which a test now asserts |
+| gzip and zstd, two members cut at every byte | Only the cut exactly between the members is accepted, and that is a valid file. Empty members and skippable frames are read; trailing garbage is an error |
+| The lease, the TCP probe, read-back verification, tar, Arrow, Parquet footers | Only our code was read, and no fault was found |
