@@ -21,9 +21,10 @@ from torch.distributed.fsdp import fully_shard
 from transformers import GPT2Config, GPT2LMHeadModel
 
 # The configuration, the batch's shape, and the counts of warm-up steps and of timed steps.
+# The warm-up outlasts the imports of the standby processes.
 MODELS = {
     "distilgpt2": ({"n_layer": 6}, (2, 128), 2, 5),
-    "small": ({"n_layer": 4, "n_embd": 128, "n_head": 4, "vocab_size": 2048}, (8, 64), 10, 60),
+    "small": ({"n_layer": 4, "n_embd": 128, "n_head": 4, "vocab_size": 2048}, (8, 64), 40, 50),
 }
 CASES = [f"{s}:{model}:{ranks}" for model in MODELS for s in ("ddp", "fsdp") for ranks in (3, 4)]
 
