@@ -1,7 +1,7 @@
 # Compressed shards, mixing and packing
 
 Figures are from `experiments/dataset_formats.py` on a loaded machine. Current ones are in
-`docs/datasets.md`. Each design had to keep three properties: every record once, a seek that does not
+`earlier-measurements.md`. Each design had to keep three properties: every record once, a seek that does not
 grow with the step, and verified bytes.
 
 ## Files that cannot seek

@@ -1,7 +1,7 @@
 # Reading Parquet in shuffled order
 
 Ratios are CPU time over that of `iter_batches(1024)` with `to_pylist`, from
-`experiments/dataset_formats.py` on a loaded machine. Current figures are in `docs/datasets.md`.
+`experiments/dataset_formats.py` on a loaded machine. The full table is in `earlier-measurements.md`.
 
 ## Problem
 

@@ -2,7 +2,7 @@
 
 Figures are measured with `experiments/loader_throughput.py` on a shared 32-core AMD EPYC virtual
 machine, with files in the page cache, unless marked as projected. Ranges span three or four runs.
-The current results are in `docs/datasets.md`.
+The results are in `earlier-measurements.md`.
 
 ## Problem
 

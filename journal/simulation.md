@@ -68,7 +68,7 @@ the agents' highest seen commit hides both, unless all agents restart at the sam
 
 ## Coordinator load
 
-docs/simulation.md has the table. The first run already met the target, with 0.30 cores at 4,096
+earlier-measurements.md has the table. The first run already met the target, with 0.30 cores at 4,096
 workers. In the profile at 1,024 workers `advance()` took three quarters of the time, and decoding
 and registering reports the rest. It scans every report about ten times a second: the group and
 its failure detector 36% of `advance()`, agent directives 22%, storage directives 15%. Agent

@@ -113,7 +113,7 @@ Pieces of one 400 MB array, relative to one `np.copyto`, medians of 11 alternati
 glibc uses non-temporal stores above a threshold that it derives from the cache size: 302 MB here. So the
 reference copy gets them and a state of several arrays does not. The code cuts at most once per thread, but
 cannot join separate arrays. **The targets are met for one array with one thread, and otherwise only in some
-runs** (`docs/state.md` has the ranges: up to 1.63x with one thread, and one run at 1.5x with two).
+runs** (`earlier-measurements.md` has the ranges: up to 1.63x with one thread, and one run at 1.5x with two).
 
 Lowering the threshold through `GLIBC_TUNABLES` gave 1.03-1.17x with one thread and 0.56-0.92x with two for 8 or
 100 arrays in four runs, and nothing for 1,000. 1 MiB is not the default, because it slows the user's own

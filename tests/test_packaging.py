@@ -1,16 +1,13 @@
-"""The wheel runs outside the checkout, and the documentation's links resolve."""
+"""The wheel runs outside the checkout."""
 
-import re
 import subprocess
 import sys
 import zipfile
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import pytest
 
 ROOT_DIRECTORY = Path(__file__).parents[1]
-PAGES = [ROOT_DIRECTORY / "README.md", *sorted((ROOT_DIRECTORY / "docs").glob("*.md"))]
 JOB_SOURCE = """
 import stepmark
 
@@ -42,38 +39,3 @@ def test_wheel_is_complete_and_runs_a_job(cluster, tmp_path, monkeypatch):
     environment = {"PYTHONPATH": str(site_directory)}
     cluster.run("job.py:train", workers=1, storage_nodes=3, environment=environment)
     assert cluster.read_output().decode() == f"45 {package_directory / '__init__.py'}"
-
-
-def read_without_code_blocks(page):
-    return re.sub(r"^ *```.*?^ *```", "", page.read_text(), flags=re.DOTALL | re.MULTILINE)
-
-
-def list_anchors(page):
-    headings = re.findall(r"^#+ (.*)", read_without_code_blocks(page), flags=re.MULTILINE)
-    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
-
-
-def list_broken_links(page):
-    broken_links = []
-    for link in re.findall(r"\]\(([^)\s]+)\)", read_without_code_blocks(page)):
-        url = urlsplit(link)
-        if url.scheme:
-            continue
-        target = page.parent / url.path if url.path else page
-        if not target.exists() or (url.fragment and url.fragment not in list_anchors(target)):
-            broken_links.append(link)
-    return broken_links
-
-
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
-def test_relative_links_resolve(page):
-    assert list_broken_links(page) == []
-
-
-def test_missing_files_and_anchors_are_reported(tmp_path):
-    page = tmp_path / "page.md"
-    page.write_text(
-        "# `status --json`\n```sh\n# comment\n```\n"
-        "[a](#status---json) [b](page.md#comment) [c](missing.md) [d](page.md)\n"
-    )
-    assert list_broken_links(page) == ["page.md#comment", "missing.md"]

@@ -1,4 +1,4 @@
-"""Draws docs/scaling.svg from the figures in docs/performance.md. Needs matplotlib."""
+"""Draws journal/scaling.svg from journal/earlier-measurements.md. Needs matplotlib."""
 
 import matplotlib.pyplot as plt
 
@@ -21,4 +21,4 @@ if __name__ == "__main__":
         axes.set_xticks([16, 64, 512], labels=["16", "64", "512"])
         axes.minorticks_off()
     latency.legend(loc="lower right", frameon=False)
-    figure.savefig("docs/scaling.svg", metadata={"Date": None, "Creator": None})
+    figure.savefig("journal/scaling.svg", metadata={"Date": None, "Creator": None})

@@ -31,8 +31,10 @@ class Loader:
 
     Args:
         batch_size: Records per rank and step.
+        seed: Keys the shuffle and the transform's generator.
         epochs: Passes over the dataset. None repeats it until `max_steps` or worker.finish().
         prefetch: Batches that a background thread keeps ready; 0 reads in the calling thread.
+        shuffle: If False, each rank reads one consecutive range of ids.
         transform: Called in prefetch as transform(record, rng), where `rng` is keyed by (seed,
             epoch, record id). `Batch.records` is then the list of its results. If it draws from a
             global generator for the first batch, nothing is prefetched.

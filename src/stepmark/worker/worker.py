@@ -30,6 +30,12 @@ class Worker:
     """One rank of a job in one generation. Any method raises Rollback once the job has stopped.
 
     Call its methods from the thread that runs the job's function.
+
+    Attributes:
+        rank: This worker's index, from 0.
+        world_size: The value of `--workers`.
+        generation: Grows with each recovery and resume. Results must not depend on it.
+        args: The strings after `--`, which are also `sys.argv[1:]`.
     """
 
     def __init__(self, session: Session) -> None:
@@ -105,7 +111,10 @@ class Worker:
         return loop_state.wrap_batches(self._loop.iterate())
 
     def all_reduce(self, value: ValueT) -> ValueT:
-        """Return the sum over all ranks, added in an order that depends only on the ranks."""
+        """Return the sum over all ranks of a number, NumPy or JAX array, or tensor.
+
+        The sum is a new value. Its order of addition depends only on the ranks.
+        """
         total: ValueT = self._exchange(value, lambda g, step, bits: g.all_reduce(value, step, bits))
         return total
 
@@ -122,7 +131,7 @@ class Worker:
         return received
 
     def emit(self, data: bytes | bytearray | memoryview) -> None:
-        """Append to this rank's output. It becomes visible when this step is committed."""
+        """Append bytes to this rank's output. They become visible when this step is committed."""
         self._check_in_step("emit")
         if not isinstance(data, bytes | bytearray | memoryview):
             raise UsageError(f"emit takes bytes, got {type(data).__name__}")

@@ -16,7 +16,7 @@ from stepmark.worker.worker import Worker, get_session
 def init_process_group(worker: Worker) -> None:
     """Replace `torch.distributed.init_process_group`. Every rank calls it in the job's function.
 
-    The group runs on the job's exchange, with its token and TLS, and opens no port of its own.
+    The group runs on the job's exchange, with its encryption, and opens no port of its own.
     """
     session = get_session(worker)
     if dist.is_initialized():

@@ -117,20 +117,3 @@ Each race of the protocol has a test with a fixed schedule, in `tests/simulation
 
 To reduce a failing seed, replay it, start from `start_cluster()`, and repeat the faults that matter
 with the methods of `Cluster`.
-
-## Coordinator load
-
-`python journal/experiments/coordinator_scaling.py` runs the production coordinator against simulated
-machines, each with an agent and a storage node. Steps take 2 s and a checkpoint commits every 30 s.
-CPU time is measured and includes encoding and decoding, but not sockets or asyncio. It is a
-control-plane test and gives no lost-time figure.
-
-| Workers | Mean cores | Idle cores | CPU s per commit | CPU s per recovery | MB sent per commit | MB without the relay |
-|---|---|---|---|---|---|---|
-| 512 | 0.07 | 0.05 | 0.7 | 0.31 | 4.2 | 109 |
-| 1,024 | 0.12 | 0.10 | 0.9 | 0.48 | 8.4 | 433 |
-| 2,048 | 0.21 | 0.18 | 0.9 | 0.81 | 17 | 1,732 |
-| 4,096 | 0.33 | 0.28 | 1.7 | 1.17 | 34 | 6,929 |
-
-Each figure is from one run on a shared AMD EPYC machine under heavy load; mean cores vary by up to a
-factor of 2 between runs. The figures per commit are in addition to the idle load.

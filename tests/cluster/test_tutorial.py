@@ -1,0 +1,57 @@
+"""Executes the commands of docs/tutorial.md."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from tests.cluster.acceptance.machines import Machines
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+TIMEOUT_SECONDS = 240
+
+
+def read_code_blocks(language):
+    page = (ROOT_DIRECTORY / "docs/tutorial.md").read_text()
+    return "".join(re.findall(rf"^```{language}\n(.*?)^```", page, re.DOTALL | re.MULTILINE))
+
+
+def run_script(script, directory):
+    log_path = directory / "terminal.log"
+    search_path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    with log_path.open("wb") as log:
+        shell = subprocess.Popen(
+            ["bash", "-e", "-o", "pipefail", "-c", script],
+            cwd=directory,
+            env=os.environ | {"PATH": search_path},
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+    try:
+        assert shell.wait(TIMEOUT_SECONDS) == 0, log_path.read_text()
+    finally:
+        if shell.returncode != 0:  # Background launchers remain in the shell's process group.
+            with suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGKILL)
+    return log_path.read_text()
+
+
+def test_tutorial_commands_give_the_described_results(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT_DIRECTORY / "examples")
+    (tmp_path / "train.py").write_text(read_code_blocks("python"))
+    hosts = Machines(tmp_path).hosts  # Concurrent test processes need distinct addresses.
+    script = re.sub(r"127\.0\.0\.(\d)", lambda match: hosts[int(match[1])], read_code_blocks("sh"))
+
+    terminal_output = run_script(script, tmp_path)
+
+    assert re.findall(r"step (\d+):", (tmp_path / "expected.txt").read_text()) == [
+        str(step) for step in range(0, 400, 100)
+    ]
+    worker_log = (tmp_path / "runs/second/logs/rank-0.log").read_text()
+    assert worker_log.count("step 100 in process") >= 2
+    assert "interrupted" in terminal_output
+    assert "same weights: True" in terminal_output
