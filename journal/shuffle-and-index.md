@@ -78,3 +78,12 @@ One rank therefore lists, once per job start. Later generations compare a checks
   not behind millisecond steps on slow storage.
 - Prefetch is a thread. A step that holds the GIL loses 0.3-1.7 ms per batch, which is under 1% for
   steps of 0.2 s or longer and 0.1% at 2 s (projected from 100 ms steps).
+
+## Block and window sizes
+
+| Dataset | Block | Default window |
+|---|---|---|
+| Files up to 128 GiB | 256 KiB | Up to 64 blocks, 16 MiB |
+| Files up to 4 TiB | Total size / 2^19, rounded up to a power of two | Up to 32 MiB |
+| Larger files | The same rule: 32 MiB at 9 TB | 4 blocks: 128 MiB at 9 TB |
+| Parquet, Arrow | One row group; record batches of at least 256 KiB | At least 4 blocks, decoded |
