@@ -8,26 +8,47 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | File | Decision |
 |---|---|
 | [control-record.md](control-record.md) | Elections, old disks, relaying the record, output segments |
+| [whole-restart.md](whole-restart.md) | Restarting without a minority of the disks |
+| [verified-commits.md](verified-commits.md) | Reading fragments back before a commit |
+| [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
+| [encryption.md](encryption.md) | Encryption by default |
 | [coding.md](coding.md) | Code width; colocated against dedicated storage |
 | [upload-pacing.md](upload-pacing.md) | Pacing, priority and core isolation on real machines |
 | [slow-machines.md](slow-machines.md) | Keeping fragments off the slowest machines |
+| [roles-by-speed.md](roles-by-speed.md) | Moving slow ranks, and storing on spares |
 | [single-machine.md](single-machine.md) | Where C goes on one machine; the PyTorch baseline |
 | [snapshot-pause.md](snapshot-pause.md) | The copy, and hiding it with write tracking |
 | [delta-uploads.md](delta-uploads.md) | Not sending unchanged blocks |
-| [recovery.md](recovery.md) | Interrupts, preloading, rank assignment |
-| [interrupts.md](interrupts.md) | Safe interrupts, and reused worker processes |
-| [stragglers.md](stragglers.md) | When to wait and when to evict |
+| [shared-content.md](shared-content.md) | Storing the bytes that ranks have in common once |
 | [requested-checkpoints.md](requested-checkpoints.md) | Checkpoints that fall due during an upload |
+| [recovery.md](recovery.md) | Preloading and rank assignment |
+| [verified-resume.md](verified-resume.md) | Fresh processes and verified resumes |
+| [interrupts.md](interrupts.md) | The interrupts and reused processes that they replaced |
+| [standby-or-fork.md](standby-or-fork.md) | A standby process against a fork from a template |
+| [stragglers.md](stragglers.md) | When to wait and when to evict |
+| [saved-variables.md](saved-variables.md) | Restoring by origin, and saving the loop's variables |
+| [small-objects.md](small-objects.md) | Packing containers of small objects |
 | [exchange.md](exchange.md) | The collectives, against Gloo |
 | [shuffle-and-index.md](shuffle-and-index.md) | The computed shuffle and the shard index |
+| [parquet.md](parquet.md) | Reading Parquet in shuffled order |
+| [corpora.md](corpora.md) | Compressed shards, mixing and packing |
 | [pytorch.md](pytorch.md) | DistributedDataParallel with exact sums |
+| [torch-loader.md](torch-loader.md) | Resuming another library's loader |
 | [command-timings.md](command-timings.md) | Commands on large runs |
 | [measuring.md](measuring.md) | How the benchmark measures and checks |
 | [simulation.md](simulation.md) | The simulator and the bugs that it found |
+| [programs.md](programs.md) | Testing resumes with many programs |
 | [audit.md](audit.md) | Audits of the promises |
+| [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
 | [library-review.md](library-review.md) | Library assumptions |
-| [defaults.md](defaults.md) | Defaults that could give a wrong result or admit a stranger |
+| [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |
 | [test-suite.md](test-suite.md) | The tests' time on 2 cores |
+
+| File | Reference material |
+|---|---|
+| [protocol-reference.md](protocol-reference.md) | The protocol's detailed rules, the handshake and the import layers |
+| [simulator-reference.md](simulator-reference.md) | The simulator's commands, faults, checks and planted bugs |
+| [earlier-measurements.md](earlier-measurements.md) | Figures of earlier code, with the runs on 512 workers |
 
 `experiments/` holds the scripts and the rejected designs. Run one from the repository root with
 `python -m journal.experiments.NAME`.

@@ -1,7 +1,7 @@
-# Simulation
+# Simulator reference
 
-A seeded simulator runs the production state machines of the coordinator, the storage node and the
-agent in virtual time, injects faults, and checks every promise after each event. A seed fixes the
+A seeded simulator runs the production state machines of the coordinator, the storage node, the
+agent and the worker in virtual time, injects faults, and checks every promise after each event. A seed fixes the
 cluster, the faults and the order of all events, so a failure replays exactly.
 
 ```sh
@@ -21,7 +21,7 @@ rolled-back disks and 4,900 destroyed hosts. A seed takes 0.17 s of CPU time on 
 | Election, commit, membership, repair, compaction, failure detection (`CoordinatorMachine`) | Sockets, timers and disks |
 | Voting, fencing and garbage collection (`StorageMachine`) | Erasure coding: any `data_count` fragments yield the object |
 | Buffers, uploads, restores and worker restarts (`AgentMachine`) | Transfers, with redirects, deltas and shares |
-| `CheckpointSchedule` and `OutputBuffer` | The step loop, the loader and the exchange |
+| Snapshot decisions and output (`WorkerMachine`) | The step loop, the loader and the exchange |
 
 A bug in a modelled part is outside the simulator's reach. The tests in `tests/cluster/` cover those
 parts with real processes.
