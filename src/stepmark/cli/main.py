@@ -7,37 +7,44 @@ import typer
 
 from stepmark.cli import benchmark, inspect, operate, run, tools
 from stepmark.cli.display import escape_controls
+from stepmark.cli.help_panels import PanelCommand, PanelGroup
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.protocol.limits import describe_limit
 
 app = typer.Typer(
+    cls=PanelGroup,
     help="Consistent checkpoints and bit-exact restarts for lockstep jobs.",
     no_args_is_help=True,
     add_completion=False,
     pretty_exceptions_enable=False,
-    rich_markup_mode=None,  # Rich's help tables truncate option names at 80 columns.
+    rich_markup_mode=None,
 )
 COMMANDS = {
-    "run": run.run_local_job,
-    "node": run.run_machine,
-    "status": inspect.show_status,
-    "output": inspect.write_output,
-    "checkpoints": inspect.list_checkpoints,
-    "verify": inspect.verify_storage,
-    "checkpoint": operate.save_checkpoint,
-    "stop": operate.stop_job,
-    "drain": operate.drain_machine,
-    "pin": operate.pin_checkpoint,
-    "rollback": operate.roll_back,
-    "export": tools.export_checkpoint,
-    "archive": tools.archive_checkpoint,
-    "metrics": tools.serve_metrics,
-    "report": tools.write_report,
-    "check": tools.check_job,
-    **benchmark.COMMANDS,
+    "Run a job": {"run": run.run_local_job, "node": run.run_machine, "check": tools.check_job},
+    "Read a job": {
+        "status": inspect.show_status,
+        "output": inspect.write_output,
+        "export": tools.export_checkpoint,
+        "checkpoints": inspect.list_checkpoints,
+        "archive": tools.archive_checkpoint,
+    },
+    "Change a job": {
+        "checkpoint": operate.save_checkpoint,
+        "stop": operate.stop_job,
+        "drain": operate.drain_machine,
+        "pin": operate.pin_checkpoint,
+        "rollback": operate.roll_back,
+    },
+    "Monitor a job": {
+        "verify": inspect.verify_storage,
+        "metrics": tools.serve_metrics,
+        "report": tools.write_report,
+    },
+    "Evaluate Stepmark": benchmark.COMMANDS,
 }
-for name, command in COMMANDS.items():
-    app.command(name)(command)
+for panel, commands in COMMANDS.items():
+    for name, command in commands.items():
+        app.command(name, cls=PanelCommand, rich_help_panel=panel)(command)
 
 
 def main() -> None:

@@ -10,6 +10,7 @@ from typing import Annotated, Any
 import typer
 from typer import Option
 
+from stepmark.cli.help_panels import FAILURES, RESUME, SECURITY, TUNING
 from stepmark.errors import UsageError
 from stepmark.protocol.config import JobConfig
 from stepmark.reader.job import Job
@@ -64,29 +65,49 @@ def create_job_config(
         int, Option(min=2, max=100, help="Unpinned checkpoints to retain.")
     ] = DEFAULTS.keep_checkpoints,
     failure_timeout: Annotated[
-        float, create_positive_option("Seconds of silence after which a node counts as failed.")
+        float,
+        create_positive_option("Seconds of silence after which a node counts as failed.", FAILURES),
     ] = DEFAULTS.failure_timeout,
     step_timeout: Annotated[
         float | None,
-        create_positive_option("Seconds to wait for a straggler. Default: a rollback's cost."),
+        create_positive_option(
+            "Seconds to wait for a straggler. Default: a rollback's cost.", FAILURES
+        ),
     ] = None,
     restart_limit: Annotated[
-        int, Option(min=1, help="Exceptions at one step that stop the job.")
+        int,
+        Option(min=1, help="Exceptions at one step that stop the job.", rich_help_panel=FAILURES),
     ] = DEFAULTS.restart_limit,
     allow_change: Annotated[
-        list[str] | None, Option(help="Resume although this named setting differs. Repeatable.")
+        list[str] | None,
+        Option(
+            help="Resume although this named setting differs. Repeatable.", rich_help_panel=RESUME
+        ),
     ] = None,
     replay_check: Annotated[
-        bool, Option(help="Stop if a repeated step differs from its first execution.")
+        bool,
+        Option(
+            help="Stop if a repeated step differs from its first execution.",
+            rich_help_panel=FAILURES,
+        ),
     ] = True,
     trial_restore: Annotated[
-        bool, Option(help="Repeat about 30 steps early in a long job, to verify its resume.")
+        bool,
+        Option(
+            help="Repeat about 30 steps early in a long job, to verify its resume.",
+            rich_help_panel=FAILURES,
+        ),
     ] = True,
     trial_restore_seconds: Annotated[
-        float | None, create_positive_option("When the trial restore starts.", "Tuning")
+        float | None, create_positive_option("When the trial restore starts.", TUNING)
     ] = DEFAULTS.trial_restore_seconds,
     continue_after: Annotated[
-        int | None, Option(min=1, help="Go on although worker.finish() ended the job at this step.")
+        int | None,
+        Option(
+            min=1,
+            help="Go on although worker.finish() ended the job at this step.",
+            rich_help_panel=RESUME,
+        ),
     ] = None,
     accept_bare_majority: Annotated[
         bool,
@@ -94,42 +115,50 @@ def create_job_config(
             "--accept-bare-majority",
             help="Start from a majority of restarted storage nodes, trusting that none has an "
             "old disk image.",
+            rich_help_panel=RESUME,
         ),
     ] = False,
     accept_lost_output: Annotated[
         bool,
-        Option("--accept-lost-output", help="Continue although committed output cannot be read."),
+        Option(
+            "--accept-lost-output",
+            help="Continue although committed output cannot be read.",
+            rich_help_panel=RESUME,
+        ),
     ] = False,
     from_archive: Annotated[
-        str | None, Option(help="Create the job from this archive (a directory or URL).")
+        str | None,
+        Option(
+            help="Create the job from this archive (a directory or URL).", rich_help_panel=RESUME
+        ),
     ] = None,
     local_snapshots: Annotated[
-        bool, Option(help="Also take snapshots into memory.", rich_help_panel="Tuning")
+        bool, Option(help="Also take snapshots into memory.", rich_help_panel=TUNING)
     ] = True,
     snapshot_seconds: Annotated[
         float | None,
-        create_positive_option("Their interval. Default: from measured cost.", "Tuning"),
+        create_positive_option("Local snapshot interval. Default: from measured cost.", TUNING),
     ] = None,
     snapshot_buffers: Annotated[
-        int, Option(min=2, max=3, help="Copies of the state in memory.", rich_help_panel="Tuning")
+        int, Option(min=2, max=3, help="Copies of the state in memory.", rich_help_panel=TUNING)
     ] = DEFAULTS.snapshot_buffers,
     seconds_between_failures: Annotated[
-        float, create_positive_option("M in the automatic interval sqrt(2CM).", "Tuning")
+        float, create_positive_option("M in the automatic interval sqrt(2CM).", TUNING)
     ] = DEFAULTS.seconds_between_failures,
     data_fragments: Annotated[
         int,
         Option(
-            min=1, max=24, help="Widest Reed-Solomon code; 1 replicates.", rich_help_panel="Tuning"
+            min=1, max=24, help="Widest Reed-Solomon code; 1 replicates.", rich_help_panel=TUNING
         ),
     ] = DEFAULTS.data_fragments,
     upload_mb_per_second: Annotated[
-        float | None, create_positive_option("Upload rate. Default: from measured cost.", "Tuning")
+        float | None, create_positive_option("Upload rate. Default: from measured cost.", TUNING)
     ] = None,
     background_copy: Annotated[
-        bool, Option(help="Copy large arrays during the next step.", rich_help_panel="Tuning")
+        bool, Option(help="Copy large arrays during the next step.", rich_help_panel=TUNING)
     ] = True,
     scrub_seconds: Annotated[
-        float, create_positive_option("Interval between checks of stored fragments.", "Tuning")
+        float, create_positive_option("Interval between checks of stored fragments.", TUNING)
     ] = DEFAULTS.scrub_seconds,
     trace_state: Annotated[bool, Option("--trace-state", hidden=True)] = False,
 ) -> JobConfig:
@@ -161,18 +190,19 @@ def create_job_config(
     )
 
 
-def _create_file_option(description: str, variable: str) -> Any:
+def _create_file_option(description: str, variable: str, panel: str | None = SECURITY) -> Any:
     return Option(
-        help=description, envvar=variable, exists=True, dir_okay=False, rich_help_panel="Security"
+        help=description, envvar=variable, exists=True, dir_okay=False, rich_help_panel=panel
     )
 
 
 def create_credentials(
     token_file: Annotated[
-        Path | None, _create_file_option("File with the job's secret token.", "STEPMARK_TOKEN_FILE")
+        Path | None,
+        _create_file_option("File with the job's secret token.", "STEPMARK_TOKEN_FILE", panel=None),
     ] = None,
     job_name: Annotated[
-        str, Option(help="Tells apart jobs that share a token.", rich_help_panel="Security")
+        str, Option(help="Tells apart jobs that share a token.", rich_help_panel=SECURITY)
     ] = "default",
     tls_certificate: Annotated[
         Path | None, _create_file_option("PEM certificate.", "STEPMARK_TLS_CERTIFICATE")
@@ -188,7 +218,7 @@ def create_credentials(
         Option(
             "--trusted-network",
             help="Do not encrypt. Anyone on the network path can read and change the job.",
-            rich_help_panel="Security",
+            rich_help_panel=SECURITY,
         ),
     ] = False,
 ) -> Credentials | None:

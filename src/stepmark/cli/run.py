@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from stepmark.cli.display import ProgressDisplay, format_status_line, write_line
+from stepmark.cli.help_panels import CLUSTER
 from stepmark.cli.options import (
     DEFAULT_PORT,
     MAX_WORKERS,
@@ -54,10 +55,21 @@ def run_local_job(
     spares: Annotated[int, Option(min=0, max=MAX_WORKERS, help="Agents without a rank.")] = 0,
     storage_nodes: Annotated[
         int,
-        Option(min=MINIMUM_VOTERS, max=MAX_WORKERS, help="Processes that store the checkpoints."),
+        Option(
+            min=MINIMUM_VOTERS,
+            max=MAX_WORKERS,
+            help="Processes that store the checkpoints.",
+            rich_help_panel=CLUSTER,
+        ),
     ] = 5,
     coordinators: Annotated[
-        int, Option(min=1, max=MAX_COORDINATORS, help="One leader; the others stand by.")
+        int,
+        Option(
+            min=1,
+            max=MAX_COORDINATORS,
+            help="One leader; the others stand by.",
+            rich_help_panel=CLUSTER,
+        ),
     ] = 1,
 ) -> None:
     """Run a job on this machine, or resume it.
@@ -96,6 +108,7 @@ def run_machine(
         Option(
             help="Unix time after which --create and --from-archive create no job.",
             envvar="STEPMARK_CREATE_DEADLINE",
+            rich_help_panel=CLUSTER,
         ),
     ] = None,
     storage_nodes: Annotated[
@@ -103,27 +116,52 @@ def run_machine(
         Option(
             min=MINIMUM_VOTERS,
             help="Storage nodes to wait for. Default: --workers / --agents, at least 3.",
+            rich_help_panel=CLUSTER,
         ),
     ] = None,
     coordinators: Annotated[
         int,
-        Option(min=1, max=MAX_COORDINATORS, help="How many entries of --join run a coordinator."),
+        Option(
+            min=1,
+            max=MAX_COORDINATORS,
+            help="How many entries of --join run a coordinator.",
+            rich_help_panel=CLUSTER,
+        ),
     ] = 3,
     agents: Annotated[int, Option(min=0, max=1024, help="Worker slots on this machine.")] = 1,
-    storage: Annotated[bool, Option(help="Run a storage node on this machine.")] = True,
+    storage: Annotated[
+        bool, Option(help="Run a storage node on this machine.", rich_help_panel=CLUSTER)
+    ] = True,
     host: Annotated[
         str | None,
-        Option(help="The name by which others reach this machine. Default: its host name."),
+        Option(
+            help="The name by which others reach this machine. Default: its host name.",
+            rich_help_panel=CLUSTER,
+        ),
     ] = None,
-    bind: Annotated[str, Option(help="The interface to listen on.")] = "0.0.0.0",
+    bind: Annotated[
+        str, Option(help="The interface to listen on.", rich_help_panel=CLUSTER)
+    ] = "0.0.0.0",
     port: Annotated[
-        int, Option(min=1, max=64000, help="The first of 2 + --agents consecutive ports.")
+        int,
+        Option(
+            min=1,
+            max=64000,
+            help="The first of 2 + --agents consecutive ports.",
+            rich_help_panel=CLUSTER,
+        ),
     ] = DEFAULT_PORT,
     failure_domain: Annotated[
-        str | None, Option(help="A rack or zone. Default: this machine alone.")
+        str | None,
+        Option(help="A rack or zone. Default: this machine alone.", rich_help_panel=CLUSTER),
     ] = None,
     keep_serving: Annotated[
-        bool, Option("--keep-serving", help="Serve readers after the job, until SIGTERM.")
+        bool,
+        Option(
+            "--keep-serving",
+            help="Serve readers after the job, until SIGTERM.",
+            rich_help_panel=CLUSTER,
+        ),
     ] = False,
 ) -> None:
     """Run this machine's share of a job. Give every machine the same command."""
