@@ -41,7 +41,7 @@ def main():
     ranks = sorted(work, key=lambda rank: median(work[rank]))
     print("work of each rank", [round(median(work[rank]), 2) for rank in ranks])
     for slow_count, group in sorted(groups.items()):
-        delays = [cycle.compute_delay(correct_drift=False) for cycle in group]
+        delays = [cycle.compute_delay("raw") for cycle in group]
         latency = median(cycle.commit["commit_latency_seconds"] for cycle in group)
         print(f"{slow_count} slow machines: L {latency:.1f}, C {estimate_mean(delays)}")
         print("  each checkpoint", [round(delay, 2) for delay in delays])

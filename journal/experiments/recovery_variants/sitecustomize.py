@@ -83,11 +83,12 @@ def patch_storage(changes):
 
 
 def patch_worker(changes):
-    from stepmark.worker import snapshots, step_loop
+    from stepmark.state import loop_state
+    from stepmark.worker import worker
 
-    log_calls(snapshots, "restore_state", "copy")
+    log_calls(loop_state, "Restore", "copy")
     if "prefault" not in changes:
-        step_loop.prefault_state = lambda _: None
+        worker.prefault_state = lambda _: None
 
 
 def patch_process():
