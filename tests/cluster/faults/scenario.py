@@ -8,6 +8,7 @@ from contextlib import closing
 from dataclasses import asdict
 from pathlib import Path
 
+from stepmark.protocol.process import list_children
 from stepmark.reader.job import Job
 from stepmark.reader.verify import verify_job
 from stepmark.storage.control_files import read_state
@@ -31,7 +32,7 @@ def truncate_file(path):
 
 
 def get_worker_pid(agent):
-    return int(Path(f"/proc/{agent.pid}/task/{agent.pid}/children").read_text().split()[0])
+    return list_children(agent.pid)[0]
 
 
 class Scenario(Cluster):
