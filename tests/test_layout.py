@@ -6,7 +6,7 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
 LAYERS = [
     {"errors"},
-    {"retries", "files", "transport"},
+    {"retries", "files", "system_calls", "transport"},
     {"quorum", "state", "exchange", "data"},
     {"protocol"},
     {"parts"},

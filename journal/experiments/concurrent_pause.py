@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from stepmark.parts.shared_buffer import SharedBuffer
-from stepmark.protocol.system_calls import create_memory_file
+from stepmark.system_calls import create_memory_file
 
 SIZE = 400_000_000
 ROUND_COUNT = 7

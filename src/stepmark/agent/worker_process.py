@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 
 from stepmark.protocol.process import PYTHON_COMMAND
-from stepmark.protocol.system_calls import open_pidfd
 from stepmark.protocol.worker import WorkerDirective, WorkerLoaded, WorkerMessage, WorkerSetup
+from stepmark.system_calls import open_pidfd
 from stepmark.transport.streams import Channel
 
 DEFAULT_ENVIRONMENT = {

@@ -12,8 +12,8 @@ from stepmark.protocol.agent import Progress
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.process import adopt_orphans, is_suspended, list_children
 from stepmark.protocol.progress_page import ProgressPage
-from stepmark.protocol.system_calls import create_memory_file
 from stepmark.protocol.worker import WorkerDirective, WorkerMessage, WorkerSetup
+from stepmark.system_calls import create_memory_file
 
 EXIT_TIMEOUT_SECONDS = 5.0
 REAP_INTERVAL_SECONDS = 1.0

@@ -17,8 +17,8 @@ from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CO
 from stepmark.protocol.config import AgentMemory, NodeConfig, Role
 from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
-from stepmark.protocol.system_calls import create_memory_file, open_pidfd
 from stepmark.reader.lease import RENEWAL_SECONDS, DirectoryLease
+from stepmark.system_calls import create_memory_file, open_pidfd
 from stepmark.transport.sockets import send_message
 
 EXIT_TIMEOUT_SECONDS = 6.0

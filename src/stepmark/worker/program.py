@@ -12,8 +12,8 @@ import xxhash
 from stepmark.errors import MismatchError
 from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
-from stepmark.protocol.system_calls import create_memory_file
 from stepmark.state.sources import get_module_file, resolve_uninstalled_source
+from stepmark.system_calls import create_memory_file
 from stepmark.worker import user_code
 from stepmark.worker.arithmetic import compute_arithmetic_digest
 from stepmark.worker.user_code import LIBRARIES, Import, predict_import

@@ -16,8 +16,8 @@ from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.upload import Transfer, Uploader
 from stepmark.protocol.agent import Placement, Restore, Rewrite
 from stepmark.protocol.config import JobConfig, NodeConfig
-from stepmark.protocol.system_calls import create_memory_file
 from stepmark.quorum.record import Part
+from stepmark.system_calls import create_memory_file
 from tests.unit.storage.fragment_cluster import (
     CREDENTIALS,
     JOB_ID,

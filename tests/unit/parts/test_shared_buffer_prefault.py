@@ -3,7 +3,7 @@ import os
 import pytest
 
 from stepmark.parts import shared_buffer
-from stepmark.protocol.system_calls import create_memory_file
+from stepmark.system_calls import create_memory_file
 
 
 def test_prefault_allocates_pages_if_the_kernel_refuses_the_advice(

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.protocol.system_calls import create_memory_file
+from stepmark.system_calls import create_memory_file
 from stepmark.worker.digests import DigestLog, StateDigest, StepDigests
 
 IDENTITY = [3, 2**64 - 1, 5]

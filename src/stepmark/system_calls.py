@@ -9,15 +9,16 @@ _SYS_PIDFD_OPEN = 434  # The same on every architecture. glibc has a wrapper onl
 
 def create_memory_file(name: str) -> int:
     """Return the descriptor of a new anonymous file, as os.memfd_create does."""
-    return _check_result(_LIBC.memfd_create(name.encode(), 1))  # MFD_CLOEXEC
+    return check_result(_LIBC.memfd_create(name.encode(), 1))  # MFD_CLOEXEC
 
 
 def open_pidfd(pid: int) -> int:
     """Return a descriptor that is readable once the process has exited, as os.pidfd_open does."""
-    return _check_result(_LIBC.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+    return check_result(_LIBC.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
 
 
-def _check_result(result: int) -> int:
+def check_result(result: int) -> int:
+    """Raise the errno of a failed call into a library that was loaded with use_errno=True."""
     if result < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return result
