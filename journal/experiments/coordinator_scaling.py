@@ -26,8 +26,9 @@ from stepmark.coordinator import node as production
 from stepmark.coordinator.context import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.actions import Publish, Reply
-from stepmark.protocol.agent import NOT_WAITING, PreparedPart, Progress, Seal, Snapshot, Upload
+from stepmark.protocol.agent import PreparedPart, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.progress import NOT_WAITING, Progress
 from stepmark.protocol.worker import ReferenceDigests, WorkerDirective, WorkerLoaded
 from stepmark.quorum import messages
 from stepmark.quorum.acceptor import AcceptorState

@@ -9,15 +9,8 @@ from operator import add, or_
 
 import msgspec
 
-from stepmark.protocol.agent import (
-    NOT_WAITING,
-    WAITING_FOR_UNKNOWN_RANK,
-    Assignment,
-    Failure,
-    Progress,
-    Snapshot,
-    StepTotals,
-)
+from stepmark.protocol.agent import Assignment, Failure, Snapshot
+from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress, StepTotals
 from stepmark.protocol.worker import (
     ProgressMessage,
     ReferenceDigests,

@@ -14,13 +14,13 @@ from stepmark.protocol.agent import (
     AgentReport,
     Assignment,
     Failure,
-    Progress,
     RewriteResult,
     Snapshot,
     Upload,
 )
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.fingerprint import describe_differences
+from stepmark.protocol.progress import Progress
 from stepmark.protocol.worker import (
     ProgressMessage,
     ReferenceDigests,

@@ -34,9 +34,10 @@ from stepmark.errors import CorruptionError
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
 from stepmark.parts.upload import Transfer
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.agent import AgentDirective, Progress
+from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
+from stepmark.protocol.progress import Progress
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerMessage
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.messages import NodeInfo

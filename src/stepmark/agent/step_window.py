@@ -4,7 +4,7 @@ import operator
 import statistics
 from collections import deque
 
-from stepmark.protocol.agent import Progress, StepTimes, StepTotals
+from stepmark.protocol.progress import Progress, StepTimes, StepTotals
 
 WINDOW_SAMPLES = 30
 

@@ -8,9 +8,9 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from stepmark.agent.worker_process import WorkerProcess
-from stepmark.protocol.agent import Progress
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.process import adopt_orphans, is_suspended, list_children
+from stepmark.protocol.progress import Progress
 from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import WorkerDirective, WorkerMessage, WorkerSetup
 from stepmark.system_calls import create_memory_file

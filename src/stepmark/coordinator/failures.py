@@ -4,8 +4,9 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from stepmark.coordinator.assignment import Link
-from stepmark.protocol.agent import NOT_WAITING, AgentReport, Failure
+from stepmark.protocol.agent import AgentReport, Failure
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.progress import NOT_WAITING
 from stepmark.protocol.text import join_names
 
 ATTRIBUTION_SECONDS = 0.3

@@ -4,10 +4,11 @@ Both directions carry complete state and are repeated, so loss and reordering do
 """
 
 import math
-from typing import Literal, NamedTuple
+from typing import Literal
 
 from msgspec import Struct
 
+from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import (
     Extent,
@@ -20,10 +21,6 @@ from stepmark.quorum.record import (
     StoredObject,
 )
 from stepmark.transport.sockets import Address
-
-Activity = Literal["idle", "starting", "stepping", "holding", "finishing", "returned"]
-NOT_WAITING = -1
-WAITING_FOR_UNKNOWN_RANK = -2
 
 
 class Holder(Struct, frozen=True, array_like=True):
@@ -241,48 +238,6 @@ class Failure(Struct, frozen=True, tag=True):
     step: int
     message: str
     peer_rank: int = NOT_WAITING
-
-
-class StepTotals(NamedTuple):
-    """Sums over completed steps."""
-
-    step_count: int = 0
-    compute_seconds: float = 0.0
-    input_seconds: float = 0.0
-    exchange_seconds: float = 0.0
-
-    @property
-    def work_seconds(self) -> float:
-        return self.compute_seconds + self.input_seconds
-
-
-class StepTimes(Struct, frozen=True, array_like=True):
-    """The mean seconds per step in a worker's recent samples."""
-
-    compute_seconds: float
-    input_seconds: float
-    exchange_seconds: float
-    sample_count: int
-    work_quartiles: tuple[float, float, float]
-    """Of the samples' compute and input seconds per step."""
-
-    @property
-    def step_seconds(self) -> float:
-        return self.compute_seconds + self.input_seconds + self.exchange_seconds
-
-
-class Progress(Struct, frozen=True, array_like=True):
-    """A sample of what the worker is doing. change_count grows with each change."""
-
-    generation: int = 0
-    activity: Activity = "idle"
-    step: int = 0
-    step_count: int = 0
-    waiting_for: int = NOT_WAITING
-    change_count: int = 0
-    suspended: bool = False
-    """The process is stopped by a signal."""
-    totals: StepTotals = StepTotals()
 
 
 class AgentReport(Struct, frozen=True, tag=True):

@@ -5,7 +5,7 @@ import os
 import struct
 from typing import get_args
 
-from stepmark.protocol.agent import NOT_WAITING, Activity, Progress, StepTotals
+from stepmark.protocol.progress import NOT_WAITING, Activity, Progress, StepTotals
 
 _ACTIVITIES: tuple[Activity, ...] = get_args(Activity)
 _GENERATION, _ACTIVITY, _STEP, _STEP_COUNT, _WAITING_FOR, _CHANGE_COUNT = range(6)

@@ -18,8 +18,9 @@ import msgspec
 
 from stepmark.errors import StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
-from stepmark.protocol.agent import NOT_WAITING, Failure
+from stepmark.protocol.agent import Failure
 from stepmark.protocol.process import bind_to_parent
+from stepmark.protocol.progress import NOT_WAITING
 from stepmark.protocol.worker import ProgressMessage, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink

@@ -14,7 +14,8 @@ from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.parts.shared_buffer import SharedBuffer
-from stepmark.protocol.agent import NOT_WAITING, Activity, Failure
+from stepmark.protocol.agent import Failure
+from stepmark.protocol.progress import NOT_WAITING, Activity
 from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import WorkerDirective, WorkerSetup
 from stepmark.worker.agent_link import AgentLink

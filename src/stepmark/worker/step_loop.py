@@ -13,8 +13,8 @@ from stepmark.data.batch import Batch
 from stepmark.data.index import load_changes
 from stepmark.data.source import BatchSource, InputContext
 from stepmark.errors import MismatchError, UsageError
-from stepmark.protocol.agent import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.fingerprint import describe_differences
+from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.loop_state import LoopState
 from stepmark.state.sharding import reshard_modules

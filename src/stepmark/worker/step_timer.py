@@ -3,7 +3,7 @@
 import threading
 import time
 
-from stepmark.protocol.agent import StepTotals
+from stepmark.protocol.progress import StepTotals
 
 
 class StepTimer:

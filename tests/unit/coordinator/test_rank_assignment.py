@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from stepmark.agent.machine import AgentMachine
 from stepmark.coordinator.assignment import assign_ranks
 from stepmark.exchange.topology import get_peer_ranks
-from stepmark.protocol.agent import AgentReport, Progress
+from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.progress import Progress
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import Checkpoint, ObjectKey, Part, StoredObject
 

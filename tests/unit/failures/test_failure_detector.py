@@ -4,14 +4,9 @@ from msgspec.structs import replace
 from stepmark.coordinator.assignment import assign_ranks
 from stepmark.coordinator.failures import FailureDetector, FailureHistory
 from stepmark.exchange.topology import get_peer_ranks
-from stepmark.protocol.agent import (
-    NOT_WAITING,
-    WAITING_FOR_UNKNOWN_RANK,
-    AgentReport,
-    Failure,
-    Progress,
-)
+from stepmark.protocol.agent import AgentReport, Failure
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress
 from stepmark.quorum.messages import NodeInfo
 
 GENERATION = 3

@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from stepmark.protocol.agent import StepTotals
+from stepmark.protocol.progress import StepTotals
 from stepmark.worker import step_timer
 
 

@@ -13,7 +13,8 @@ from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.shares import ShareGroup
 from stepmark.integrations.torch.checksums import compute_checksum, is_repeatable
 from stepmark.integrations.torch.collectives import TensorCollectives
-from stepmark.protocol.agent import NOT_WAITING, Failure
+from stepmark.protocol.agent import Failure
+from stepmark.protocol.progress import NOT_WAITING
 from stepmark.transport.sockets import Address
 from stepmark.worker.session import Session
 
