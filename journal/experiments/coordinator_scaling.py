@@ -254,9 +254,9 @@ def run_experiment(workers: int, relay_record: bool, profile: bool) -> None:
     experiment.longest_advance_seconds = 0.0
     idle = experiment.run_for(15.0)
     commit = [experiment.run_until_event("commit"), experiment.run_for(3.0)]
-    victim = experiment.agents[workers // 2]
-    victim.is_alive = False
-    experiment.machine.handle_disconnect(victim.info.process_id)
+    fault_target = experiment.agents[workers // 2]
+    fault_target.is_alive = False
+    experiment.machine.handle_disconnect(fault_target.info.process_id)
     recovery = experiment.run_until_event("running")
     assert experiment.event_counts["failure"] == 1, experiment.event_counts
 

@@ -47,7 +47,7 @@ def observe_method(owner, name):
 
 
 def install_agent_probes():
-    from stepmark.agent.actions import Cancel, StartRestore, StartUpload
+    from stepmark.agent.actions import CancelTransfer, StartRestore, StartUpload
     from stepmark.agent.node import AgentNode
     from stepmark.agent.transfers import Transfers
     from stepmark.agent.workspaces import RESIDENT_BYTES, BufferWorkspace
@@ -59,7 +59,7 @@ def install_agent_probes():
             if isinstance(action, StartUpload) and action.snapshot.error:
                 snapshot = action.snapshot
                 log_probe("void_snapshot", snapshot.generation, attempt=snapshot.attempt)
-            elif action == Cancel("upload") and directive.is_last:
+            elif action == CancelTransfer("upload") and directive.is_last:
                 log_probe("path", name="upload cancelled before the election")
             elif isinstance(action, StartRestore) and action.download and not directive.assignment:
                 time = "before the election" if directive.is_last else "before the assignment"
@@ -78,12 +78,12 @@ def install_agent_probes():
 def install_coordinator_probes():
     """The event log itself has Unix times, which jump when the clock is set."""
     from stepmark.coordinator.checkpoints import Checkpoints
-    from stepmark.coordinator.context import Context
-    from stepmark.coordinator.group import Group
+    from stepmark.coordinator.context import CoordinatorContext
+    from stepmark.coordinator.group import RankGroup
     from stepmark.coordinator.local_sets import SetCommit
     from stepmark.coordinator.moves import Moves
 
-    @observe_method(Context, "log_event")
+    @observe_method(CoordinatorContext, "log_event")
     def log_event(_result, context, name):
         fields = context.actions[-1].fields
         renamed = {"object_kind" if key == "kind" else key: value for key, value in fields.items()}
@@ -99,7 +99,7 @@ def install_coordinator_probes():
         if commit.attempt:
             log_probe_once("path", commit._generation, name="commit on demand started")
 
-    @observe_method(Group, "advance_checkpoints")
+    @observe_method(RankGroup, "advance_checkpoints")
     def log_trial_phase(_result, group, *_arguments):
         if (phase := group.trial.phase.name.lower()) != "waiting":
             log_probe_once("path", group._generation, name=f"trial restore {phase}")

@@ -4,7 +4,7 @@ import signal
 from collections.abc import Callable, Iterator
 
 from stepmark.agent.actions import (
-    Cancel,
+    CancelTransfer,
     KillWorker,
     StartRestore,
     StartRewrite,
@@ -88,7 +88,7 @@ class AgentNode(Node):
                     self.worker.call_later(self._pipe_seconds, self.worker.receive, action)
                 case KillWorker():
                     self.kill_worker()
-                case Cancel():
+                case CancelTransfer():
                     if machine.directive.is_last and action.task not in transfers.cancelled:
                         self._log_event("early_cancel", task=action.task)
                     transfers.cancelled.add(action.task)

@@ -14,7 +14,7 @@ from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
-from stepmark.quorum.proposer import Phase, Proposer
+from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.storage.machine import StorageMachine
 from tests.simulation import sharing_model
@@ -65,7 +65,7 @@ def plant_no_write_back() -> AbstractContextManager:
         original(proposer, record, nodes)
         if record.version != NO_VERSION:
             proposer.committed, proposer.pending, proposer.known = proposer.pending, None, record
-            proposer.phase, proposer._confirmable = Phase.LEADING, set()
+            proposer.phase, proposer._confirmable = ProposerPhase.LEADING, set()
 
     return _wrap_method(Proposer, "_write_back", write_back)
 

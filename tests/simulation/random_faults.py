@@ -197,9 +197,9 @@ class RandomFaults:
         They may return empty, so that only witnesses know of the commit.
         """
         cluster, hosts = self._cluster, self._cluster.list_hosts("storage")
-        victim, *behind = self._rng.sample(hosts, (len(hosts) + 1) // 2)
+        damaged_host, *behind = self._rng.sample(hosts, (len(hosts) + 1) // 2)
         behind += (host for host in cluster.list_hosts("witness") if self._rng.random() < 0.7)
-        image = victim.disk.create_image()
+        image = damaged_host.disk.create_image()
 
         def drop_write(_source, target, message) -> bool:
             return target.host in behind and isinstance(message, WriteRecord)
@@ -210,12 +210,14 @@ class RandomFaults:
                 for role, node in list(host.processes.items()):
                     if role != "storage" or host not in behind:
                         node.kill()
-                is_late = host.disk is not None and host is not victim and host not in behind
+                is_late = host.disk is not None and host is not damaged_host and host not in behind
                 self._call_later(2 * FAILURE_TIMEOUT * is_late, cluster.start, host)
-            if victim in cluster.hosts:
+            if damaged_host in cluster.hosts:
                 self._images[image.state.node_id] = image
-                self._rng.choice((self.wipe_disk, self.roll_back_disk))(victim)
-            for host in hosts if victim is self._rolled_back and self._rng.random() < 0.5 else ():
+                self._rng.choice((self.wipe_disk, self.roll_back_disk))(damaged_host)
+            for host in (
+                hosts if damaged_host is self._rolled_back and self._rng.random() < 0.5 else ()
+            ):
                 if host in cluster.hosts and host not in behind:
                     self.wipe_disk(host)
 

@@ -4,7 +4,7 @@ import pytest
 
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import StorageDirective
-from stepmark.quorum.proposer import Phase
+from stepmark.quorum.proposer import ProposerPhase
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
@@ -265,7 +265,7 @@ def test_old_leader_that_returns_with_a_pending_commit_changes_nothing(fault):
         assert not old_leader.machine.get_record(old_leader.read_clock()).encoded_record
     heal_network(cluster)
     cluster.run_to_end()
-    assert proposer.phase is Phase.STANDBY
+    assert proposer.phase is ProposerPhase.STANDBY
     assert not old_leader.get_status().is_leader
     assert cluster.checker.start_steps == {1: 0, 2: 4}
 

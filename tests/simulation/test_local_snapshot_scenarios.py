@@ -44,12 +44,12 @@ def list_restart_steps(cluster):
 
 
 @pytest.mark.parametrize("buffer_count", [2, 3])
-@pytest.mark.parametrize("victim", ["worker", "agent", "leader"])
-def test_failure_that_leaves_memory_intact_commits_the_newest_set_first(victim, buffer_count):
+@pytest.mark.parametrize("fault_target", ["worker", "agent", "leader"])
+def test_failure_that_leaves_memory_intact_commits_the_newest_set_first(fault_target, buffer_count):
     cluster = start_cluster(buffer_count)
     step = get_set_step(cluster)
-    node = cluster.find_leader() if victim == "leader" else find_agent(cluster, 1)
-    if victim == "worker":
+    node = cluster.find_leader() if fault_target == "leader" else find_agent(cluster, 1)
+    if fault_target == "worker":
         node.kill_worker()
     else:
         cluster.crash(node)
@@ -85,11 +85,11 @@ def test_snapshots_of_different_steps_are_not_mixed():
 
 def test_machine_that_is_lost_during_the_commit_causes_a_fallback():
     cluster = start_cluster(upload_seconds=0.2)
-    victim = find_agent(cluster, 2)
+    fault_target = find_agent(cluster, 2)
     find_agent(cluster, 1).kill_worker()
     run_until_upload(cluster)
     cluster.run_for(0.05)
-    cluster.destroy(victim.host)
+    cluster.destroy(fault_target.host)
     assert list_restart_steps(cluster) == [COMMITTED_STEP]
     assert "the snapshot of rank 2 is lost" in cluster.list_events("abort")[0]["message"]
 
@@ -158,7 +158,7 @@ def test_paused_agent_blocks_the_commit_only_until_its_deadline():
 
 def test_commit_that_timed_out_cannot_land_after_the_fallback():
     cluster = start_cluster(storage_nodes=5)
-    step, victim = get_set_step(cluster), find_agent(cluster, 2).host
+    step, fault_target = get_set_step(cluster), find_agent(cluster, 2).host
     first, *others = cluster.list_hosts("storage")
     find_agent(cluster, 1).kill_worker()
     run_until_upload(cluster)
@@ -166,13 +166,13 @@ def test_commit_that_timed_out_cannot_land_after_the_fallback():
     synced = cluster.checker.synced
     cluster.run_until(lambda: synced[first.disk.state.accepted].checkpoints[-1].step == step)
     leader = cluster.find_leader()
-    cluster.cut_power(first, victim, leader.host)
+    cluster.cut_power(first, fault_target, leader.host)
     heal_network(cluster)
     cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
     cluster.start(first, leader.host)
     cluster.run_for(0.3)
     cluster.cut_power(others[0], cluster.find_leader().host, find_agent(cluster, 0).host)
-    cluster.start(victim)
+    cluster.start(fault_target)
     cluster.run_until(lambda: len(cluster.list_events("running")) == 3)
     cluster.start(*cluster.hosts)
     assert list_restart_steps(cluster) == [COMMITTED_STEP] * 2

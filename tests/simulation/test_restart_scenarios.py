@@ -34,13 +34,13 @@ def wipe_minority(cluster):
 def erase_commits_from_every_voter(cluster, lagging_witnesses=()):
     """Let only a bare majority accept records. Then wipe all of it but one old image."""
     hosts = cluster.list_hosts("storage")
-    victim, *lagging = hosts[len(hosts) // 2 :]
-    image = victim.disk.create_image()
+    damaged_host, *lagging = hosts[len(hosts) // 2 :]
+    image = damaged_host.disk.create_image()
     drop_writes_to(cluster, [*lagging, *lagging_witnesses])
     cluster.run_for(2 * FAILURE_TIMEOUT)
     wipe_minority(cluster)
-    image.fragments |= victim.disk.fragments  # Only the record is to be lost.
-    cluster.replace_disk(victim, image)
+    image.fragments |= damaged_host.disk.fragments  # Only the record is to be lost.
+    cluster.replace_disk(damaged_host, image)
     heal_network(cluster)
 
 

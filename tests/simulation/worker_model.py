@@ -17,7 +17,13 @@ from stepmark.protocol.worker import (
     WorkerDirective,
     WorkerLoaded,
 )
-from stepmark.worker.machine import RunBarrier, TakeSnapshot, Wait, WorkerAction, WorkerMachine
+from stepmark.worker.machine import (
+    RunBarrier,
+    TakeSnapshot,
+    WaitForDirective,
+    WorkerAction,
+    WorkerMachine,
+)
 from stepmark.worker.output import OutputBuffer
 from stepmark.worker.replay import MAX_REFERENCE_STEPS
 from tests.simulation import job
@@ -171,11 +177,11 @@ class Session:
                     yield from self._run_collective(0, action.control)
                 case TakeSnapshot():
                     self._take_snapshot(action)
-                case Wait(timeout=None):
+                case WaitForDirective(timeout=None):
                     self._set_activity("holding")
                     yield from self._wait_until(action.condition)
                     self._set_activity("stepping")
-                case Wait():
+                case WaitForDirective():
                     self.worker.waiting_for = WAITING_FOR_UNKNOWN_RANK
                     yield from self._wait_until(action.condition, action.timeout)
 

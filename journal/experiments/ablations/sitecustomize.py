@@ -36,10 +36,10 @@ def disable_deduplication():
 
 def disable_preload():
     from stepmark.coordinator.formation import GroupFormation
-    from stepmark.coordinator.group import Group
+    from stepmark.coordinator.group import RankGroup
 
-    list_restores = Group.list_restores
-    replace_attribute(Group, "list_restores", lambda self, now, _: list_restores(self, now, []))
+    list_restores = RankGroup.list_restores
+    replace_attribute(RankGroup, "list_restores", lambda self, now, _: list_restores(self, now, []))
     replace_attribute(GroupFormation, "list_preloads", lambda *_: {})
 
 

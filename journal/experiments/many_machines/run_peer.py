@@ -70,8 +70,8 @@ def start_torchrun(arguments, servers):
 def inject_fault(arguments, torchrun, deadline):
     generator = random.Random(arguments.seed)
     step, fraction = divmod(generator.uniform(*arguments.fault_steps), 1)
-    is_victim = generator.randrange(arguments.workers) == arguments.index
-    while is_victim and torchrun.poll() is None and time.monotonic() < deadline:
+    is_fault_target = generator.randrange(arguments.workers) == arguments.index
+    while is_fault_target and torchrun.poll() is None and time.monotonic() < deadline:
         lines = (arguments.results / "events.jsonl").read_text().split("\n")[:-1]
         boundaries = [line for line in lines if '"boundary"' in line]
         if len(boundaries) > step:

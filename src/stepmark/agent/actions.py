@@ -65,7 +65,7 @@ class StartRewrite:
 
 
 @dataclass(frozen=True)
-class Cancel:
+class CancelTransfer:
     task: Literal["upload", "restore", "rewrite"]
 
 
@@ -83,6 +83,6 @@ AgentAction = (
     | StartUpload
     | StartRestore
     | StartRewrite
-    | Cancel
+    | CancelTransfer
     | KillWorker
 )

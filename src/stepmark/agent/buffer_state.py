@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from stepmark.agent.actions import (
     AgentAction,
-    Cancel,
+    CancelTransfer,
     StartRestore,
     StartSeal,
     StartUnitListing,
@@ -116,7 +116,7 @@ class BufferState:
             if snapshot.generation == directive.generation and snapshot.attempt in attempts:
                 self._retain_buffer(self._upload_index, snapshot.attempt == attempts[0])
             if self.running_upload:
-                return [Cancel("upload")]
+                return [CancelTransfer("upload")]
         if self.running_upload:
             return []
         if self.upload is None and has_no_writer:
@@ -159,7 +159,7 @@ class BufferState:
             is_current = (
                 restore.has_same_objects(running.restore) if restore else not directive.has_group
             )
-            return [] if is_current else [Cancel("restore")]
+            return [] if is_current else [CancelTransfer("restore")]
         if restore is None or self.restored or (restore, directive.assignment) == self._damaged:
             return []
         digests = [content.seal and content.seal.part_digest for content in self.contents]

@@ -3,7 +3,7 @@
 import math
 import signal
 
-from stepmark.agent.actions import AgentAction, Cancel, KillWorker, StartRewrite
+from stepmark.agent.actions import AgentAction, CancelTransfer, KillWorker, StartRewrite
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.buffer_state import BufferState, is_permitted
 from stepmark.agent.step_window import StepWindow
@@ -178,7 +178,11 @@ class AgentMachine:
     def _reconcile_rewrite(self) -> list[AgentAction]:
         rewrite, placement = self.directive.rewrite, self.directive.placement
         if running := self._running_rewrite:
-            return [] if rewrite and rewrite.key == running.rewrite.key else [Cancel("rewrite")]
+            return (
+                []
+                if rewrite and rewrite.key == running.rewrite.key
+                else [CancelTransfer("rewrite")]
+            )
         if self._rewrite_result and (rewrite is None or rewrite.key != self._rewrite_result.key):
             self._rewrite_result = None
         if rewrite is None or placement is None or self._rewrite_result:

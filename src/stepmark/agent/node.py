@@ -15,7 +15,7 @@ import msgspec
 
 from stepmark.agent.actions import (
     AgentAction,
-    Cancel,
+    CancelTransfer,
     KillWorker,
     StartRestore,
     StartRewrite,
@@ -141,7 +141,7 @@ class AgentNode:
                     self._workers.worker.send(action)
                 case KillWorker():
                     self._workers.worker.process.kill()
-                case Cancel():
+                case CancelTransfer():
                     self._running[action.task].cancelled.set()
                 case BufferIndex() if self._config.job.uses_local_snapshots:
                     size = os.pwrite(self._index_descriptor, encode_envelope(action), 0)

@@ -70,8 +70,8 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
     because omitting the slowest checkpoints would make C too low.
     """
     measured = select_measured_commits(log)
-    disturbances = [fault.time for fault in log.faults]
-    disturbances += [event["time"] for event in log.select_events("abort")]
+    excluded_times = [fault.time for fault in log.faults]
+    excluded_times += [event["time"] for event in log.select_events("abort")]
     by_step = {(period.generation, period.step): period for period in periods}
     local_keys = _list_local_keys(log)
     cycles = []
@@ -82,7 +82,7 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         members = [by_step[key] for key in keys if key in by_step]
         if not members or len(members) != len(keys):
             continue
-        if any(members[0].begin_time <= time <= members[-1].end_time for time in disturbances):
+        if any(members[0].begin_time <= time <= members[-1].end_time for time in excluded_times):
             continue
         quiet_time = commit["time"] + TAIL_STEP_FRACTION * members[-1].seconds
         busy_count = max(
@@ -124,8 +124,8 @@ def find_local_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
     """Compare each local snapshot after the warm-up with the nearest quiet periods."""
     quiet, cycles = select_quiet_periods(log, periods), []
     by_step = {(period.generation, period.step): period for period in periods}
-    disturbances = [fault.time for fault in log.faults]
-    disturbances += [commit["time"] for commit in log.select_events("commit")]
+    excluded_times = [fault.time for fault in log.faults]
+    excluded_times += [commit["time"] for commit in log.select_events("commit")]
     for event in log.select_events("snapshot")[WARM_UP_CHECKPOINTS:]:
         generation, step = event["generation"], event["step"]
         keys = [(generation, step + offset) for offset in range(SNAPSHOT_PERIODS)]
@@ -133,7 +133,7 @@ def find_local_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         distances = {abs(p.step - step - 0.4): p for p in quiet if p.generation == generation}
         baseline = [distances[distance] for distance in sorted(distances)[:BASELINE_PERIODS]]
         is_disturbed = any(
-            p.begin_time <= time <= p.end_time for p in busy for time in disturbances
+            p.begin_time <= time <= p.end_time for p in busy for time in excluded_times
         )
         if baseline and len(busy) == len(keys) and not is_disturbed:
             cycles.append(Cycle(event, busy, baseline, baseline))

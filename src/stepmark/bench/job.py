@@ -41,7 +41,9 @@ def train(worker: Worker) -> None:
             end_time, started_generation = begin_time, generation
             host, cores = socket.gethostname(), sorted(os.sched_getaffinity(0))
             fields = (begin_time, call_time, worker.world_size, host, cores, spec)
-            timing.append_entry(directory, timing.Start(rank, generation, batch.step, *fields))
+            timing.append_entry(
+                directory, timing.StartTiming(rank, generation, batch.step, *fields)
+            )
             # A spare's agent has freed its memory reserve before the worker allocated the state.
             timing.reset_peak_memory(os.getppid())
         between_seconds = begin_time - end_time
@@ -86,7 +88,7 @@ def train(worker: Worker) -> None:
             worker.emit(workload.format_state_line(rank, state["total_key"], *counts))
 
     copy_seconds = arrays.measure_copy_seconds(lambda: worker.all_reduce(0))
-    timing.append_entry(directory, timing.Copy(rank, copy_seconds))
+    timing.append_entry(directory, timing.CopyTiming(rank, copy_seconds))
 
 
 def create_loader(spec: JobSpec, world_size: int) -> Loader:

@@ -4,12 +4,12 @@ from collections import defaultdict
 from typing import Any
 
 from stepmark.bench.run_log import Period, RunLog
-from stepmark.bench.timing import Fault, Start
+from stepmark.bench.timing import Fault, StartTiming
 
 
-def group_starts(log: RunLog) -> list[list[Start]]:
+def group_starts(log: RunLog) -> list[list[StartTiming]]:
     """Return the ranks' first steps, grouped by generation, oldest first."""
-    groups: dict[int, list[Start]] = defaultdict(list)
+    groups: dict[int, list[StartTiming]] = defaultdict(list)
     for start in log.starts:
         groups[start.generation].append(start)
     return [groups[generation] for generation in sorted(groups)]

@@ -20,7 +20,7 @@ from stepmark.bench.lost_time import WARM_UP_STEPS, Report, observe_lost_time, p
 from stepmark.bench.model import compute_expected_output, describe_difference
 from stepmark.bench.recovery import describe_fault, group_starts
 from stepmark.bench.run_log import Period, RunLog
-from stepmark.bench.timing import Start
+from stepmark.bench.timing import StartTiming
 
 MINIMUM_CPU_SHARE = 0.8
 """If quiet steps get less of a core than this, other programs oversubscribe the machine."""
@@ -84,7 +84,7 @@ def _compute_median(values: Iterable[float]) -> float | None:
     return statistics.median(values) if values else None
 
 
-def _is_oversubscribed(starts: list[Start]) -> bool:
+def _is_oversubscribed(starts: list[StartTiming]) -> bool:
     hosts: dict[str, list[list[int]]] = defaultdict(list)
     for start in starts:
         hosts[start.host].append(start.cores)

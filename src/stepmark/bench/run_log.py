@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from stepmark.bench.timing import TIMING_PATTERN, Copy, Entry, Fault, Start, Step
+from stepmark.bench.timing import TIMING_PATTERN, CopyTiming, Entry, Fault, StartTiming, Step
 from stepmark.errors import UsageError
 from stepmark.protocol.config import EVENT_LOG_NAME
 
@@ -39,9 +39,9 @@ class Period:
 
 @dataclass(frozen=True)
 class RunLog:
-    starts: list[Start]
+    starts: list[StartTiming]
     steps: list[Step]
-    copies: list[Copy]
+    copies: list[CopyTiming]
     faults: list[Fault]
     events: list[Event]
 
@@ -83,7 +83,7 @@ def _read_lines(directory: Path, pattern: str, line_type: Any) -> Iterator[Any]:
 
 def read_run_log(directory: Path, faults: Sequence[Fault] = ()) -> RunLog:
     entries = [*_read_lines(directory, TIMING_PATTERN, Entry), *faults]
-    starts = [entry for entry in entries if isinstance(entry, Start)]
+    starts = [entry for entry in entries if isinstance(entry, StartTiming)]
     if len(jobs := {(start.spec, start.world_size) for start in starts}) != 1:
         raise UsageError(
             f"the {TIMING_PATTERN} files under {directory} describe {len(jobs)} jobs, expected 1"
@@ -94,7 +94,7 @@ def read_run_log(directory: Path, faults: Sequence[Fault] = ()) -> RunLog:
     return RunLog(
         starts,
         steps,
-        [entry for entry in entries if isinstance(entry, Copy)],
+        [entry for entry in entries if isinstance(entry, CopyTiming)],
         sorted((entry for entry in entries if isinstance(entry, Fault)), key=lambda f: f.time),
         sorted(_read_lines(directory, EVENT_LOG_NAME, Event), key=lambda event: event["time"]),
     )

@@ -13,7 +13,7 @@ DEFAULT_DIRECTORY = "stepmark-timings"
 TIMING_PATTERN = "timing-*.jsonl"
 
 
-class Start(msgspec.Struct, frozen=True, tag="start"):
+class StartTiming(msgspec.Struct, frozen=True, tag="start"):
     """A rank begins its first step of a generation."""
 
     rank: int
@@ -46,7 +46,7 @@ class Step(msgspec.Struct, frozen=True, tag="step"):
     """Of the agent process since the generation's first step, without the snapshot buffers."""
 
 
-class Copy(msgspec.Struct, frozen=True, tag="copy"):
+class CopyTiming(msgspec.Struct, frozen=True, tag="copy"):
     rank: int
     seconds: float
 
@@ -57,7 +57,7 @@ class Fault(msgspec.Struct, frozen=True, tag="fault"):
     rank: int | None = None
 
 
-Entry = Start | Step | Copy | Fault
+Entry = StartTiming | Step | CopyTiming | Fault
 
 
 def get_timing_directory() -> Path:

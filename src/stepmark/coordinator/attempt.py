@@ -5,7 +5,7 @@ import statistics
 from msgspec.structs import replace
 
 from stepmark.coordinator.confirmation import HolderConfirmation
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.sharing import SharingPlanner, collect_shares, matches_shares
 from stepmark.errors import MismatchError
@@ -20,7 +20,9 @@ class AttemptFailed(Exception):
 
 
 class CheckpointAttempt:
-    def __init__(self, context: Context, generation: int, number: int, timeout: float) -> None:
+    def __init__(
+        self, context: CoordinatorContext, generation: int, number: int, timeout: float
+    ) -> None:
         """The attempt fails if it makes no progress for timeout seconds after a snapshot."""
         self.number = number
         self.snapshot_time: float | None = None

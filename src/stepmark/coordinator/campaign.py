@@ -8,7 +8,7 @@ from stepmark.coordinator.placement import choose_parity_count
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import join_names
-from stepmark.quorum.proposer import LiveNodes, Phase, Proposer
+from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_wiped_members
 
@@ -56,17 +56,17 @@ class Campaign:
         if known := proposer.known:
             registry.named_witnesses = known.witnesses + known.next_witnesses
         nodes = registry.get_acceptors()
-        if proposer.phase is not Phase.STANDBY:
+        if proposer.phase is not ProposerPhase.STANDBY:
             self._check_other_candidates(now, nodes)
         proposer.observe_disks(nodes)
         problem = None
-        if proposer.phase is Phase.STANDBY and may_start_election:
+        if proposer.phase is ProposerPhase.STANDBY and may_start_election:
             problem = self._start_election_if_due(now, nodes)
-        elif proposer.phase is Phase.STANDBY:
+        elif proposer.phase is ProposerPhase.STANDBY:
             self.message = "standing by"
-        elif proposer.phase is Phase.LEADING:
+        elif proposer.phase is ProposerPhase.LEADING:
             self._loss_count = 0
-        if proposer.phase is not Phase.STANDBY:
+        if proposer.phase is not ProposerPhase.STANDBY:
             self.message = self.describe_missing_quorum() or "electing a leader"
         self._unrecoverable_time = (self._unrecoverable_time or now) if problem else None
         self.is_unrecoverable = (
@@ -191,7 +191,7 @@ class Campaign:
     def _check_other_candidates(self, now: float, nodes: LiveNodes) -> None:
         proposer = self._proposer
         generation = proposer.generation
-        is_electing = proposer.phase is Phase.ELECTING
+        is_electing = proposer.phase is ProposerPhase.ELECTING
         lost = {
             node
             for node, report in nodes.items()

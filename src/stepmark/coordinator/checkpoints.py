@@ -7,7 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.intervals import Intervals, choose_intervals
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.slow_machines import choose_slow_machines
@@ -30,7 +30,7 @@ class AttemptPhase(enum.Enum):
 class Checkpoints:
     def __init__(
         self,
-        context: Context,
+        context: CoordinatorContext,
         now: float,
         record: ControlRecord,
         allocate_attempt: Callable[[], int],

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import CorruptionError
 from stepmark.protocol.text import join_names
 from stepmark.quorum.messages import ConfirmFragments, FragmentsConfirmed
@@ -28,7 +28,11 @@ class _NodeCheck:
 
 class HolderConfirmation:
     def __init__(
-        self, context: Context, generation: int, attempt: int, objects: Iterable[StoredObject]
+        self,
+        context: CoordinatorContext,
+        generation: int,
+        attempt: int,
+        objects: Iterable[StoredObject],
     ) -> None:
         """Every fragment of objects is read from its disk, and must be intact."""
         self.error: str | None = None

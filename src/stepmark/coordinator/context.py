@@ -21,7 +21,7 @@ CoordinatorAction = Send | LogEvent
 
 
 @dataclass
-class Context:
+class CoordinatorContext:
     info: NodeInfo
     config: JobConfig
     registry: Registry

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.placement import StorageMap
 from stepmark.protocol.agent import (
     AgentDirective,
@@ -44,7 +44,7 @@ class DirectiveInputs:
 
 
 class Directives:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._inputs: DirectiveInputs | None = None
         self._sequence = 0

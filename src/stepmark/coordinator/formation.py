@@ -10,7 +10,7 @@ from stepmark.coordinator.assignment import (
     choose_environment,
     find_refusal,
 )
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.spares import get_slowness, list_busy_machines
 from stepmark.errors import MismatchError
@@ -28,7 +28,7 @@ class _Candidates(NamedTuple):
 
 
 class GroupFormation:
-    def __init__(self, context: Context, history: FailureHistory) -> None:
+    def __init__(self, context: CoordinatorContext, history: FailureHistory) -> None:
         self.message = ""
         self._context = context
         self._history = history

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection
 
 from stepmark.coordinator.assignment import find_refusal
 from stepmark.coordinator.checkpoints import Checkpoints
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failures import FailureDetector, FailureDiagnosis, FailureHistory
 from stepmark.coordinator.stopped_agents import StoppedAgents
 from stepmark.coordinator.trial import TrialPhase, TrialRestore
@@ -22,10 +22,10 @@ def _get_snapshot_step(reports: list[AgentReport]) -> int:
     return max(report.upload.snapshot.step for report in reports if report.upload)
 
 
-class Group:
+class RankGroup:
     def __init__(
         self,
-        context: Context,
+        context: CoordinatorContext,
         history: FailureHistory,
         now: float,
         record: ControlRecord,

@@ -6,11 +6,11 @@ from typing import Literal
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.formation import GroupFormation
-from stepmark.coordinator.group import Group
+from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.local_sets import SetCommit
 from stepmark.coordinator.membership import Membership, update_node_names
 from stepmark.coordinator.moves import Moves
@@ -27,7 +27,7 @@ from stepmark.quorum.proposer import Proposer
 from stepmark.quorum.record import Outcome
 
 
-class Decision(enum.Enum):
+class LeaderDecision(enum.Enum):
     CONTINUE = enum.auto()
     START_GENERATION = enum.auto()
     RELEASE_LEADERSHIP = enum.auto()
@@ -36,7 +36,7 @@ class Decision(enum.Enum):
 class Leader:
     def __init__(
         self,
-        context: Context,
+        context: CoordinatorContext,
         proposer: Proposer,
         history: FailureHistory,
         membership: Membership,
@@ -46,7 +46,7 @@ class Leader:
         self.record = proposer.committed
         """Always committed."""
         self.generation = proposer.generation
-        self.group: Group | None = None
+        self.group: RankGroup | None = None
         self.formation = GroupFormation(context, history)
         self.set_commit = SetCommit(context, self.record, self._allocate_attempt)
         self.rewrites = Rewrites(context, self.generation, self._allocate_attempt)
@@ -83,23 +83,23 @@ class Leader:
             if confirmation:
                 confirmation.handle_reply(reply)
 
-    def advance(self, now: float) -> Decision:
+    def advance(self, now: float) -> LeaderDecision:
         self._observe_commit(now)
         self._observe_storage(now)
-        decision = Decision.CONTINUE
+        decision = LeaderDecision.CONTINUE
         try:
             if self._outcome is None and self.record.outcome is None:
                 decision = self._advance_job(now)
-            if decision is Decision.CONTINUE:
+            if decision is LeaderDecision.CONTINUE:
                 self._advance_rewrites(now)
                 self._write_record(now)
         except StepmarkError as error:
             self._end_job("failed", str(error))
         if self.group and self.group.is_running:
-            ends = decision is not Decision.CONTINUE or self._outcome is not None
+            ends = decision is not LeaderDecision.CONTINUE or self._outcome is not None
             self._profile_log.advance(now, self.group.reports, self.moves.speeds.weights, ends)
-        if decision is not Decision.RELEASE_LEADERSHIP:
-            self._send_directives(now, is_last=decision is Decision.START_GENERATION)
+        if decision is not LeaderDecision.RELEASE_LEADERSHIP:
+            self._send_directives(now, is_last=decision is LeaderDecision.START_GENERATION)
         return decision
 
     def _allocate_attempt(self) -> int:
@@ -127,22 +127,22 @@ class Leader:
         self._membership.observe(now, record, registry.get_acceptors())
         self.rewrites.plan(record, self.storage, self._membership.recently_absent)
 
-    def _advance_job(self, now: float) -> Decision:
+    def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
         if self.group is None:
             self._form_group(now)
         if (group := self.group) is None:
             is_leaving = context.info.process_id in self.draining
-            return Decision.RELEASE_LEADERSHIP if is_leaving else Decision.CONTINUE
+            return LeaderDecision.RELEASE_LEADERSHIP if is_leaving else LeaderDecision.CONTINUE
         if diagnosis := group.observe(now):
             seconds = group.get_detection_seconds(diagnosis.ranks)
             context.log_event(
                 "failure", step=group.step, detection_seconds=seconds, **vars(diagnosis)
             )
             if not diagnosis.stops_job:
-                return Decision.START_GENERATION
+                return LeaderDecision.START_GENERATION
             self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
-            return Decision.CONTINUE
+            return LeaderDecision.CONTINUE
         committed = group.checkpoints.committed
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
         is_held = committed is not None and committed.held and not committed.final
@@ -156,19 +156,21 @@ class Leader:
             if is_moving or not moves:
                 context.log_event("drain", step=group.step)
             is_leaving = context.info.process_id in self.draining
-            return Decision.RELEASE_LEADERSHIP if is_leaving else Decision.START_GENERATION
+            return (
+                LeaderDecision.RELEASE_LEADERSHIP if is_leaving else LeaderDecision.START_GENERATION
+            )
         elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step and not self._must_stop:
             context.log_event(
                 "trial", step=self._history.trial_end_step, restored_step=record.trial_step
             )
-            return Decision.START_GENERATION
+            return LeaderDecision.START_GENERATION
         else:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
             self.moves.advance(now, record, group, self.draining)
             hold = self._must_stop or is_moving or bool(self.moves.batch)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
-        return Decision.CONTINUE
+        return LeaderDecision.CONTINUE
 
     def _form_group(self, now: float) -> None:
         context, record = self._context, self.record
@@ -191,7 +193,7 @@ class Leader:
         if record.world_size != context.config.workers or context.info.process_id in self.draining:
             return
         if assignments := self.formation.assign(now, record, self.draining):
-            self.group = Group(
+            self.group = RankGroup(
                 context, self._history, now, record, assignments, self._allocate_attempt
             )
             context.log_event("assignment", step=self.group.step, workers=record.world_size)

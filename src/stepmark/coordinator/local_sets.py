@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.placement import StorageMap
 from stepmark.protocol.agent import AgentReport, LocalSnapshot, Permit
 from stepmark.quorum.record import ControlRecord
@@ -51,7 +51,10 @@ def list_local_sets(record: ControlRecord, reports: Iterable[AgentReport]) -> li
 
 class SetCommit:
     def __init__(
-        self, context: Context, record: ControlRecord, allocate_attempt: Callable[[], int]
+        self,
+        context: CoordinatorContext,
+        record: ControlRecord,
+        allocate_attempt: Callable[[], int],
     ) -> None:
         self._generation = record.version.generation
         self._name = self._generation if context.config.uses_local_snapshots else 0

@@ -8,9 +8,9 @@ import random
 from msgspec.structs import replace
 
 from stepmark.coordinator.campaign import Campaign
-from stepmark.coordinator.context import Context, CoordinatorAction
+from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
 from stepmark.coordinator.failures import FailureHistory
-from stepmark.coordinator.leader import Decision, Leader
+from stepmark.coordinator.leader import Leader, LeaderDecision
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.registry import Registry, Report
@@ -26,7 +26,7 @@ from stepmark.protocol.control import (
 )
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent
-from stepmark.quorum.proposer import Phase, Proposer
+from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import ControlRecord
 
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
@@ -44,7 +44,7 @@ class CoordinatorMachine:
         archived: ControlRecord | None = None,
     ) -> None:
         self.registry = Registry(config.failure_timeout)
-        self.context = context = Context(info, config, self.registry)
+        self.context = context = CoordinatorContext(info, config, self.registry)
         self.proposer = Proposer(info.process_id, config.retry_seconds, context.send)
         self.proposer.accept_bare_majority = config.accept_bare_majority
         self.leader: Leader | None = None
@@ -97,9 +97,9 @@ class CoordinatorMachine:
         may_start_election = not self._is_leaving() and not self._is_outnumbered(now)
         self._campaign.advance(now, may_start_election)
         proposer.advance(now, registry.get_acceptors())
-        if proposer.phase is Phase.LEADING:
+        if proposer.phase is ProposerPhase.LEADING:
             self._lead(now)
-        if proposer.phase is not Phase.LEADING:
+        if proposer.phase is not ProposerPhase.LEADING:
             self.leader = None
             self._announce_coordinators(now)
         proposer.send_messages(now, registry.get_acceptors())
@@ -218,7 +218,7 @@ class CoordinatorMachine:
                 uptime_seconds=now - self._start_time,
             )
         decision = self.leader.advance(now)
-        if decision is Decision.START_GENERATION:
+        if decision is LeaderDecision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)
-        elif decision is Decision.RELEASE_LEADERSHIP or self._is_outnumbered(now):
+        elif decision is LeaderDecision.RELEASE_LEADERSHIP or self._is_outnumbered(now):
             proposer.release_leadership(self.registry.get_acceptors())

@@ -5,9 +5,9 @@ carries it out and measures its result.
 """
 
 from stepmark.coordinator.assignment import DOWNLOAD_BYTES_PER_SECOND
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failures import FailureHistory
-from stepmark.coordinator.group import Group
+from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.spares import list_busy_machines
 from stepmark.coordinator.speeds import add_moves, evaluate_moves, measure_ranks, plan_moves
 from stepmark.coordinator.trial import TrialPhase
@@ -23,7 +23,9 @@ TRANSFERS_PER_MOVE = 3
 
 
 class Moves:
-    def __init__(self, context: Context, history: FailureHistory, record: ControlRecord) -> None:
+    def __init__(
+        self, context: CoordinatorContext, history: FailureHistory, record: ControlRecord
+    ) -> None:
         self.speeds = record.speeds
         self.batch: list[Move] = []
         """The moves that wait for a held checkpoint."""
@@ -33,7 +35,9 @@ class Moves:
         self._lost_seconds = 0.0
         """What a batch would have saved since one last promised no gain."""
 
-    def advance(self, now: float, record: ControlRecord, group: Group, draining: set[int]) -> None:
+    def advance(
+        self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
+    ) -> None:
         sample_seconds = self._context.config.speed_sample_seconds
         if group.checkpoints.last_error:  # The ranks would wait for each attempt that fails.
             self.batch = []
@@ -60,7 +64,7 @@ class Moves:
         if is_persistent and gain * measured.step_seconds * steps_left >= required:
             self.batch = batch
 
-    def get_speeds(self, group: Group) -> Speeds:
+    def get_speeds(self, group: RankGroup) -> Speeds:
         """Return what to commit with the manifest of the group's current attempt."""
         if self.batch and group.checkpoints.is_held(group.reports):
             return add_moves(self.speeds, self.batch, group.step)
@@ -74,7 +78,7 @@ class Moves:
         return transfer_seconds + election_seconds + self._history.recovery_seconds
 
     def _list_targets(
-        self, now: float, record: ControlRecord, group: Group, draining: set[int]
+        self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
     ) -> list[NodeInfo]:
         excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
         busy_machines = list_busy_machines(self._context, record)

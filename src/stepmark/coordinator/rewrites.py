@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.compaction import apply_merge, find_segments_to_merge
 from stepmark.coordinator.confirmation import HolderConfirmation
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.placement import StorageMap
 from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import Holder, Rewrite
@@ -35,7 +35,7 @@ class _Task:
 
 class Rewrites:
     def __init__(
-        self, context: Context, generation: int, allocate_attempt: Callable[[], int]
+        self, context: CoordinatorContext, generation: int, allocate_attempt: Callable[[], int]
     ) -> None:
         self.tasks: dict[int, _Task] = {}
         """By the process id of the agent."""

@@ -2,8 +2,8 @@
 
 from collections.abc import Collection, Iterable
 
-from stepmark.coordinator.context import Context
-from stepmark.coordinator.group import Group
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.placement import SpareStorage
 from stepmark.coordinator.speeds import estimate_slowness
 from stepmark.quorum.record import ControlRecord, StoredObject
@@ -17,7 +17,7 @@ MAX_UPLOAD_SECONDS = 25.0
 """The upload's duration is added to the rollback after each lost machine."""
 
 
-def list_busy_machines(context: Context, record: ControlRecord) -> list[str]:
+def list_busy_machines(context: CoordinatorContext, record: ControlRecord) -> list[str]:
     """A large job's coordinators slow a rank on their machine, and with it every step."""
     if record.world_size < LARGE_JOB_RANKS:
         return []
@@ -30,7 +30,9 @@ def get_slowness(record: ControlRecord, machine: str) -> float:
     return estimate_slowness(record.speeds, machine, step)
 
 
-def list_spares(context: Context, record: ControlRecord, excluded: Collection[int]) -> list[int]:
+def list_spares(
+    context: CoordinatorContext, record: ControlRecord, excluded: Collection[int]
+) -> list[int]:
     """Return the process ids of the agents that are not excluded, the fastest first."""
     busy = list_busy_machines(context, record)
     order = {
@@ -42,7 +44,7 @@ def list_spares(context: Context, record: ControlRecord, excluded: Collection[in
 
 
 def plan_spare_storage(
-    context: Context, record: ControlRecord, group: Group, step_seconds: float
+    context: CoordinatorContext, record: ControlRecord, group: RankGroup, step_seconds: float
 ) -> SpareStorage | None:
     """Return None unless machines without a rank can take more than an even share."""
     config, nodes = context.config, context.registry.storage

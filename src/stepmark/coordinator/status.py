@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.leader import Leader
 from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.config import Role
@@ -11,7 +11,9 @@ from stepmark.protocol.text import get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
 
 
-def add_leader_status(status: JobStatus, now: float, context: Context, leader: Leader) -> JobStatus:
+def add_leader_status(
+    status: JobStatus, now: float, context: CoordinatorContext, leader: Leader
+) -> JobStatus:
     """status.message names the missing storage nodes if there is no quorum."""
     group = leader.group
     state, message = _get_state(leader, status.message)
@@ -44,7 +46,7 @@ def get_profile(leader: Leader) -> TimeProfile | None:
     return create_profile(group.reports, heavy_ranks) if group and group.is_running else None
 
 
-def list_nodes(context: Context, leader: Leader | None) -> tuple[NodeStatus, ...]:
+def list_nodes(context: CoordinatorContext, leader: Leader | None) -> tuple[NodeStatus, ...]:
     registry = context.registry
     assignments = leader.group.assignments if leader and leader.group else {}
     voters = set(leader.record.voters) if leader else set()
@@ -99,7 +101,7 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
     return "running", group.checkpoints.last_error
 
 
-def _list_busy_processes(context: Context, leader: Leader) -> set[int]:
+def _list_busy_processes(context: CoordinatorContext, leader: Leader) -> set[int]:
     """Return the processes that the job still depends on."""
     record, nodes = leader.record, context.registry.get_acceptors()
     needed = {node for stored in record.iterate_objects() for node in stored.holders}

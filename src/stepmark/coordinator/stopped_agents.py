@@ -2,13 +2,13 @@
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failures import choose_stall_timeout
 from stepmark.protocol.agent import AgentReport, Assignment
 
 
 class StoppedAgents:
-    def __init__(self, context: Context, assignments: dict[int, Assignment]) -> None:
+    def __init__(self, context: CoordinatorContext, assignments: dict[int, Assignment]) -> None:
         self.ranks: tuple[int, ...] = ()
         """The ranks that are waited for."""
         self._config = context.config

@@ -1,21 +1,23 @@
 """Keeps a generation's StorageMap current, and rebuilds it only when its inputs change."""
 
-from stepmark.coordinator.context import Context
-from stepmark.coordinator.group import Group
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.placement import SpareStorage, StorageMap
 from stepmark.coordinator.spares import plan_spare_storage
 from stepmark.quorum.record import ControlRecord
 
 
 class StorageView:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._map = StorageMap({}, (), 1, 1)
         self._map_inputs: tuple[object, ...] = ()
         self._spare_storage: SpareStorage | None = None
         self._spare_inputs: tuple[object, ...] = ()
 
-    def get_map(self, record: ControlRecord, group: Group | None, draining: set[int]) -> StorageMap:
+    def get_map(
+        self, record: ControlRecord, group: RankGroup | None, draining: set[int]
+    ) -> StorageMap:
         registry = self._context.registry
         slow_machines = group.checkpoints.slow_machines if group else frozenset()
         spares = self._get_spare_storage(record, group) if group and group.is_running else None
@@ -33,7 +35,7 @@ class StorageView:
             )
         return self._map
 
-    def _get_spare_storage(self, record: ControlRecord, group: Group) -> SpareStorage | None:
+    def _get_spare_storage(self, record: ControlRecord, group: RankGroup) -> SpareStorage | None:
         retained = [(checkpoint.step, checkpoint.pinned) for checkpoint in record.checkpoints]
         inputs = (self._context.registry.storage_revision, retained, len(self._context.leases))
         if inputs != self._spare_inputs and (times := group.reports[0].step_times):

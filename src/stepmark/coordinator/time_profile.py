@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.control import RankTimes, SlowMachine, TimeProfile
 
@@ -51,7 +51,7 @@ def create_profile(
 class ProfileLog:
     """Writes the `profile` events of one generation. Together they cover its steps."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._event_time: float | None = None
         self._rank_event_time = float("-inf")

@@ -20,7 +20,7 @@ from stepmark.errors import DataError
 _FILE_MAGIC = b"ARROW1"
 
 
-class _Details(msgspec.Struct, array_like=True):
+class _ShardDetails(msgspec.Struct, array_like=True):
     """Shard.details.
 
     Attributes:
@@ -56,7 +56,7 @@ class ArrowDataset(FileDataset[tables.TableWindow]):
         super().__init__(paths, storage_options, format_name, "data-*-of-*.arrow")
 
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
-        details = _Details(reader.read_range(0, len(_FILE_MAGIC)) != _FILE_MAGIC, [], [0], [0])
+        details = _ShardDetails(reader.read_range(0, len(_FILE_MAGIC)) != _FILE_MAGIC, [], [0], [0])
         blocks: list[Block] = []
         start = row_count = payload_bytes = 0
         with tables.report_arrow_errors(reader.path, "Arrow"):
@@ -100,7 +100,7 @@ class ArrowDataset(FileDataset[tables.TableWindow]):
         return tables.select_fields(reader.path, schema, self._columns or schema.names)
 
 
-def _scan_file(reader: FileReader, details: _Details) -> Iterator[tuple[Any, int, int]]:
+def _scan_file(reader: FileReader, details: _ShardDetails) -> Iterator[tuple[Any, int, int]]:
     """Yield each record batch with its start and end offset, and fill in the headers."""
     source = _RecordingStream(reader)
     file = _open_ipc(source, details)
@@ -117,7 +117,7 @@ def _scan_file(reader: FileReader, details: _Details) -> Iterator[tuple[Any, int
     ]
 
 
-def _scan_stream(reader: FileReader, details: _Details) -> Iterator[tuple[Any, int, int]]:
+def _scan_stream(reader: FileReader, details: _ShardDetails) -> Iterator[tuple[Any, int, int]]:
     """Like _scan_file. A batch's offsets include the dictionaries that directly precede it."""
     import pyarrow
 
@@ -171,7 +171,7 @@ def _decode_block(block: LoadedBlock) -> Any:
         return tables.cast_table(table, schema)
 
 
-def _open_ipc(source: SeekableStream, details: _Details) -> Any:
+def _open_ipc(source: SeekableStream, details: _ShardDetails) -> Any:
     from pyarrow import ipc
 
     options = ipc.IpcReadOptions(use_threads=False)
@@ -179,8 +179,8 @@ def _open_ipc(source: SeekableStream, details: _Details) -> Any:
 
 
 @functools.lru_cache(1024)
-def _load_details(encoded: bytes) -> _Details:
-    return msgspec.msgpack.decode(encoded, type=_Details)
+def _load_details(encoded: bytes) -> _ShardDetails:
+    return msgspec.msgpack.decode(encoded, type=_ShardDetails)
 
 
 def _read_block(reader: FileReader, start: int, end: int, row_count: int = 0) -> Block:

@@ -80,16 +80,16 @@ def _compare_output(expected: Job, actual: Job, rank: int, size: int) -> str | N
     while offset < size:
         first, second = first or next(streams[0]), second or next(streams[1])
         length = min(len(first), len(second), _COMPARED_BYTES)
-        pieces = bytes(first[:length]), bytes(second[:length])
-        if pieces[0] != pieces[1]:
-            index = next(i for i in range(length) if pieces[0][i] != pieces[1][i])
-            line = line_count + pieces[0].count(b"\n", 0, index) + 1
-            start = max(pieces[0].rfind(b"\n", 0, index) + 1, index - EXCERPT_BYTES)
-            excerpts = [piece[start : index + EXCERPT_BYTES] for piece in pieces]
+        chunks = bytes(first[:length]), bytes(second[:length])
+        if chunks[0] != chunks[1]:
+            index = next(i for i in range(length) if chunks[0][i] != chunks[1][i])
+            line = line_count + chunks[0].count(b"\n", 0, index) + 1
+            start = max(chunks[0].rfind(b"\n", 0, index) + 1, index - EXCERPT_BYTES)
+            excerpts = [chunk[start : index + EXCERPT_BYTES] for chunk in chunks]
             return (
                 f"first difference: output of rank {rank}, byte {offset + index}, line {line}\n"
                 f"expected: {excerpts[0]!r}\nactual:   {excerpts[1]!r}"
             )
-        offset, line_count = offset + length, line_count + pieces[0].count(b"\n")
+        offset, line_count = offset + length, line_count + chunks[0].count(b"\n")
         first, second = first[length:], second[length:]
     return None

@@ -23,8 +23,8 @@ class Fault(msgspec.Struct, frozen=True):
     kill_step: int
 
     def describe(self, restored_step: int) -> str:
-        victim = f"rank {self.rank}" if self.kind == "rank" else "the whole job"
-        return f"killed {victim} in step {self.kill_step}; resumed from step {restored_step}"
+        fault_target = f"rank {self.rank}" if self.kind == "rank" else "the whole job"
+        return f"killed {fault_target} in step {self.kill_step}; resumed from step {restored_step}"
 
 
 class FaultPlan(msgspec.Struct, frozen=True):

@@ -18,7 +18,7 @@ from stepmark.exchange.arrays import (
     canonicalize_elements,
     view_bytes,
 )
-from stepmark.exchange.link import Allocator, Call, Link
+from stepmark.exchange.link import Allocator, CollectiveCall, Link
 from stepmark.exchange.topology import get_cube_peers, get_cube_size, get_fold_peer
 from stepmark.exchange.values import decode_value, encode_value
 
@@ -59,7 +59,7 @@ class Collective:
     """One collective call on one rank. control accumulates the peers' controls."""
 
     def __init__(
-        self, links: dict[int, Link], rank: int, world_size: int, call: Call, control: int
+        self, links: dict[int, Link], rank: int, world_size: int, call: CollectiveCall, control: int
     ) -> None:
         self.control = control
         self._links = links

@@ -12,7 +12,7 @@ from stepmark.exchange.algorithms import Collective, ScratchBuffer
 from stepmark.exchange.arrays import flatten_array, restore_value, view_as_array
 from stepmark.exchange.connector import Connector
 from stepmark.exchange.errors import ExchangeError
-from stepmark.exchange.link import Call, Link
+from stepmark.exchange.link import CollectiveCall, Link
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.exchange.values import check_payload_size, decode_value, encode_value
@@ -168,7 +168,7 @@ class ExchangeGroup:
         with self._record_failure():
             if self._links is None:
                 raise UsageError(f"{kind} was called before connect()")
-            call = Call(self.generation, int(step), self._sequence, kind, **arguments)
+            call = CollectiveCall(self.generation, int(step), self._sequence, kind, **arguments)
             self._sequence += 1
             yield Collective(self._links, self.rank, self.world_size, call, int(control))
 

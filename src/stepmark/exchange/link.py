@@ -27,7 +27,7 @@ Operation = Generator[int, None, None]
 Allocator = Callable[[int], memoryview]
 
 
-class Call(msgspec.Struct, frozen=True, array_like=True):
+class CollectiveCall(msgspec.Struct, frozen=True, array_like=True):
     """Everything about a collective call that must be equal on all ranks."""
 
     generation: int
@@ -48,7 +48,7 @@ class Call(msgspec.Struct, frozen=True, array_like=True):
 
 
 class MessageHeader(msgspec.Struct, array_like=True):
-    call: Call
+    call: CollectiveCall
     control: int
     payload_bytes: int
     payload_checksum: int
@@ -75,7 +75,11 @@ class Link:
         self._peer_control = 0
 
     def transfer(
-        self, call: Call, control: int, payload: memoryview | None, allocate: Allocator | None
+        self,
+        call: CollectiveCall,
+        control: int,
+        payload: memoryview | None,
+        allocate: Allocator | None,
     ) -> int:
         """Send payload and receive into allocate(size). None skips that direction.
 
@@ -117,13 +121,13 @@ class Link:
                         poller.register(link._connection, events)
                     poller.poll()
 
-    def _send_message(self, call: Call, control: int, payload: memoryview) -> Operation:
+    def _send_message(self, call: CollectiveCall, control: int, payload: memoryview) -> Operation:
         checksum = xxhash.xxh3_64_intdigest(payload)
         frame = encode_frame(MessageHeader(call, control, len(payload), checksum))
         for buffer in (frame + payload,) if len(payload) <= COALESCE_BYTES else (frame, payload):
             yield from _move_bytes(self._connection.send, memoryview(buffer), select.POLLOUT)
 
-    def _receive_message(self, call: Call, allocate: Allocator) -> Operation:
+    def _receive_message(self, call: CollectiveCall, allocate: Allocator) -> Operation:
         prefix = bytearray(HEADER.size)
         yield from self._receive_into(memoryview(prefix))
         size, checksum = decode_header(bytes(prefix))
@@ -155,7 +159,9 @@ class Link:
         return _move_bytes(self._connection.recv_into, buffer, select.POLLIN)
 
 
-def transfer_with_peers(call: Call, transfers: list[tuple[Link, memoryview, memoryview]]) -> None:
+def transfer_with_peers(
+    call: CollectiveCall, transfers: list[tuple[Link, memoryview, memoryview]]
+) -> None:
     """On all links at once, send the first buffer and fill the second."""
     operations = {}
     for link, payload, _ in transfers:

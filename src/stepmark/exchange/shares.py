@@ -18,10 +18,10 @@ from stepmark.exchange.arrays import (
     view_bytes,
 )
 from stepmark.exchange.group import ExchangeGroup
-from stepmark.exchange.link import Call, transfer_with_peers
+from stepmark.exchange.link import CollectiveCall, transfer_with_peers
 from stepmark.exchange.topology import list_additions
 
-# A piece of this size stays in the cache from its checksum to its addition.
+# A chunk of this size stays in the cache from its checksum to its addition.
 CHUNK_BYTES = 1 << 20
 
 
@@ -66,8 +66,8 @@ class ShareGroup(ExchangeGroup):
         receivers = [rank for rank in range(self.world_size) if rank != root]
         arguments = {"root": root, "dtype": dtype, "shape": elements.shape}
         with self._run_collective("broadcast", step, 0, **arguments) as collective:
-            for pieces in _iterate_chunks(np.array_split(elements, len(receivers))):
-                chunks = dict(zip(receivers, pieces, strict=True))
+            for slices in _iterate_chunks(np.array_split(elements, len(receivers))):
+                chunks = dict(zip(receivers, slices, strict=True))
                 if self.rank == root:
                     self._transfer(collective.call, chunks, {})
                     self._transfer(collective.call, {}, {})
@@ -81,7 +81,7 @@ class ShareGroup(ExchangeGroup):
         return self.world_size == 1 or size_bytes <= ROUND_COST_BYTES
 
     def _sum_chunks(
-        self, call: Call, array_type: ArrayType, chunks: list[Array], output: Array
+        self, call: CollectiveCall, array_type: ArrayType, chunks: list[Array], output: Array
     ) -> None:
         terms = list(self._scratch.get_array((self.world_size, len(output)), output.dtype))
         outgoing, incoming = self._select_peers(chunks), self._select_peers(terms)
@@ -97,14 +97,16 @@ class ShareGroup(ExchangeGroup):
             output[:] = terms[0]
         canonicalize_elements(array_type, output)
 
-    def _gather_chunks(self, call: Call, chunks: list[Array]) -> None:
+    def _gather_chunks(self, call: CollectiveCall, chunks: list[Array]) -> None:
         incoming = self._select_peers(chunks)
         self._transfer(call, dict.fromkeys(incoming, chunks[self.rank]), incoming)
 
     def _select_peers(self, arrays: list[Array]) -> dict[int, Array]:
         return {peer: arrays[peer] for peer in self.list_peer_ranks(self.rank, self.world_size)}
 
-    def _transfer(self, call: Call, outgoing: dict[int, Array], incoming: dict[int, Array]) -> None:
+    def _transfer(
+        self, call: CollectiveCall, outgoing: dict[int, Array], incoming: dict[int, Array]
+    ) -> None:
         """Every pair swaps a header, so that ranks whose calls differ always compare them."""
         assert self._links is not None
         empty = np.empty(0, np.uint8)

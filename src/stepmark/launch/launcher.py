@@ -66,11 +66,11 @@ def keep_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
     """During a failover the answer comes from a coordinator that does not know the progress."""
     if previous is None or status.generation >= previous.generation:
         return status
-    is_informative = status.state in ("waiting", "failed")
+    keeps_reported_state = status.state in ("waiting", "failed")
     return replace(
         previous,
-        state=status.state if is_informative else "recovering",
-        message=status.message if is_informative else "electing a leader",
+        state=status.state if keeps_reported_state else "recovering",
+        message=status.message if keeps_reported_state else "electing a leader",
         is_leader=False,
         has_quorum=False,
     )

@@ -131,7 +131,7 @@ def _read_enough_fragments(
     def read(number: int) -> list[memoryview]:
         start_time = time.monotonic()
 
-        def begin_piece() -> None:
+        def begin_chunk() -> None:
             workspace.count_access(READ_BYTES)
             if number in postponed or 2 * len(durations) < stored.data_count:
                 return
@@ -144,7 +144,7 @@ def _read_enough_fragments(
             ranges = [workspace.get_parity_buffer(number - code.data_count, code.share_size)]
         else:
             ranges = code.list_data_ranges(number, 0, code.share_size)
-        read_fragment(source, stored, number, ranges, transfer, begin_piece)
+        read_fragment(source, stored, number, ranges, transfer, begin_chunk)
         durations.append(time.monotonic() - start_time)
         return ranges
 
@@ -174,7 +174,7 @@ def read_fragment(
     number: int,
     ranges: list[memoryview],
     transfer: Transfer,
-    begin_piece: Callable[[], None] = lambda: None,
+    begin_chunk: Callable[[], None] = lambda: None,
 ) -> None:
     """Fill ranges with one fragment and verify it. Raises OSError or TransferError."""
     fragment, node_id = stored.list_fragments()[number]
@@ -185,11 +185,11 @@ def read_fragment(
         for target in ranges:
             for start in range(0, len(target), READ_BYTES):
                 transfer.check_cancelled()
-                begin_piece()
-                piece = target[start : start + READ_BYTES]
-                read_into(piece)
-                hasher.update(piece)
-                transfer.total_bytes += len(piece)
+                begin_chunk()
+                chunk = target[start : start + READ_BYTES]
+                read_into(chunk)
+                hasher.update(chunk)
+                transfer.total_bytes += len(chunk)
     if hasher.intdigest() != header.digest:
         source.report_corruption(fragment, node_id)
         raise RefusedError(Refusal("lost", "fragment does not match its digest"))

@@ -28,7 +28,7 @@ from stepmark.transport.sockets import Address
 LiveNodes = Mapping[int, StorageReport]
 
 
-class Phase(enum.Enum):
+class ProposerPhase(enum.Enum):
     STANDBY = enum.auto()
     ELECTING = enum.auto()
     WRITING_BACK = enum.auto()
@@ -39,7 +39,7 @@ class Proposer:
     def __init__(
         self, coordinator_id: int, retry_seconds: float, send: Callable[[int, object], None]
     ) -> None:
-        self.phase = Phase.STANDBY
+        self.phase = ProposerPhase.STANDBY
         self.generation = 0
         self.known: ControlRecord | None = None
         """The highest record seen, committed or not. Before creation, the initial record."""
@@ -68,7 +68,7 @@ class Proposer:
         self._directives_sent: dict[int, tuple[float, StorageDirective]] = {}
 
     def handle_content(self, content: RecordContent) -> None:
-        if self.phase in (Phase.STANDBY, Phase.ELECTING):
+        if self.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING):
             with suppress(CorruptionError):  # The next request goes to another holder.
                 self.known = decode_envelope(content.encoded_record, ControlRecord)
 
@@ -89,9 +89,9 @@ class Proposer:
         self._wiped_members = set()
         if self.known and (self.known.witnesses or self.known.next_witnesses):
             self._wiped_members = find_wiped_members(self.known, nodes)
-        if self.known is None or self.phase is Phase.LEADING:
+        if self.known is None or self.phase is ProposerPhase.LEADING:
             self._shutdown_quorum = set()
-        elif self.phase is not Phase.WRITING_BACK:
+        elif self.phase is not ProposerPhase.WRITING_BACK:
             self._shutdown_quorum = find_shutdown_quorum(self.known, nodes)
 
     def has_quorum(self, record: ControlRecord, nodes: LiveNodes) -> bool:
@@ -114,10 +114,10 @@ class Proposer:
 
     def start_generation(self, generation: int) -> None:
         """Abandon the current generation. The election resolves any write that is pending."""
-        self._enter_phase(Phase.ELECTING)
+        self._enter_phase(ProposerPhase.ELECTING)
         self.generation = generation
 
-    def _enter_phase(self, phase: Phase) -> None:
+    def _enter_phase(self, phase: ProposerPhase) -> None:
         self.phase = phase
         self.pending = None
         self._probe_rounds.clear()
@@ -138,12 +138,12 @@ class Proposer:
             )
             for report in nodes.values():
                 self._send(report.info.process_id, directive)
-        self._enter_phase(Phase.STANDBY)
+        self._enter_phase(ProposerPhase.STANDBY)
         self.is_incumbent = False
 
     def propose(self, record: ControlRecord, nodes: LiveNodes) -> None:
         """Start writing record as the next version. It is committed once `pending` is None."""
-        if self.phase is not Phase.LEADING or self.pending or not self.committed:
+        if self.phase is not ProposerPhase.LEADING or self.pending or not self.committed:
             raise RuntimeError(f"propose called in phase={self.phase} or during a write")
         version = Version(self.generation, self.committed.version.sequence + 1)
         self._start_write(replace(record, version=version), nodes)
@@ -164,25 +164,25 @@ class Proposer:
 
     def advance(self, now: float, nodes: LiveNodes) -> None:
         """Act on the latest reports of the live nodes."""
-        if self.phase is Phase.ELECTING:
+        if self.phase is ProposerPhase.ELECTING:
             self._advance_election(now, nodes)
         if record := self.pending:
             acceptors = {node: r for node, r in nodes.items() if r.accepted == record.version}
             if self.has_quorum(record, acceptors):
                 self.committed, self.pending = record, None
                 self._confirmable = self._confirming
-                self.phase, self.is_incumbent = Phase.LEADING, True
+                self.phase, self.is_incumbent = ProposerPhase.LEADING, True
                 self.accept_bare_majority &= not self._has_confirmed_quorum(record, nodes)
 
     def send_messages(self, now: float, nodes: LiveNodes) -> None:
         """Send whatever is new, and repeat what is unanswered. Silent nodes get nothing."""
-        if self.phase is Phase.STANDBY or self.known is None:
+        if self.phase is ProposerPhase.STANDBY or self.known is None:
             return
         followers = {n: r for n, r in nodes.items() if r.promised_generation <= self.generation}
-        leading = self.phase is Phase.LEADING
+        leading = self.phase is ProposerPhase.LEADING
         committed = self.committed.version if leading and self.committed else NO_VERSION
         self._send_directives(now, followers, self.known, committed)
-        if self.phase is not Phase.ELECTING:
+        if self.phase is not ProposerPhase.ELECTING:
             self._send_writes(now, followers, self.known, committed)
 
     def _has_confirmed_quorum(self, record: ControlRecord, nodes: LiveNodes) -> bool:
@@ -222,7 +222,7 @@ class Proposer:
             self._probe_rounds.append((self._probe, process_ids))
 
     def _write_back(self, record: ControlRecord, nodes: LiveNodes) -> None:
-        self.phase = Phase.WRITING_BACK
+        self.phase = ProposerPhase.WRITING_BACK
         version = Version(self.generation, record.version.sequence)
         self._start_write(replace(record, version=version, next_attempt=0, open_attempts=()), nodes)
 

@@ -26,7 +26,7 @@ _FILE_BYTES = 512
 """Constant, so that a renewal needs no truncation and no free disk space."""
 
 
-class Holder(msgspec.Struct, frozen=True):
+class LeaseHolder(msgspec.Struct, frozen=True):
     holder_id: int
     host: str
     pid: int
@@ -42,7 +42,7 @@ class DirectoryLease:
         """Acquire the lease, or raise UsageError. The caller holds lock_directory(run_dir)."""
         self._run_dir = run_dir
         self._directory = run_dir / LEASE_DIRECTORY_NAME
-        self._holder = Holder(
+        self._holder = LeaseHolder(
             secrets.randbits(62), socket.gethostname(), os.getpid(), _get_mount_id(run_dir), 0.0
         )
         create_directory(self._directory)
@@ -108,7 +108,7 @@ class DirectoryLease:
             file.write(content.ljust(_FILE_BYTES))
 
 
-def find_remote_holder(run_dir: Path) -> Holder | None:
+def find_remote_holder(run_dir: Path) -> LeaseHolder | None:
     """Return the live holder on another host. It compares clocks, so it serves only for display."""
     _, holder = _read_newest(run_dir / LEASE_DIRECTORY_NAME)
     if holder is None or abs(time.time() - holder.renewal_time) > EXPIRY_SECONDS:
@@ -116,7 +116,7 @@ def find_remote_holder(run_dir: Path) -> Holder | None:
     return holder if _may_be_live(holder, run_dir) else None
 
 
-def _may_be_live(holder: Holder, run_dir: Path) -> bool:
+def _may_be_live(holder: LeaseHolder, run_dir: Path) -> bool:
     """Whether holder could run without holding this mount's lock on run_dir."""
     return not holder.is_released and holder.mount_id != _get_mount_id(run_dir)
 
@@ -134,13 +134,13 @@ def _list_numbers(directory: Path) -> list[int]:
         return []
 
 
-def _read_newest(directory: Path) -> tuple[int, Holder | None]:
+def _read_newest(directory: Path) -> tuple[int, LeaseHolder | None]:
     number = max(_list_numbers(directory), default=0)
     try:
-        return number, msgspec.json.decode((directory / str(number)).read_bytes(), type=Holder)
+        return number, msgspec.json.decode((directory / str(number)).read_bytes(), type=LeaseHolder)
     except (FileNotFoundError, msgspec.DecodeError):
         return number, None
 
 
-def _describe_holder(holder: Holder | None) -> str:
+def _describe_holder(holder: LeaseHolder | None) -> str:
     return f"process {holder.pid} on host {holder.host}" if holder else "another host"

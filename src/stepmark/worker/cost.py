@@ -13,7 +13,7 @@ class CostEstimator:
     def __init__(self, earlier_seconds: float = 0.0) -> None:
         """earlier_seconds, the last worker's estimate, applies until there are enough samples."""
         self._earlier_seconds = earlier_seconds
-        self._quiet_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._baseline_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._pauses: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._work_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
@@ -40,14 +40,14 @@ class CostEstimator:
             self._busy_work_seconds += work_seconds
             self._busy_step_count += 1
             return
-        self._quiet_durations.append(seconds)
+        self._baseline_durations.append(seconds)
         if work_seconds > 0:  # The collectives before the first step are no part of it.
             self._work_durations.append(work_seconds)
         if self._busy_step_count:
-            quiet_seconds = self._busy_step_count * statistics.median(self._quiet_durations)
-            self._delays.append(self._busy_seconds - quiet_seconds)
-            quiet_seconds = self._busy_step_count * self.estimate_work_seconds()
-            self._work_delays.append(self._busy_work_seconds - quiet_seconds)
+            baseline_seconds = self._busy_step_count * statistics.median(self._baseline_durations)
+            self._delays.append(self._busy_seconds - baseline_seconds)
+            baseline_seconds = self._busy_step_count * self.estimate_work_seconds()
+            self._work_delays.append(self._busy_work_seconds - baseline_seconds)
             self._busy_seconds, self._busy_work_seconds, self._busy_step_count = 0.0, 0.0, 0
 
     def estimate_work_seconds(self) -> float:

@@ -26,7 +26,7 @@ wait until one is fast again, so slow storage does not stall the job.
 """
 
 
-class Phase(enum.Enum):
+class WorkerPhase(enum.Enum):
     VERIFYING = "The restored manifest's steps are being reproduced. No snapshot is allowed."
     READY = "A snapshot may be taken at the next boundary."
     REFERENCE = "The step after a snapshot runs. Its digests go into the manifest."
@@ -52,14 +52,14 @@ class TakeSnapshot:
 
 
 @dataclass(frozen=True)
-class Wait:
+class WaitForDirective:
     """Block until a directive meets condition. Without a timeout, the rank is holding."""
 
     condition: Callable[[WorkerDirective], object]
     timeout: float | None = None
 
 
-WorkerAction = RunBarrier | TakeSnapshot | Wait
+WorkerAction = RunBarrier | TakeSnapshot | WaitForDirective
 
 
 class WorkerMachine:
@@ -72,7 +72,7 @@ class WorkerMachine:
         get_directive: Callable[[], WorkerDirective],
         read_clock: Callable[[], float],
     ) -> None:
-        self.phase = Phase.VERIFYING
+        self.phase = WorkerPhase.VERIFYING
         self.step = start_step or 0
         self.step_count = 0
         self.output = OutputBuffer()
@@ -93,7 +93,7 @@ class WorkerMachine:
     def start_stepping(self, reference_step_count: int) -> None:
         """The restored manifest holds the digests of reference_step_count steps."""
         self._verified_step, self._control = self.step + reference_step_count, None
-        self.phase = Phase.VERIFYING if reference_step_count else Phase.READY
+        self.phase = WorkerPhase.VERIFYING if reference_step_count else WorkerPhase.READY
         self._reset_permit_deadline()
 
     def is_at_end(self) -> bool:
@@ -111,7 +111,9 @@ class WorkerMachine:
         """Return this rank's bits for the next collective."""
         directive, control = self._get_directive(), REQUESTED * self.is_requested
         # The caller compares the last reference step before it calls end_step.
-        may_snapshot = self.phase is not Phase.VERIFYING or self.step + 1 == self._verified_step
+        may_snapshot = (
+            self.phase is not WorkerPhase.VERIFYING or self.step + 1 == self._verified_step
+        )
         self._permit = directive.permit if self.has_unused_permit(directive) else None
         if self._permit is None or not may_snapshot:
             return control | NOT_READY
@@ -124,7 +126,7 @@ class WorkerMachine:
 
     def end_step(self) -> Iterator[WorkerAction]:
         """Count the batch as applied, once the step has passed the replay check."""
-        if self.phase is Phase.REFERENCE:
+        if self.phase is WorkerPhase.REFERENCE:
             yield from self._end_reference()
         self._observe_directive()
         if self.output.get_size() - self.output.committed_size >= OUTPUT_CHECKPOINT_BYTES:
@@ -132,17 +134,19 @@ class WorkerMachine:
         if not self.finish_called and (self._control is None or self.step + 1 >= self.step_count):
             yield RunBarrier(NOT_FINISH)
         self.step += 1
-        if self.phase is Phase.VERIFYING and self.step == self._verified_step:
-            self.phase = Phase.READY
+        if self.phase is WorkerPhase.VERIFYING and self.step == self._verified_step:
+            self.phase = WorkerPhase.READY
 
     def decide_checkpoint(self) -> Iterator[WorkerAction]:
         """Call it between two steps. The permit is the one that the last collective saw."""
         if (self._control or 0) & NOT_READY and self._is_checkpoint_requested():
             timeout = max(0.0, self._permit_deadline - self._read_clock())
-            yield Wait(self.has_unused_permit, 0.0 if self._was_commit_late else timeout)
-            yield RunBarrier(NOT_READY * (self.phase is Phase.VERIFYING))
+            yield WaitForDirective(
+                self.has_unused_permit, 0.0 if self._was_commit_late else timeout
+            )
+            yield RunBarrier(NOT_READY * (self.phase is WorkerPhase.VERIFYING))
             is_late = self._read_clock() >= self._permit_deadline
-            self._is_commit_late = is_late and self.phase is Phase.COMMITTING
+            self._is_commit_late = is_late and self.phase is WorkerPhase.COMMITTING
         control = self._control or 0
         is_requested = self._is_checkpoint_requested()
         self._control = None
@@ -156,13 +160,13 @@ class WorkerMachine:
     def commit_final_checkpoint(self) -> Iterator[WorkerAction]:
         """Snapshot the last boundary, again after each abort, until it has committed."""
         while self.committed_step != self.step:
-            yield Wait(self.has_unused_permit)
+            yield WaitForDirective(self.has_unused_permit)
             if permit := self._get_directive().permit:
                 self._observe_directive()
                 yield self._open_attempt(permit, held=True, final=True)
-                yield Wait(self.is_resolved)
+                yield WaitForDirective(self.is_resolved)
                 self._close_attempt()
-        self.phase = Phase.FINISHED
+        self.phase = WorkerPhase.FINISHED
 
     def _is_checkpoint_requested(self) -> bool:
         interval = self._config.checkpoint_steps
@@ -175,7 +179,7 @@ class WorkerMachine:
     def _open_attempt(
         self, permit: Permit, held: bool, final: bool = False, local: bool = False
     ) -> TakeSnapshot:
-        self.phase = Phase.HOLDING if final else Phase.REFERENCE
+        self.phase = WorkerPhase.HOLDING if final else WorkerPhase.REFERENCE
         self._last_attempt, self.is_requested = permit.attempt, self.is_requested and local
         self._was_commit_late, self._is_commit_late = self._is_commit_late, False
         self.pending = TakeSnapshot(
@@ -184,21 +188,23 @@ class WorkerMachine:
         return self.pending
 
     def _end_reference(self) -> Iterator[WorkerAction]:
-        self.phase = Phase.HOLDING if self.pending and self.pending.held else Phase.COMMITTING
+        self.phase = (
+            WorkerPhase.HOLDING if self.pending and self.pending.held else WorkerPhase.COMMITTING
+        )
         self._reset_permit_deadline()
-        if self.phase is Phase.HOLDING:
-            yield Wait(self.is_resolved)
+        if self.phase is WorkerPhase.HOLDING:
+            yield WaitForDirective(self.is_resolved)
             if self._close_attempt():
-                self.phase = Phase.STOPPED
-                yield Wait(lambda _: False)
+                self.phase = WorkerPhase.STOPPED
+                yield WaitForDirective(lambda _: False)
 
     def _observe_directive(self) -> None:
-        if self.phase is Phase.COMMITTING and self.is_resolved(self._get_directive()):
+        if self.phase is WorkerPhase.COMMITTING and self.is_resolved(self._get_directive()):
             self._close_attempt()
 
     def _close_attempt(self) -> bool:
         """Return whether the attempt has committed."""
-        pending, self.pending, self.phase = self.pending, None, Phase.READY
+        pending, self.pending, self.phase = self.pending, None, WorkerPhase.READY
         assert pending
         directive = self._get_directive()
         is_committed = directive.committed_attempt == pending.attempt

@@ -18,7 +18,13 @@ from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.loop_state import LoopState
 from stepmark.state.sharding import reshard_modules
-from stepmark.worker.machine import UNVERIFIED, RunBarrier, TakeSnapshot, Wait, WorkerAction
+from stepmark.worker.machine import (
+    UNVERIFIED,
+    RunBarrier,
+    TakeSnapshot,
+    WaitForDirective,
+    WorkerAction,
+)
 from stepmark.worker.replay import ReplayCheck
 from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
@@ -116,11 +122,11 @@ class StepLoop(Generic[BatchT]):
                     session.run_barrier(action.control)
                 case TakeSnapshot():
                     self._snapshots.take(action, self._source.get_cursor())
-                case Wait(timeout=None):
+                case WaitForDirective(timeout=None):
                     session.set_activity("holding")
                     session.wait_until(action.condition)
                     session.set_activity("stepping")  # A state_dict may hang, and must time out.
-                case Wait():
+                case WaitForDirective():
                     session.page.set_waiting_for(WAITING_FOR_UNKNOWN_RANK)
                     session.wait_until(action.condition, action.timeout)
 

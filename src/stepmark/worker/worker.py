@@ -11,7 +11,7 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.protocol.text import join_names
 from stepmark.state.loop_state import LoopState
-from stepmark.worker.machine import FINISH, NOT_FINISH, Phase
+from stepmark.worker.machine import FINISH, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
 from stepmark.worker.step_loop import StepLoop
@@ -216,6 +216,6 @@ def run_function(function: Callable[[Worker], object], session: Session) -> None
     session.check_fence()
     if worker._loop is None:
         raise UsageError("the job's function returned without calling worker.steps()")
-    if session.machine.phase is not Phase.FINISHED:
+    if session.machine.phase is not WorkerPhase.FINISHED:
         raise UsageError(_LEFT_LOOP)
     session.run_barrier()

@@ -14,7 +14,7 @@ import numpy as np
 import xxhash
 
 import stepmark
-from stepmark.worker.machine import Phase
+from stepmark.worker.machine import WorkerPhase
 from stepmark.worker.worker import get_session
 
 CONTROL = Path(os.environ["CONTROL_DIRECTORY"])
@@ -33,7 +33,9 @@ def pass_gate(worker, name):
         if name.startswith("step-") and not (CONTROL / "upload-is-stalled").exists():
             # With the permit at hand, the next multiple of --checkpoint-steps is never skipped.
             session = get_session(worker)
-            if session.machine.phase is not Phase.REFERENCE:  # The attempt waits for that step.
+            if (
+                session.machine.phase is not WorkerPhase.REFERENCE
+            ):  # The attempt waits for that step.
                 session.wait_until(session.machine.has_unused_permit)
         append_line("arrivals", name, worker.rank, worker.generation, os.getpid())
         while gate.exists():

@@ -13,7 +13,7 @@ def test_sets_outlive_the_worker_the_agent_and_the_leader(job, expected_output, 
     cluster = job.cluster
     options = {"checkpoint_steps": 4000, "snapshot_seconds": 0.001, "coordinators": 2}
     job.run_until("step-1", snapshot_buffers=buffer_count, spares=1, **options)
-    for victim, first_step in (("worker", 2), ("agent", 10), ("leader", 18)):
+    for fault_target, first_step in (("worker", 2), ("agent", 10), ("leader", 18)):
         for step in range(first_step, first_step + 8):  # Each gate waits for the next permit.
             job.hold_at(f"step-{step}")
             pids = job.wait_for_arrivals(describe=cluster.read_log)
@@ -21,10 +21,10 @@ def test_sets_outlive_the_worker_the_agent_and_the_leader(job, expected_output, 
         set_step = wait_until(lambda: cluster.read_events("snapshot"))[-1]["step"]
         assert set_step > status.committed_step
         assert cluster.read_output(0).count(b"\n") == status.committed_step
-        if victim == "worker":
+        if fault_target == "worker":
             os.kill(pids[1], signal.SIGKILL)
         else:
-            cluster.kill_node(**({"rank": 1} if victim == "agent" else {"leader": True}))
+            cluster.kill_node(**({"rank": 1} if fault_target == "agent" else {"leader": True}))
         job.wait_for_arrivals(generation=status.generation + 1, describe=cluster.read_log)
         committed_step = cluster.get_status().committed_step
         assert set_step <= committed_step < step

@@ -11,7 +11,7 @@ import xxhash
 
 import stepmark
 from stepmark.worker import background_copy
-from stepmark.worker.machine import Phase
+from stepmark.worker.machine import WorkerPhase
 
 STEP_COUNT = 14
 EARLY_WRITE_STEP = 6
@@ -56,7 +56,7 @@ def train(worker):
         copier._executor.submit(int).result()
         may_read.clear()
         session = worker._session
-        if session.machine.phase is not Phase.REFERENCE:  # The commit waits for that step.
+        if session.machine.phase is not WorkerPhase.REFERENCE:  # The commit waits for that step.
             session.wait_until(session.machine.has_unused_permit)
         if batch.step == CRASH_STEP and not (directory / "crashed").exists():
             (directory / "crashed").touch()

@@ -28,13 +28,13 @@ def check_collectives(rank, size):
     assert value == rank * size
     dist.all_reduce(value, dist.ReduceOp.MAX)
     assert value == (size - 1) * size
-    pieces = list(torch.zeros(size, 1))
-    dist.all_to_all(pieces, [torch.tensor([float(rank)])] * size)
-    dist.scatter(value, pieces if rank == 0 else None)
+    chunks = list(torch.zeros(size, 1))
+    dist.all_to_all(chunks, [torch.tensor([float(rank)])] * size)
+    dist.scatter(value, chunks if rank == 0 else None)
     assert value == rank
-    dist.gather(2 * value, pieces if rank == 0 else None)
+    dist.gather(2 * value, chunks if rank == 0 else None)
     dist.reduce(value, 0)
-    assert rank != 0 or (torch.equal(torch.cat(pieces), 2 * ranks) and value == ranks.sum())
+    assert rank != 0 or (torch.equal(torch.cat(chunks), 2 * ranks) and value == ranks.sum())
     received = torch.empty(size * rank)
     sent = torch.arange(float(size)).repeat_interleave(torch.arange(size)) + 10 * rank
     dist.all_to_all_single(received, sent, [rank] * size, list(range(size)))

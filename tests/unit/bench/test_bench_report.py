@@ -13,7 +13,7 @@ from stepmark.bench.model import compute_expected_output
 from stepmark.bench.report import create_report
 from stepmark.bench.run_log import read_run_log
 from stepmark.bench.spec import JobSpec
-from stepmark.bench.timing import Copy, Fault, Start, Step
+from stepmark.bench.timing import CopyTiming, Fault, StartTiming, Step
 from stepmark.errors import UsageError
 
 SPEC = JobSpec(steps=60, state_mb=1, hash_rounds=1, exchange_mb=0.001, records=999, shards=3)
@@ -29,7 +29,9 @@ def write_logs(directory, fault_step=None, drift=0.0, spec=SPEC, has_one_host=Fa
     while step < spec.steps:
         for rank in range(WORLD_SIZE) if step == first_step else ():
             host = "host" if has_one_host else f"host{rank}"
-            entries.append(Start(rank, generation, step, now, now, WORLD_SIZE, host, [0, 1], spec))
+            entries.append(
+                StartTiming(rank, generation, step, now, now, WORLD_SIZE, host, [0, 1], spec)
+            )
         if step == fault_step and not faults:
             faults.append(Fault("kill", now + 1))
             now, generation = now + 1 + RECOVERY, generation + 1
@@ -47,7 +49,7 @@ def write_logs(directory, fault_step=None, drift=0.0, spec=SPEC, has_one_host=Fa
             entries.append(Step(rank, generation, step, *times, 1000 + rank, 50))
         step += 1
     events.append(create_commit(now + LATENCY, generation, step) | {"held": True})
-    entries += [Copy(rank, PAUSE / 2) for rank in range(WORLD_SIZE)]
+    entries += [CopyTiming(rank, PAUSE / 2) for rank in range(WORLD_SIZE)]
     for rank in range(WORLD_SIZE):
         (directory / f"host{rank}").mkdir()
         lines = msgspec.json.Encoder().encode_lines([e for e in entries if e.rank == rank])

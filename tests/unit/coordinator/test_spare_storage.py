@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.agent.pacing import UploadPacer
-from stepmark.coordinator.context import Context
+from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.intervals import Intervals
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.registry import Registry
@@ -41,7 +41,7 @@ def list_placements(spare_count, interval_seconds):
         reports=[registry.storage[rank] for rank in range(RANK_COUNT)],
         checkpoints=SimpleNamespace(get_intervals=lambda _: Intervals(interval_seconds, None)),
     )
-    plan = plan_spare_storage(Context(info, JobConfig(), registry), record, group, 2.0)
+    plan = plan_spare_storage(CoordinatorContext(info, JobConfig(), registry), record, group, 2.0)
     storage = StorageMap(registry.storage, (), 2, 8, spare_storage=plan)
     return [storage.get_paced_placement(f"m{r}", r, RANK_COUNT) for r in range(RANK_COUNT)]
 

@@ -35,9 +35,9 @@ def test_sums_have_the_bits_of_all_reduce(world_size):
             array_type, original = view_as_array(term)[0], term.tobytes()
             expected, _ = group.all_reduce(term, 0, 0)
             bounds = np.sort(np.random.default_rng(0).integers(0, length + 1, world_size - 1))
-            pieces = np.split(term, bounds)
-            output = np.empty_like(pieces[group.rank])
-            group.reduce_scatter(array_type, pieces, output, 0)
+            chunks = np.split(term, bounds)
+            output = np.empty_like(chunks[group.rank])
+            group.reduce_scatter(array_type, chunks, output, 0)
             assert output.tobytes() == np.split(expected, bounds)[group.rank].tobytes()
             assert term.tobytes() == original
             group.sum_in_place(array_type, term, 0)

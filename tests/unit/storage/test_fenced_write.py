@@ -27,10 +27,10 @@ def test_write_ends_as_soon_as_the_node_promises_a_newer_generation(tmp_path):
         receive_message(connection, msgspec.msgpack.Decoder(Accepted))
         server.machine.handle_message(0.0, StorageDirective(JOB_ID, GENERATION + 1, 1, 0, True))
 
-        def send_first_piece_and_wait():
+        def send_first_chunk_and_wait():
             connection.sendall(bytes(IO_BYTES))
             receive_exactly(connection, 1)
 
         with pytest.raises(ConnectionError):
-            send_first_piece_and_wait()
+            send_first_chunk_and_wait()
         assert server.store.list_fragments() == []

@@ -139,7 +139,7 @@ def test_pool_reuses_a_connection_until_the_peer_closes_it():
 def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
     monkeypatch.setattr(handshake, "HANDSHAKE_TIMEOUT_SECONDS", 0.5)
 
-    async def greet(channel):
+    async def send_greeting(channel):
         channel.send("hello")
         assert not [message async for message in channel.iterate(msgspec.msgpack.Decoder())]
 
@@ -147,7 +147,7 @@ def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
         listener = create_listener("127.0.0.1", 0)
         async with (
             asyncio.TaskGroup() as tasks,
-            await serve_channels(listener, CREDENTIALS, greet, tasks),
+            await serve_channels(listener, CREDENTIALS, send_greeting, tasks),
         ):
             reader, writer = await asyncio.open_connection(*listener.getsockname())
             channel = await open_channel(listener.getsockname(), CREDENTIALS, 60)

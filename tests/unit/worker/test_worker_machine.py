@@ -7,7 +7,13 @@ import pytest
 from stepmark.protocol.agent import Permit
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES, JobConfig
 from stepmark.protocol.worker import WorkerDirective
-from stepmark.worker.machine import Phase, RunBarrier, TakeSnapshot, Wait, WorkerMachine
+from stepmark.worker.machine import (
+    RunBarrier,
+    TakeSnapshot,
+    WaitForDirective,
+    WorkerMachine,
+    WorkerPhase,
+)
 from stepmark.worker.output import OutputBuffer
 
 PERMITS = (None, Permit(1), Permit(1, due=True), Permit(1, due=True, hold=True))
@@ -40,7 +46,7 @@ def run_step(*ranks):
         performed.append(first)
         if isinstance(first, RunBarrier):
             exchange_control(max(action.control for action in (first, *others)))
-        if machines[0].phase is Phase.STOPPED:
+        if machines[0].phase is WorkerPhase.STOPPED:
             break
     return performed
 
@@ -56,7 +62,7 @@ def test_ranks_agree_whatever_permits_they_have_seen(step, requested):
         ranks[1].machine.is_requested = requested
         actions = run_step(*ranks)
         is_requested = requested or step == 10
-        assert (Wait in map(type, actions)) == (is_requested and None in permits)
+        assert (WaitForDirective in map(type, actions)) == (is_requested and None in permits)
         expected = []
         if None not in permits and (is_requested or any(permit.due for permit in permits)):
             expected = [(1, step, any(permit.hold for permit in permits))]
@@ -81,8 +87,8 @@ def test_no_rank_takes_a_snapshot_until_all_have_verified_their_steps(checkpoint
 @pytest.mark.parametrize(
     ("directive", "expected"),
     [
-        (WorkerDirective(committed_attempt=1), (Phase.STOPPED, 1, 1)),
-        (WorkerDirective(permit=Permit(2)), (Phase.READY, 2, 0)),
+        (WorkerDirective(committed_attempt=1), (WorkerPhase.STOPPED, 1, 1)),
+        (WorkerDirective(permit=Permit(2)), (WorkerPhase.READY, 2, 0)),
     ],
 )
 def test_step_after_a_held_snapshot_counts_only_after_an_abort(directive, expected):

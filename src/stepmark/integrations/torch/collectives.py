@@ -71,7 +71,7 @@ class TensorCollectives:
         elif operation not in _COMBINERS:
             raise ValueError(f"{operation} is not supported")
         elif operation == ReduceOp.SUM and output.dtype != torch.bool:
-            shares = [view_tensor(torch, piece)[1].ravel() for piece in inputs]
+            shares = [view_tensor(torch, chunk)[1].ravel() for chunk in inputs]
             with _open_outputs([output]) as [dense]:
                 array_type, array = view_tensor(torch, dense)
                 self._group.reduce_scatter(array_type, shares, array.reshape(-1), self._step)

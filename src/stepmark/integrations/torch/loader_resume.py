@@ -41,11 +41,11 @@ def resume_reader(reader: BatchReader, step: int, encoded: Any, context: InputCo
     if step == 0:
         reader.cursor.seeds = encoded["seeds"]
     elif "origin" in encoded:
-        resume = _Resume(reader, step, msgspec.convert(encoded, Cursor), context)
+        resume = _ResumeOperation(reader, step, msgspec.convert(encoded, Cursor), context)
         resume.run_attempts(list(resume.generate_attempts()))
     else:
         saved, position = _convert_first_format(reader, step, encoded)
-        resume = _Resume(reader, step, saved, context)
+        resume = _ResumeOperation(reader, step, saved, context)
         fallback = Position((step - 1) // saved.epoch_steps)
         positions = [position, fallback] if context.is_input_changed else [position]
         resume.run_attempts([_Attempt(start) for start in positions])
@@ -63,7 +63,7 @@ def _convert_first_format(reader: BatchReader, step: int, encoded: Any) -> tuple
     return saved, Position()
 
 
-class _Resume:
+class _ResumeOperation:
     def __init__(self, reader: BatchReader, step: int, saved: Cursor, context: InputContext):
         self._reader = reader
         self._step = step

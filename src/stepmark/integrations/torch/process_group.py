@@ -69,7 +69,7 @@ class FencedProcessGroup(dist.ProcessGroup):
 
     def reduce_scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
         calls = [(*pair, _get_operation(opts)) for pair in zip(outputs, inputs, strict=True)]
-        sent = [piece for pieces in inputs for piece in pieces]
+        sent = [chunk for chunks in inputs for chunk in chunks]
         return self._submit(
             _coalesce_calls(TensorCollectives.reduce_scatter, calls), sent, outputs, opts
         )
@@ -89,8 +89,8 @@ class FencedProcessGroup(dist.ProcessGroup):
         return self.all_gather_single_coalesced([output], [tensor], opts)
 
     def all_gather_single_coalesced(self, outputs: Any, inputs: Any, opts: Any = None) -> dist.Work:
-        pieces = [self._split(output.view(-1)) for output in outputs]
-        return self._submit_all_gather(pieces, inputs, outputs, opts)
+        chunks = [self._split(output.view(-1)) for output in outputs]
+        return self._submit_all_gather(chunks, inputs, outputs, opts)
 
     def broadcast(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
         [tensor], root = tensors, opts.rootRank if opts else 0
@@ -108,12 +108,12 @@ class FencedProcessGroup(dist.ProcessGroup):
         return self._submit(lambda group: group.all_to_all(outputs, inputs), inputs, [output], opts)
 
     def gather(self, outputs: Any, inputs: Any, opts: Any) -> dist.Work:  # type: ignore[override]
-        pieces = outputs[0] if self.rank() == opts.rootRank else [None] * self.size()
-        return self.alltoall(pieces, self._list_for_root(inputs[0], opts.rootRank), opts)
+        chunks = outputs[0] if self.rank() == opts.rootRank else [None] * self.size()
+        return self.alltoall(chunks, self._list_for_root(inputs[0], opts.rootRank), opts)
 
     def scatter(self, outputs: Any, inputs: Any, opts: Any) -> dist.Work:  # type: ignore[override]
-        pieces = inputs[0] if self.rank() == opts.rootRank else [None] * self.size()
-        return self.alltoall(self._list_for_root(outputs[0], opts.rootRank), pieces, opts)
+        chunks = inputs[0] if self.rank() == opts.rootRank else [None] * self.size()
+        return self.alltoall(self._list_for_root(outputs[0], opts.rootRank), chunks, opts)
 
     def barrier(self, opts: Any = None) -> dist.Work:
         return self._submit(lambda group: group.barrier(), [], [], opts)
