@@ -24,8 +24,9 @@ from pathlib import Path
 from stepmark.bench import timing
 from stepmark.protocol.process import list_children
 
-KINDS = ("kill-worker", "kill-agent", "lose-machine")
-KIND_WEIGHTS = (3, 3, 2)
+KINDS = ("kill-worker", "kill-agent", "lose-machine", "pause", "kill-leader", "kill-all")
+KIND_WEIGHTS = (3, 3, 2, 0, 0, 0)
+PAUSE_SECONDS = 40
 OUTAGE_SECONDS = 10
 DEFERRAL_SECONDS = 30
 ORIGIN_SKEW_SECONDS = 3
@@ -115,6 +116,24 @@ class Machine:
             nodes = list_children(self.launcher.pid)
             return next((pid for pid in nodes if self.worker_pid in list_children(pid)), None)
 
+    def kill_leader(self, run_dir):
+        """Only the leader logs an event every 5 s."""
+        with suppress(FileNotFoundError):
+            if time.time() - (run_dir / "events.jsonl").stat().st_mtime < 6:
+                for pid in list_children(self.launcher.pid):
+                    if b"coordinator" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                        timing.append_entry(self.results, timing.Fault("kill-leader", time.time()))
+                        os.killpg(pid, signal.SIGKILL)
+
+    def restart_with_all_machines(self):
+        """It needs --origin-time. R counts from the new start."""
+        start_time = time.time() + ORIGIN_SKEW_SECONDS
+        self.kill_launcher()
+        time.sleep(max(0, start_time - time.time()))
+        if self.rank == 0:
+            timing.append_entry(self.results, timing.Fault("kill-all", time.time()))
+        self.start_launcher()
+
     def inject_fault(self, kind, rank):
         if time.time() < self.assignment_time + ORIGIN_SKEW_SECONDS:
             return  # The rank's previous machine may have had this fault.
@@ -124,6 +143,13 @@ class Machine:
                 timing.append_entry(self.results, timing.Fault(kind, time.time(), rank))
                 if kind == "kill-worker":
                     os.kill(self.worker_pid, signal.SIGKILL)
+                elif kind == "pause":
+                    descriptor = os.pidfd_open(self.worker_pid)
+                    signal.pidfd_send_signal(descriptor, signal.SIGSTOP)
+                    time.sleep(PAUSE_SECONDS)
+                    with suppress(ProcessLookupError):
+                        signal.pidfd_send_signal(descriptor, signal.SIGCONT)
+                    return
                 elif kind == "kill-agent":
                     os.killpg(agent_pid, signal.SIGKILL)
                 else:
@@ -164,7 +190,13 @@ def main():
             if not origin and machine.has_reached(arguments.origin_step):
                 origin = time.time()
             if origin and schedule and time.time() >= origin + schedule[0][0]:
-                machine.inject_fault(*schedule.pop(0)[1:])
+                _, kind, rank = schedule.pop(0)
+                if kind == "kill-leader":
+                    machine.kill_leader(arguments.dir)
+                elif kind == "kill-all":
+                    machine.restart_with_all_machines()
+                else:
+                    machine.inject_fault(kind, rank)
         (results / "memory.json").write_text(json.dumps(used_megabytes))
         end_time = time.monotonic() + arguments.linger_seconds
         if arguments.read_output:
