@@ -60,7 +60,7 @@ class AgentMachine:
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
         self._first_generation = self._killed_import_count = 0
-        self._cost_seconds = 0.0
+        self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
         self._progress_text = ""
         self._progress = Progress()
@@ -112,7 +112,8 @@ class AgentMachine:
                 self.buffers.set_reference(message.encoded)
             case Snapshot() if directive.assignment and is_permitted(directive, message):
                 self._snapshot_time = now - message.background_seconds
-                self._cost_seconds, self.part_size = message.cost_seconds, message.part_size
+                self._cost_seconds = (message.cost_seconds, message.local_cost_seconds)
+                self.part_size = message.part_size
                 actions.append(self.buffers.start_seal(directive.assignment, message))
         return actions + self._reconcile(now)
 

@@ -154,6 +154,8 @@ class AgentNode:
                     work = partial(transfers.list_unit_ids, action)
                     self._start("upload", work, machine.handle_upload_done)
                 case StartUpload():
+                    if machine.directive.local_snapshot:  # The last worker's pages would idle.
+                        self._reserve_state_memory(action.snapshot.part_size)
                     work = partial(transfers.upload, action)
                     rate = self._pacer.choose_rate(
                         time.monotonic(), action.snapshot, action.placement.bytes_per_second
@@ -174,9 +176,12 @@ class AgentNode:
         if directive.assignment:
             self._reserve.resize(0)
         elif size := directive.spare_buffer_size:
-            # A worker that is larger than its libraries holds a module-level state already.
-            excess = max(0, self._workers.worker.read_private_bytes() - LIBRARY_BYTES)
-            self._reserve.resize(size - excess)
+            self._reserve_state_memory(size)
+
+    def _reserve_state_memory(self, size: int) -> None:
+        # A worker that is larger than its libraries holds a module-level state already.
+        excess = max(0, self._workers.worker.read_private_bytes() - LIBRARY_BYTES)
+        self._reserve.resize(size - excess)
 
     def _post_progress_message(self, text: str) -> None:
         call_in_task_group(

@@ -67,8 +67,9 @@ class WorkerSupervisor:
                 self._standby, self._standby_buffer_size = self._start_process(), 0
         if not (standby and standby.loaded) or standby.loaded.error:
             return False
-        if buffer_size > self._standby_buffer_size:
-            self._standby_buffer_size = buffer_size
+        capacity = sum(os.fstat(descriptor).st_size for descriptor in self._setup.memory.buffers)
+        if buffer_size + capacity > self._standby_buffer_size:
+            self._standby_buffer_size = buffer_size + capacity
             standby.send(WorkerDirective(spare_buffer_size=buffer_size))
         return True
 

@@ -48,6 +48,11 @@ class SharedBuffer:
             return self._mapping
 
 
+def list_used_buffers(buffers: list[SharedBuffer]) -> list[SharedBuffer]:
+    """A third buffer is allocated only once the job takes local snapshots."""
+    return buffers[:2] + [buffer for buffer in buffers[2:] if os.fstat(buffer.descriptor).st_size]
+
+
 def prefault_in_background(buffers: list[SharedBuffer], size: int) -> None:
     def prefault() -> None:
         with _PREFAULT_LOCK, suppress(OSError):  # The snapshot reports the same error.

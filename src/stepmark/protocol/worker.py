@@ -41,8 +41,8 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     spare_buffer_size: int | None = None
     first_generation: int = 0
     """The first that the agent has heard of."""
-    cost_seconds: float = 0.0
-    """The last estimate of a checkpoint's cost on this machine."""
+    cost_seconds: tuple[float, float] = (0.0, 0.0)
+    """The last estimates on this machine of a checkpoint's cost and a local snapshot's."""
     local_attempt: int = 0
 
 

@@ -10,9 +10,9 @@ BACKGROUND_COPY_SHARE = 0.5
 
 
 class CostEstimator:
-    def __init__(self, earlier_seconds: float = 0.0) -> None:
-        """earlier_seconds, the last worker's estimate, applies until there are enough samples."""
-        self._earlier_seconds = earlier_seconds
+    def __init__(self, earlier_seconds: tuple[float, float] = (0.0, 0.0)) -> None:
+        """earlier_seconds, the last worker's estimates, apply until there are enough samples."""
+        self._earlier_seconds, self._earlier_local_seconds = earlier_seconds
         self._baseline_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._pauses: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
@@ -56,7 +56,8 @@ class CostEstimator:
 
     def estimate_local_seconds(self) -> float:
         """Return the cost without an upload; 0 if unknown. The first pause may have page faults."""
-        return statistics.median_low(self._pauses) if len(self._pauses) > 1 else 0.0
+        has_samples = len(self._pauses) > 1
+        return statistics.median_low(self._pauses) if has_samples else self._earlier_local_seconds
 
     def estimate_seconds(self) -> float:
         """Medians keep one straggler or a cold buffer from stretching the interval.

@@ -17,7 +17,7 @@ from contextlib import contextmanager
 import msgspec
 
 from stepmark.errors import StepmarkError
-from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
+from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.process import bind_to_parent
 from stepmark.protocol.progress import NOT_WAITING
@@ -48,7 +48,9 @@ def main() -> None:
     buffers = [SharedBuffer(descriptor) for descriptor in setup.memory.buffers]
     job, link = setup.config.job, AgentLink(connection)
     link.start(
-        lambda directive: prefault_in_background(buffers[:2], directive.spare_buffer_size or 0)
+        lambda directive: prefault_in_background(
+            list_used_buffers(buffers), directive.spare_buffer_size or 0
+        )
     )
     preload_encryption(setup.config.credentials)
     assert job.target

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError
 from stepmark.parts.layout import FOOTER_BYTES, PartFooter, encode_footer, split_part
-from stepmark.parts.shared_buffer import prefault_in_background
+from stepmark.parts.shared_buffer import list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Snapshot
 from stepmark.protocol.worker import RestoredPart
 from stepmark.state.loop_state import LoopState
@@ -51,7 +51,7 @@ class Snapshots:
         machine.output = OutputBuffer(bytes(tail), footer.output_size)
         is_continued = session.config.job.continue_after == session.step
         machine.finish_called = bool(footer.finish_called) and not is_continued
-        prefault_in_background(session.buffers[:2], restored.size)
+        prefault_in_background(list_used_buffers(session.buffers), restored.size)
         return cursor
 
     def take(self, action: TakeSnapshot, cursor: object) -> None:
@@ -65,6 +65,8 @@ class Snapshots:
         state_size = capture.size_bytes
         tail_size = 0 if output.is_full_segment() else len(output.data)
         self._part_size = part_size = state_size + tail_size + FOOTER_BYTES
+        if action.local:
+            session.buffers[-1].get_view(part_size)  # Marks the third buffer as used.
         output_start = part_size if output.is_full_segment() else state_size
         output_end = output_start + len(output.data)
         buffer = shared_buffer.get_view(max(part_size, output_end))
@@ -105,8 +107,7 @@ class Snapshots:
             self.copier.back_off()
         if self._part_size and machine.pending is None:
             # A state that grew has touched only the buffer of its snapshot.
-            buffer_count = max(2, self._session.link.directive.free_buffer_index + 1)
-            prefault_in_background(self._session.buffers[:buffer_count], self._part_size)
+            prefault_in_background(list_used_buffers(self._session.buffers), self._part_size)
             self._part_size = 0
 
     def _report(self, snapshot: Snapshot, pause_end_time: float, error: str | None) -> None:
