@@ -89,3 +89,27 @@ A failing program joins `tests/programs` with its fix. The 21 failures were of t
 A wrong guess: three programs derive a local from `state` after `worker.steps`, such as a start step
 that is added to an `enumerate` index. A saved index could have counted the steps twice. All three were
 identical.
+
+## Third round (measured)
+
+A third model ported 30 common scripts in miniature, without reading the worker.
+
+| Version | Identical | Refused | Wrongly refused | Failed | Silently different |
+|---|---|---|---|---|---|
+| The redesign, first run | 15 | 2 | 10 | 1 | 2 |
+| The same, with two test errors corrected | 16 | 1 | 11 | 0 | 2 |
+
+One program had its two stops in different epochs. Another accepted the word `dataset` as the named
+cause, which a generic message of `TorchLoader` contains.
+
+The 12 refused programs also ran at `c78ec48`, with a `Loader` in place of a `range`. One was exact
+there. The 13 failures were of these kinds:
+
+| Kind | Programs | Values |
+|---|---|---|
+| A change inside a library object was lost silently, within a documented limit | 2 | A NetworkX graph of 2,000 nodes, a DuckDB table |
+| Exact at `c78ec48`, but refused by the replay check | 1 | A step widens a layer, registers a buffer and replaces the optimizer |
+| A supported value in `state` was refused | 1 | The loss object of a `HistGradientBoostingRegressor` |
+| An unsupported value in `state` was refused by name | 4 | A `Series`, a `DataFrame`, a Halton sampler, a tree with parent links |
+| A variable was refused by name, but the program declared no `refusal_names` | 2 | A masked array, agents that refer to each other |
+| `TorchLoader` refused without naming the value | 3 | A seeded collator shared with evaluation, a dataset with a buffer and an option in `state`, negatives that the loop resamples |
