@@ -63,8 +63,8 @@ class ChangeFinder:
         graph.variables = self
         for path, root in roots.items():
             self._visit_link(path, root)
-        for module_name, name, value in variables.list_late_globals():
-            if self._add_change("import", module_name, name, value):
+        for fields in variables.late_modules.list_changes():
+            if self._add_change(*fields):
                 self._changes.pop()
         while self._pending:
             self._compare_contents(*self._pending.popleft())

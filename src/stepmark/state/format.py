@@ -69,7 +69,9 @@ class Change(msgspec.Struct, array_like=True, gc=False):
     assign    It assigned `value` to the variable, attribute or item `key`.
     follow    `key` still refers to `value`, which a restore may have to replace by a new object.
     delete    It deleted the attribute `key`.
-    import    It imported the module named `path`, whose global `key` is now `value`.
+    import    It imported the module named `path`, whose global `key` is now `value`. Without a
+              `key`, `value` identifies the job's arguments and the module's code.
+    define    The global `key` of that module has been `value` since the import.
     advance   The iterator, which `key` describes, is at position `value`.
     refuse    It changed the object, of the type named `value`, in a way that cannot be repeated.
     """

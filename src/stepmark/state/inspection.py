@@ -151,16 +151,16 @@ class Inspector:
         cls: Any = type(value)
         if (digest := self.hasher.hash_array(value)) is not None:
             is_deep = cls is np.ndarray and value.dtype.kind == "O"
-            return (digest, self._hash_deeply(value)) if is_deep else digest
+            return (digest, self.hash_deeply(value)) if is_deep else digest
         if cls in CONTAINERS:
-            return self._hash_deeply(value) if len(value) > MAX_ITEM_COUNT or cls is set else None
+            return self.hash_deeply(value) if len(value) > MAX_ITEM_COUNT or cls is set else None
         if cls in (*GENERATORS.values(), bytearray, array.array) and cls is not np.random.Generator:
             return xxhash.xxh3_64_intdigest(pickle.dumps(value))
         if cls is getattr(sys.modules.get("torch"), "Generator", None):
             return self.hasher.hash_array(value.get_state())
         if self.has_fields(value) or id(value) in self.library_objects:
             base = instances.find_mutable_base(cls)
-            return base and self._hash_deeply(base(value))
+            return base and self.hash_deeply(base(value))
         if instances.get_package(cls) == "pandas" and hasattr(cls, "to_csv"):
             table = sys.modules["pandas"].DataFrame(value)
             numbers = table.select_dtypes(["number", "bool"]).to_numpy(float, na_value=np.nan)
@@ -235,7 +235,7 @@ class Inspector:
         names = filter(self.is_job_module, frames.list_imported_modules(code))
         return {f"<module {name}>": sys.modules.get(name) for name in names}
 
-    def _hash_deeply(self, root: Any) -> object:
+    def hash_deeply(self, root: Any) -> object:
         if id(root) not in self.indexes:
             self.indexes[id(root)] = index = ContentIndex(root, self.has_fields, self.state_ids)
             index.leaves = [

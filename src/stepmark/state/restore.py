@@ -53,7 +53,7 @@ class Restore:
             return [
                 (c.action, c.path, builder.get_object(c.key), builder.get_object(c.value))
                 for c in structure.changes
-                if c.action != "import" and type(c.value) is tuple
+                if c.action not in ("import", "define") and type(c.value) is tuple
                 if max(_get_index(c.key), c.value[0]) < self._node_count
             ]
         for name in dict.fromkeys(c.path for c in structure.changes if c.action == "import"):

@@ -3,8 +3,12 @@
 import functools
 import sys
 import sysconfig
+import weakref
 from pathlib import Path
+from typing import Any
 
+import_observers: weakref.WeakSet[Any] = weakref.WeakSet()
+"""The import hook calls their `record_import` after it has executed a module of the job."""
 _LIBRARY_DIRECTORIES = (
     *(Path(sysconfig.get_path(name)).resolve() for name in ("stdlib", "purelib", "platlib")),
     Path(__file__).resolve().parents[1],

@@ -20,6 +20,7 @@ from stepmark.state.containers import CONTAINERS
 from stepmark.state.graph import Graph
 from stepmark.state.inspection import Global, Inspector, Locals, write_field
 from stepmark.state.instances import get_class_name, get_package, is_immutable
+from stepmark.state.late_modules import ChangeFields, LateModules
 from stepmark.state.library_objects import has_data_fields, is_resource
 from stepmark.state.origins import Origins, find_address
 
@@ -54,6 +55,7 @@ class Variables:
     ) -> None:
         self.state, self.origins, self.is_enabled = state, origins, is_enabled
         self.inspector = Inspector(is_job_module)
+        self.late_modules = LateModules(self.inspector, origins.program)
         self.baselines: dict[int, Baseline] = {}
         self.by_path: dict[str, Baseline] = {}
         self.unsaved: dict[str, str] = {}
@@ -129,16 +131,6 @@ class Variables:
             if any(hasattr(type(baseline.value), name) for name in ("zero_grad", "register_hook"))
         }
 
-    def list_late_globals(self) -> list[tuple[str, str, Any]]:
-        """A module of the job that a step first imports has no baseline, so all its data counts."""
-        return [
-            (module_name, name, value)
-            for module_name, module in sys.modules.copy().items()
-            if module_name not in self.module_names and self.inspector.is_job_module(module_name)
-            for name, value in vars(module).copy().items()
-            if not name.startswith("__")
-        ]
-
     def is_unreadable_iterator(self, value: object) -> bool:
         """Whether it may have advanced unseen. A running one passes the batches on."""
         cls = type(value)
@@ -147,14 +139,15 @@ class Variables:
         is_opaque = self.inspector.read_contents(value) is None
         return is_opaque and get_package(cls) not in self.running_packages
 
-    def apply_changes(self, changes: list[tuple[str, str, Any, Any]]) -> None:
+    def apply_changes(self, changes: list[ChangeFields]) -> None:
         """Each change has the fields of a Change, with the key and value as objects."""
+        self.late_modules.apply_changes(changes)
         for action, path, key, value in changes:
             if action == "refuse":
                 raise MismatchError(describe_refusal(path, value))
-            if action == "import":
-                setattr(sys.modules[path], key, value)
-            if action in ("advance", "import") or (baseline := self.by_path.get(path)) is None:
+            if action in ("advance", "import", "define") or not (
+                baseline := self.by_path.get(path)
+            ):
                 continue
             baseline.fields[key] = CHANGED
             if action != "delete":

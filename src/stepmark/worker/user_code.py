@@ -13,14 +13,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 import xxhash
 
 from stepmark.errors import UsageError
 from stepmark.protocol.config import split_target
-from stepmark.state.sources import get_module_file, resolve_uninstalled_source
+from stepmark.state.sources import get_module_file, import_observers, resolve_uninstalled_source
 
 SCRIPT_MODULE_NAME = "stepmark_job"
 """The module name of a target file. Snapshots store it in the names of the job's classes."""
@@ -98,7 +98,7 @@ def _list_installed_files(directory: Path) -> frozenset[str]:
 @functools.cache
 def install_import_hook() -> None:
     """Log each of LIBRARIES and each file of the job when it is imported, by whichever finder."""
-    get_code = SourceFileLoader.get_code
+    get_code, exec_module = SourceFileLoader.get_code, SourceFileLoader.exec_module
 
     def log_and_get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
         if self.name in LIBRARIES:
@@ -113,6 +113,12 @@ def install_import_hook() -> None:
                 return self.source_to_code(self.get_data(self.path), self.path)
         return get_code(self, fullname)
 
+    def execute_and_notify(self: SourceFileLoader, module: ModuleType) -> None:
+        exec_module(self, module)
+        for observer in list(import_observers) if self.name in _job_files else ():
+            observer.record_import(module, _compute_file_digest(Path(self.path)))
+
+    SourceFileLoader.exec_module = execute_and_notify  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]
 
 
