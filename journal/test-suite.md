@@ -60,6 +60,21 @@ The fork server is the largest gain that is left. A node would no longer be the 
 the parent-death signal and the safe kill of its process group rely on, and `ps` would not show its name.
 A real machine starts three nodes in parallel, and would gain nothing at launch.
 
+## With the program corpus
+
+The limit is now 10 minutes on 32 cores, and the suite need only pass on 2. Each of 178 programs is launched
+five times. One run each, sampled every 0.2 s at a load average of about 130, in core-seconds:
+
+| Program | 6 workers | 25 nodes | 7 commands |
+|---|---|---|---|
+| `numpy_constant_in_helper_and_config` | 2.4 | 5.3 | 2.8 |
+| `torch_averaged_model` | 16.4 | 4.2 | 2.5 |
+
+That projects to about 3,000 core-seconds for the corpus, or 25 minutes on 2 cores. A PyTorch program
+spends most of it in six imports, one after another, so a test occupies little more than one core. With one
+pytest process for 4 cores, most cores would be idle; there are now 3 for 4. The S3 group runs on one
+process, and now starts early so that it does not end last. Neither change was timed by itself.
+
 ## Races in tests
 
 With 3 workers on slow cores, two tests failed although the system was right.

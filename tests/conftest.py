@@ -12,19 +12,17 @@ from tests.s3_server import s3_server as s3_server  # noqa: E402
 GROUPED_FIXTURES = ("s3_server", "local_run")
 """One xdist worker runs all tests that use one of these, because their setup takes 10 to 20 s."""
 RUN_ORDER = (
-    "pytorch",
     "audit",
+    "s3_server",
+    "pytorch",
     "programs",
     "acceptance",
     "faults",
     "cluster",
-    "s3_server",
+    "fixtures",
     "simulation",
 )
-"""Directories and fixtures with long tests. The short tests run last, so all workers end together.
-
-The S3 server starts late because it uses CPU time until the session ends.
-"""
+"""Directories and fixtures with long tests or groups. Short tests last let workers end together."""
 
 
 def pytest_sessionstart():
