@@ -95,8 +95,6 @@ class Loader:
         return self._reader.prefetcher.ready_count if self._reader and self._is_started else 0
 
     def open(self, context: InputContext) -> None:
-        self.close()
-        self._schedule = self._reader = None
         self._schedule = self._create_schedule(context)
 
     def get_fingerprint(self) -> dict[str, str]:

@@ -7,6 +7,7 @@ import json
 import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from operator import itemgetter
 from pathlib import Path
@@ -92,6 +93,15 @@ def read_batches(loader, first_step=0):
         return [(batch.step, batch.epoch, batch.ids.tolist(), batch.records) for batch in batches]
     finally:
         loader.close()
+
+
+def resume_loader(dataset, cache_directory, saved_fingerprint):
+    simulate_process_restart()
+    loader = Loader(dataset, 7)
+    loader.open(
+        replace(create_context(cache_directory), saved_dataset=saved_fingerprint["dataset"])
+    )
+    return loader
 
 
 def open_loader(dataset, cache_directory, batch_size=7, **options):

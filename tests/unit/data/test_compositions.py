@@ -33,9 +33,8 @@ def read_with_resumes(dataset, world_size, batch_size, **options):
     """Return [(epoch, ids, records) of each rank] of each step, and check resumes against it."""
 
     def read_rank(context):
-        loader = Loader(dataset, batch_size, **options)
-
         def read_from(step, cursor):
+            loader = Loader(dataset, batch_size, **options)
             loader.open(context)
             loader.start(step, json.loads(cursor))
             while step < loader.get_step_count():

@@ -86,11 +86,16 @@ def test_no_truncation_loses_records(tmp_path, suffix):
 def test_every_step_can_be_the_first(tmp_path, monkeypatch, suffix):
     monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 20)
     dataset = write_dataset(tmp_path, suffix, [50, 0, 45])
-    loader = open_loader(dataset, tmp_path, 11, epochs=2, shuffle_blocks=2)
-    loader.open(create_context(tmp_path, 1, 2))
-    batches = read_batches(loader)
+    open_loader(dataset, tmp_path)  # Rank 1 alone cannot build the index.
+
+    def read_from_step(step):
+        loader = Loader(dataset, 11, epochs=2, shuffle_blocks=2)
+        loader.open(create_context(tmp_path, 1, 2))
+        return read_batches(loader, step)
+
+    batches = read_from_step(0)
     for step in range(len(batches)):
-        assert repr(read_batches(loader, step)) == repr(batches[step:])
+        assert repr(read_from_step(step)) == repr(batches[step:])
 
 
 def test_binary_remainder_is_dropped_only_on_request(tmp_path):

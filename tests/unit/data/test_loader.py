@@ -33,11 +33,11 @@ def test_cursor_excludes_the_prefetched_batches(tmp_path):
     loader.close()
     assert (len(generated), loader.prefetched_count) == (3 + 8, 0)
 
-    loader.open(create_context(tmp_path))
+    loader = open_loader(dataset, tmp_path)
     loader.start(3, cursor)
     assert loader.fetch_batch().ids.tolist() == generated[3].tolist()
     with pytest.raises(MismatchError, match="cursor 3 does not match step 4"):
-        loader.start(4, cursor)
+        open_loader(dataset, tmp_path).start(4, cursor)
     loader.close()
 
 

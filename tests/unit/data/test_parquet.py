@@ -1,6 +1,5 @@
 """Parquet as the common libraries write it."""
 
-import dataclasses
 import datetime
 import decimal
 import subprocess
@@ -19,10 +18,10 @@ from stepmark.data import ParquetDataset, parquet
 from stepmark.data.shard_files import ShardFiles
 from stepmark.errors import DataError
 from tests.unit.data.support import (
-    create_context,
     open_loader,
     read_batches,
     read_values,
+    resume_loader,
     simulate_process_restart,
 )
 
@@ -220,9 +219,9 @@ def test_fingerprint_that_covers_the_gaps_between_columns_resumes(tmp_path, monk
         saved = open_loader(
             ParquetDataset(tmp_path, ["a", "b"]), tmp_path / "old"
         ).get_fingerprint()
-    loader = open_loader(ParquetDataset(tmp_path, ["a", "b"]), tmp_path)
-    assert loader.get_fingerprint() != saved
-    loader.open(dataclasses.replace(create_context(tmp_path), saved_dataset=saved["dataset"]))
+    dataset = ParquetDataset(tmp_path, ["a", "b"])
+    assert open_loader(dataset, tmp_path).get_fingerprint() != saved
+    loader = resume_loader(dataset, tmp_path, saved)
     assert loader.get_fingerprint() == saved
     assert read_batches(loader)[0][3] == [{"a": 1, "b": 2}]
 
@@ -232,9 +231,9 @@ def test_job_that_started_without_partition_columns_resumes_without_them(tmp_pat
         (tmp_path / name).mkdir()
         pq.write_table(pa.table({"a": [1]}), tmp_path / name / "part.parquet")
     saved = open_loader(ParquetDataset(tmp_path / "plain"), tmp_path).get_fingerprint()
-    loader = open_loader(ParquetDataset(tmp_path / "label=cat"), tmp_path)
-    assert loader.get_fingerprint() != saved
-    loader.open(dataclasses.replace(create_context(tmp_path), saved_dataset=saved["dataset"]))
+    dataset = ParquetDataset(tmp_path / "label=cat")
+    assert open_loader(dataset, tmp_path).get_fingerprint() != saved
+    loader = resume_loader(dataset, tmp_path, saved)
     assert loader.get_fingerprint() == saved
     assert read_batches(loader)[0][3] == [{"a": 1}]
 
