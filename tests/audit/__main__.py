@@ -61,8 +61,8 @@ def run_seed(source_directory, output_directory, environment, seed):
     result = {"violations": {"recorder": [process.stderr[-690:]]}}
     if process.returncode == 0:
         result = json.loads((directory / "result.json").read_text())
-    verdict = f"FAILED, see {directory}" if result["violations"] else "passed"
-    lines = [f"seed {name} ({time.monotonic() - start_time:.0f} s): {verdict}"]
+    summary = f"FAILED, see {directory}" if result["violations"] else "passed"
+    lines = [f"seed {name} ({time.monotonic() - start_time:.0f} s): {summary}"]
     lines += [f"  {name} x{len(m)}: {m[0][:700]}" for name, m in result["violations"].items()]
     print("\n".join(lines), flush=True)
     if not result["violations"]:

@@ -216,11 +216,11 @@ def check_retention(scenario, history, model):
         if missing := {pin["step"] for pin in pins} - pinned_steps:
             yield f"the pinned steps {missing} are missing: {event}"
     for _, events in split_periods(history):
-        had_two = False
+        had_two_checkpoints = False
         for event in select_replies(events, "checkpoints"):
-            if had_two and len(event["reply"]) < 2:
+            if had_two_checkpoints and len(event["reply"]) < 2:
                 yield f"fewer than two checkpoints are retained: {event}"
-            had_two = had_two or len(event["reply"]) >= 2
+            had_two_checkpoints = had_two_checkpoints or len(event["reply"]) >= 2
 
 
 def is_deleted_output_read(event, rewinds, model):
@@ -262,8 +262,8 @@ def check_commands_complete(scenario, history, model):
         needs_boundary = event["kind"] != "pin"
         rewind_time = max((t for t in rewind_times if t < event["start"]), default=0)
         is_held = any(rewind_time < t < event["start"] + 30 for t in hold_times)
-        is_excused = needs_boundary and is_held
-        if "is pending after" in (event["error"] or "") and not is_excused:
+        is_exempt = needs_boundary and is_held
+        if "is pending after" in (event["error"] or "") and not is_exempt:
             yield f"a command timed out: {event}"
 
 

@@ -92,26 +92,26 @@ class Clients:
     def get_status(self):
         """Use the library call behind the command, which is fast enough to see every commit."""
 
-        def read(job):
+        def read_reply(job):
             self.last_status = status = job.get_status()
             reply = msgspec.to_builtins(status)
             return {field: reply[field] for field in STATUS_FIELDS}
 
-        return self._log.append("status", **self._call_library(read))
+        return self._log.append("status", **self._call_library(read_reply))
 
     def read_state(self, rank, step=None):
-        def read(job):
+        def read_reply(job):
             reply = describe_state(read_rank_state(job, rank, step))
             view = job.get_view()
             return reply | describe_placement(view.record, view.find_checkpoint(step), rank)
 
-        return self._log.append("state", rank=rank, **self._call_library(read))
+        return self._log.append("state", rank=rank, **self._call_library(read_reply))
 
     def stream_output(self, rank):
         """Read as the output command does, without the cost of starting a process."""
         hasher, size = xxhash.xxh3_64(), 0
 
-        def read(job):
+        def read_reply(job):
             nonlocal size
             checkpoint = job.get_view().record.get_newest_checkpoint()
             total_size = checkpoint.parts[rank].output_size if checkpoint else 0
@@ -119,7 +119,7 @@ class Clients:
                 hasher.update(data)
                 size += len(data)
 
-        fields = self._call_library(read)
+        fields = self._call_library(read_reply)
         return self._log.append("output", rank=rank, size=size, digest=hasher.hexdigest(), **fields)
 
     def read_final_results(self):
@@ -164,11 +164,11 @@ class Clients:
             with self.reader_lock:
                 rng.choice(requests)(rng.randrange(self._world_size))
 
-    def _call_library(self, read):
+    def _call_library(self, read_reply):
         start_time, reply, error = read_clock(), None, None
         try:
             with self._deployment.open_job() as job:
-                reply = read(job)
+                reply = read_reply(job)
         except (StepmarkError, OSError) as exception:
             error = f"{type(exception).__name__}: {exception}"
         return {"start": start_time, "reply": reply, "error": error}

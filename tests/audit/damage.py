@@ -79,10 +79,10 @@ def corrupt_fragments(run, rng, index):
 @register_fault(DAMAGE_WEIGHTS, 3)
 def wipe_disks(run, rng):
     indexes = choose_nodes(rng)
-    with restart_storage(run, rng, indexes, len(indexes)) as circumstance:
+    with restart_storage(run, rng, indexes, len(indexes)) as job_state:
         for index in indexes:
             shutil.rmtree(run.deployment.get_storage_directory(index))
-    return [indexes, circumstance]
+    return [indexes, job_state]
 
 
 @register_fault(DAMAGE_WEIGHTS, 3)
@@ -92,11 +92,11 @@ def roll_back_disk(run, rng):
     with suspend_storage(run, [index], signal.SIGCONT):
         shutil.copytree(directory, image)
     time.sleep(rng.uniform(0.2, 2))
-    with restart_storage(run, rng, [index, *other_indexes], len(other_indexes)) as circumstance:
+    with restart_storage(run, rng, [index, *other_indexes], len(other_indexes)) as job_state:
         for damaged_index in (index, *other_indexes):
             shutil.rmtree(run.deployment.get_storage_directory(damaged_index))
         image.rename(directory)
-    return [index, {"wiped": other_indexes}, circumstance]
+    return [index, {"wiped": other_indexes}, job_state]
 
 
 @register_fault(DAMAGE_WEIGHTS, 3)
@@ -130,9 +130,9 @@ def corrupt_parts_before_checkpoint(run, rng):
 @register_fault(DAMAGE_WEIGHTS, 2)
 def flip_control_bits(run, rng):
     indexes = choose_nodes(rng)
-    with restart_storage(run, rng, indexes, len(indexes)) as circumstance:
+    with restart_storage(run, rng, indexes, len(indexes)) as job_state:
         for index in indexes:
             for name in ("control", "committed"):
                 corrupt_file(run.deployment.get_storage_directory(index) / name, rng)
         corrupt_fragments(run, rng, indexes[0])
-    return [indexes, circumstance]
+    return [indexes, job_state]

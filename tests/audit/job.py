@@ -1,4 +1,4 @@
-"""The audited job. It logs what it restores and applies, and obeys the recorder's control files."""
+"""The audited job. It logs what it restores and applies, and reads the recorder's control files."""
 
 import ctypes
 import json

@@ -147,8 +147,8 @@ BUGS = {
     ),
     "variables_not_restored": PlantedBug(
         "state/loop_state.py",
-        "self._variables.apply_changes(restore.build_changes())",
-        "pass",
+        "self._variables.apply_changes(",
+        "id(",
         "variables_restored",
         KILLS,
     ),

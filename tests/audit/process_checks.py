@@ -164,7 +164,7 @@ def is_disturbed_after(history, drain, generation):
 
 @register_check
 def check_stops_not_ignored(scenario, history, model):
-    """commands_complete excuses a timeout at the held last step, even if the job ran on to it."""
+    """commands_complete permits a timeout at the held last step, even if the job ran on to it."""
     commit_times = [event["time"] for event in select_logged(history, "commit")]
     for event in select_events(history, "stop"):
         if timeout := re.search(r"is pending after (\d+) s", event["error"] or ""):

@@ -1,4 +1,4 @@
-"""One scenario in progress: its episodes, and what a fault may wait for. It judges nothing."""
+"""One scenario in progress: its episodes, and what a fault may wait for. It checks nothing."""
 
 import random
 import signal

@@ -157,7 +157,7 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     """An episode has at most one lifecycle fault, since each ends and starts launchers."""
     rng = random.Random(f"scenario {seed}")
 
-    def draw(weights, count=1):
+    def draw_names(weights, count=1):
         return tuple(rng.choices(list(weights), list(weights.values()), k=count))
 
     is_local = rng.random() < 0.5
@@ -175,13 +175,15 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
         options.append("--keep-serving")
     episodes = []
     for _ in range(rng.randint(2, 4)):
-        faults = draw(fault_weights, rng.choice([1, 1, 2, 3, 4]))
-        faults += draw(lifecycle_weights) if rng.random() < 0.55 else ()
+        faults = draw_names(fault_weights, rng.choice([1, 1, 2, 3, 4]))
+        faults += draw_names(lifecycle_weights) if rng.random() < 0.55 else ()
         damage = (
-            draw(damage_weights)[0] if rng.random() < (0.45 if has_large_state else 0.25) else None
+            draw_names(damage_weights)[0]
+            if rng.random() < (0.45 if has_large_state else 0.25)
+            else None
         )
         episodes.append(Episode(rng.choice([0.0, rng.uniform(0, 0.2), 0.1]), faults, damage))
-    final_faults = draw({n: w for n, w in fault_weights.items() if n.startswith("kill")}, 2)
+    final_faults = draw_names({n: w for n, w in fault_weights.items() if n.startswith("kill")}, 2)
     if is_local and rng.random() < 0.3:
         final_faults = ("kill_everything",)
     if not is_local and rng.random() < 0.15:

@@ -1,14 +1,17 @@
 """Fixed fault schedules keep every promise, and the checker rejects mutated histories."""
 
 import copy
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+import stepmark
 from tests.audit.checker import CHECKS, find_violations
 from tests.audit.history import read_history, select_events
 from tests.audit.history_mutations import EXPECTED_CHECKS
 from tests.audit.model import compute_model
+from tests.audit.planted_bugs import BUGS
 from tests.audit.recording import record_scenario
 from tests.audit.scenario import Episode, Scenario, create_workload
 
@@ -52,6 +55,12 @@ def assert_promises_kept(scenario, history, model):
     fired = {e["name"] for e in select_events(history, "fault") if e["target"] is not None}
     assert fired == {n for e in scenario.episodes for n in (*e.faults, e.damage) if n}
     assert any(event["step"] for event in select_events(history, "restore"))
+
+
+def test_each_planted_bug_matches_the_source():
+    source_directory = Path(stepmark.__file__).parent
+    for name, bug in BUGS.items():
+        assert bug.original in (source_directory / bug.path).read_text(), name
 
 
 def test_local_schedule_keeps_promises(local_run):

@@ -1,4 +1,4 @@
-"""The count of steps that a planned stop repeats, and the faults that excuse another count."""
+"""The count of steps that a planned stop repeats, and the faults that permit another count."""
 
 import pytest
 
@@ -29,7 +29,7 @@ def test_drain_without_replay_check_repeats_no_step():
 @pytest.mark.parametrize(
     ("generation_time", "kill_time", "violation_count"), [(13, 12, 0), (13, 14, 1), (10.8, 12, 1)]
 )
-def test_only_a_fault_before_the_next_generation_excuses_repeated_steps(
+def test_only_a_fault_before_the_next_generation_permits_repeated_steps(
     generation_time, kill_time, violation_count
 ):
     assert count_violations(3, (), generation_time, kill_time) == violation_count
