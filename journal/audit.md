@@ -8,6 +8,7 @@ python -m tests.audit --first-seed 0 --count 200      # audits src/ of HEAD, fro
 python -m tests.audit --seeds 232                     # the same schedule, not the same timing
 python -m tests.audit.run_seed DIRECTORY              # checks a kept record again
 python -m tests.audit.planted_bugs                    # each planted bug must be detected
+python -m tests.audit.remote                          # records and checks a run on many machines
 ```
 
 The first two need SeaweedFS's `weed` on `PATH`.
@@ -16,11 +17,11 @@ The first two need SeaweedFS's `weed` on `PATH`.
 
 The recorder (`recording.py`, `recorder.py`, `clients.py` and the fault modules) writes a history:
 each request with its start, end and reply, each restore and step of each worker, each fault and each exit. The
-checker (`checker.py`, `process_checks.py`) reads only that history and the model. A new fault is one registered function,
-and a new promise is one registered generator. A test fails if a check has no doctored history that
+checker (`checker.py` and `*_checks.py`) reads only that history and the model. A new fault is one registered function,
+and a new promise is one registered generator. A test fails if a check has no mutated history that
 it rejects.
 
-The job has 3 to 5 ranks with 0.3 to 4 MB of state each, some of it 70 or 90% frozen, 9 skewed JSONL
+The job has 3 to 5 ranks with 0.3 to 4 MB of state each, some of it 70 or 90% frozen, 9 skewed
 shards, two epochs, and 0 to 250 kB of output per rank and step. Its float32 terms span 2^20, so a
 sum depends on their order. About half of the schedules use `stepmark run`; the others use five
 `stepmark node` launchers. A schedule has 2 to 6 episodes of up to 6 overlapping faults, then faults
@@ -32,13 +33,13 @@ around the final checkpoint.
 - **The model** computes the records, their division into ranks and steps, and the order of the sums
   by itself. It takes only each epoch's permutation from a loader that never restarts. The
   exactly-once check does not use that permutation.
-- **A fifth of the jobs also train a PyTorch network** with Adam and dropout, half by
-  `worker.all_reduce` and half by DistributedDataParallel with `TorchLoader`. The reference runs all
+- **Over a quarter of the jobs also train a PyTorch network** with Adam, a scheduler and dropout: by
+  `worker.all_reduce`, by DDP with `TorchLoader`, by DDP with ZeRO, or by FSDP2. The reference runs all
   ranks in one process with no Stepmark and no Gloo. Digests cover the parameters and Adam's state.
 - **`rollback` and a new job from an archive are rewinds:** the only points where commits may go back.
   `timeline.py` cuts the history there, and the job must resume at exactly the named step.
 - **A correct result does not show that a fast path ran.** So the history also holds the
-  output of probes (`probes.py`), which wrap five methods in agents, workers and coordinators and
+  output of probes (`probes.py`), which wrap methods in all four roles and
   change no result. `coverage.py` counts each path, and the summary prints the counts.
 - **In 30% of the schedules one rank has 19 to 24 MB,** and each step waits 90 ms before it writes.
   That enables the background copy and streamed repairs. In two thirds of them, 20 or 40% of that
@@ -46,8 +47,16 @@ around the final checkpoint.
   so a snapshot that holds the early write differs from it.
 - **A third of the schedules with five launchers have a rank that is 1.6 times as slow,** and use three
   copies, so that a part can avoid its machine.
-- **Each step waits in three ways:** in its own code, inside `threading`, and with a module-level
-  counter raised. The job logs the stack of each interrupt, and the counter at each call.
+- **Storage nodes log each record that they sync.** So every manifest is checked, not only those that a client
+  happens to read, and every commit and restore must follow a majority.
+- **The loop carries six variables outside `state`.** They affect no state, collective or output, so the
+  product's replay check cannot see them and only the audit can. One is a view that is read every 17th step.
+- **The input has one of seven file formats,** and half of the jobs mix two datasets or pack that mix. A token names
+  its record and offset, so the exactly-once check needs no loader.
+- **In a third of the schedules the ranks share about 10 MB,** in one or two groups. Each rank in turn differs in one
+  element, which a careless deduplication would replace.
+- **Half of the schedules take local snapshots.** `timed_faults.py` waits for a probe, and then strikes during a commit
+  on demand, a trial restore or a move. Random timing would rarely hit these.
 - **The network has attributes that no `state_dict` holds,** and they change its loss. Most DDP jobs read
   an `IterableDataset` that draws each record from `random`, from which the steps draw too.
 - **The job must outlast the schedule.** Past a step limit that the recorder moves, every step also
@@ -62,6 +71,15 @@ around the final checkpoint.
 | Each record is applied exactly once (2) | `exactly_once` |
 | State and output equal a failure-free run (2) | `states_match_model` at every step, `final_result` |
 | A restart uses the newest commit, whole and at one step on all ranks (3) | `restores_newest`, `restores_whole` |
+| A commit is reported, and a step runs, only from a manifest that a majority has synced; never from an uncommitted local snapshot (1, 3) | `commits_durable` |
+| A manifest names no corrupt part, share or base, and none of the previous manifest's (1, 5) | `objects_verified` |
+| A manifest has its next step's digests, unless it is final, or that step of a stop failed or timed out | `manifests_verified` |
+| A failure that loses no memory resumes from the newest local snapshots; a corrupt one is never committed | `local_sets_used`; `restores_whole`, `unattended` |
+| The trial restore happens once, repeats its steps and is no failure | `trial_once` |
+| Variables outside `state` are restored | `variables_restored` |
+| A mix keeps its weights and repeats a dataset only once exhausted; packing loses and repeats no token | `exactly_once` |
+| A moved rank runs on another machine | `moves_complete` |
+| Traffic is encrypted by default, and a client cannot turn that off | `traffic_encrypted`, `refusals_hold` |
 | Nothing from an older generation enters history (4) | `fencing`; no rank runs twice in a generation |
 | Output is visible only at a commit, and never retracted | `output_prefix`, `commits_monotonic` |
 | Reported commits never go backwards | `commits_monotonic`, across all kinds of reply |
@@ -75,19 +93,18 @@ around the final checkpoint.
 | Redundancy is never lowered to finish (5) | `parity_kept` |
 | `output` of all ranks ends at one step | `all_output_consistent` |
 | A write during the background copy aborts the attempt | `void_snapshots_aborted`, `states_match_model`, `restores_whole` |
-| `Rollback` interrupts no library and no half-filled cache | `interrupts_safe` |
-| Without a checkpoint all workers restart; all processes hash strings alike | `processes_alike` |
-| `stop`, `drain` and SIGTERM repeat no step | `planned_stops_exact`, where no other fault struck and no timeout expired |
+| A process runs one generation, and ends before its successor starts; all hash strings alike | `processes_fresh`, `hashes_equal` |
+| `stop`, `drain` and SIGTERM repeat exactly one step, or none with `--no-replay-check` | `planned_stops_exact`, where no other fault struck and no timeout expired; `held_commits_last` always, also for moves |
 | A pending `stop` takes effect within two commits | `stops_not_ignored` |
 | A wrong token, a forwarded connection and other arguments are refused; a lost part stops the job, which never goes back by itself | `refusals_hold`, `restores_newest` |
 | A blocked reused worker restarts; the restart limit and a machine paused past the end give exit code 1, and Ctrl-C 130 | `unattended` |
-| TLS, S3, deltas, pacing, preloading, placement, module attributes and PyTorch change no result | All checks, on the schedules that use them |
+| TLS, S3, deltas, shares, pacing, preloading, placement, module attributes and PyTorch change no result | All checks, on the schedules that use them |
 | A hung or stopped worker is replaced; the job ends with no operator; no process is left | `unattended` |
 
 Not audited here: network partitions and packet loss, power loss (SIGKILL keeps the page cache), full
 or slow disks, failure-domain labels, fingerprints other than `args`, the replay check's detection, the
-loss of a quorum, SIGTERM to every process at once, straggler timeouts, datasets other than JSONL, and
-large clusters. `rollback`, the refusals and SIGTERM to one machine wait for the other faults of their
+loss of a quorum, SIGTERM to every process at once, straggler timeouts, token files, packing with a number of
+epochs, JAX, merged exports, the encryption of connections other than a client's, and large clusters. `rollback`, the refusals and SIGTERM to one machine wait for the other faults of their
 episode. On many machines, kills strike at the end of the job only with `--keep-serving`.
 
 ## Results of the first audit
@@ -138,7 +155,7 @@ Seen by reading, and not reproduced:
   One launcher died of a SIGKILL that its own schedule had not sent, and this is the likely cause.
   Launchers are now reaped last.
 - A wipe began when a storage node's main thread had stopped, while another thread still wrote.
-- `restores_newest` took the highest step among a generation's ranks. A doctored history showed it.
+- `restores_newest` took the highest step among a generation's ranks. A mutated history showed it.
 - The first workload (120 steps, up to 6 MB, 3 to 5 episodes) cost 40 to 70 core-seconds for each
   schedule. It was reduced for throughput to about 35. Seeds below 100 then named other schedules, and
   so do all seeds whenever a fault is added. A kept record holds its exact `scenario.json`.
@@ -187,7 +204,7 @@ coordinators stay for 4 s after a stop, and 4 of 4 directed schedules pass.
   accepts that message only if the read returned every byte that the rollback retains.
 - The frozen copy lacked a test helper, so 3 schedules with S3 did not start. They ran afterwards.
 - The first periods between rewinds left out the import, which hid the alternating status from the checks.
-- A recorded rollback put the suite's audit tests over their time budget, so a doctored history stands
+- A recorded rollback put the suite's audit tests over their time budget, so a mutated history stands
   in for it there. Only `python -m tests.audit` runs rewinds, S3 and PyTorch.
 
 ## Results of the third audit
@@ -232,7 +249,7 @@ No schedule lost committed data, restored a wrong state or gave wrong bytes.
 
 ### Planted bugs
 
-`planted_bugs.py` has 13 changes of one line, each with a schedule and the check that must fail. All 13
+`planted_bugs.py` then had 13 changes of one line, each with a schedule and the check that must fail. All 13
 have been detected, but three passed at first:
 
 - A job that never drew from `random` had the same loader keys after a resume whether they were restored
