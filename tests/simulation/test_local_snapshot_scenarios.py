@@ -72,6 +72,17 @@ def test_set_with_one_rank_missing_is_not_committed(buffer_count, download_count
     assert (record.failure_count, record.machine_loss_count) == (1, 1)
 
 
+def test_set_is_committed_once_restarted_storage_nodes_are_confirmed():
+    cluster = start_cluster()
+    step, nodes = get_set_step(cluster), cluster.list_nodes("storage")[1:]
+    for node in nodes:
+        cluster.crash(node)
+    find_agent(cluster, 1).kill_worker()
+    cluster.run_for(0.2)
+    cluster.start(*(node.host for node in nodes))
+    assert list_restart_steps(cluster) == [step]
+
+
 def test_snapshots_of_different_steps_are_not_mixed():
     cluster = start_cluster()
     step, agents = get_set_step(cluster), [find_agent(cluster, rank) for rank in range(3)]

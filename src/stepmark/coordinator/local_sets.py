@@ -28,7 +28,7 @@ LocalSet = dict[int, LocalSnapshot]
 
 
 class SetPhase(enum.Enum):
-    SEARCHING = "An agent that holds a missing snapshot may still report."
+    SEARCHING = "A missing snapshot, or storage for a complete set, may still be reported."
     UPLOADING = "The set's agents upload it."
     PREPARED = "Its manifest may be committed."
     ABANDONED = "The generation restarts from the last commit."
@@ -65,6 +65,7 @@ class SetCommit:
         self._context = context
         self._allocate_attempt = allocate_attempt
         self._start_time = self._deadline = 0.0
+        self._storage_deadline: float | None = None
 
     def is_complete(self, record: ControlRecord) -> bool:
         return record.running_generation == self._name
@@ -132,6 +133,10 @@ class SetCommit:
             number = self._allocate_attempt()
             self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
             return
+        if complete:  # A restarted storage node takes fragments only once it is confirmed.
+            self._storage_deadline = self._storage_deadline or now + config.failure_timeout
+            if now < self._storage_deadline:
+                return
         # An agent that is gone before its timeout has exited, and its launcher restarts it.
         is_restarting = now - registry.agent_exit_time < config.failure_timeout / 2
         may_complete = len(registry.agents) < record.world_size or (
