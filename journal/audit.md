@@ -271,6 +271,60 @@ have been detected, but three passed at first:
 - A `stop` timed out at the held last step and took effect in a later episode (seeds 42029 and 42144). The recorder now
   ends such a request with a new launch. That hid a delayed stop, so `stops_not_ignored` was added.
 
+## Results of the fourth audit
+
+It followed the change to fresh processes and verified resumes, and added local snapshots, the trial restore,
+moves, shares, sharded state, variables and the new datasets. The checks of interrupts and of the watchdog went
+with those mechanisms. All figures are measured, with 2 to 6 runnable threads for each core. Seeds name other
+schedules than before.
+
+| Source | Seeds | Schedules | Violations |
+|---|---|---|---|
+| Before shares | 40,100 to 40,159 | 60 | 0 |
+| `0c699fc`, with shares | 40,200 to 40,269 | 70 | 0 |
+| With FSDP2 and ZeRO | 40,300 to 40,335, and the first 12 from 40,340 that use either | 48 | 0 |
+| Before `92116aa` | The first 36 from 40,500 with both shares and local snapshots | 36 | 1: seed 40570 |
+| `92116aa` | 40,570, and 41,000 to 41,019 | 21 | 0 |
+
+They checked 105,891 steps, 6,162 restores, 2,326 commits and 102,597 status replies.
+
+| Path | Count in the 235 |
+|---|---|
+| Schedules with local snapshots in 2; in 3 buffers | 73; 75 |
+| Commit on demand: started; completed; refused for a corrupt buffer | 443; 312; 44 |
+| A fault during that commit: agent; leader; storage node; worker | 24; 35; 20; 21 |
+| A rewind later than such a commit; a local set that had to be used | 79; 33 |
+| Trial restore: begun; completed | 178; 89 |
+| Manifests before the last: verified; unverified, by a stop | 1,684; 1 |
+| Moves; undisturbed stops and drains | 37; 75 |
+| Schedules with deltas; with shares; with shares as deltas | 139; 87; 52 |
+| Commits directly after silent corruption: all; in jobs with deltas; of shares | 32; 20; 8 |
+| Shares repaired or imported | 289 |
+| Ranks resumed with DDP; ZeRO; FSDP2 | 683; 259; 208 |
+| Schedules with a mix; with packing; with compressed files | 51; 46; 80 |
+| Schedules with default encryption; replies recorded with it or with TLS | 50; 20 |
+
+No random schedule destroyed a whole share. A directed one did so twice, and passed.
+
+No schedule lost committed data, restored a wrong state or gave wrong bytes. One lost time:
+
+| Bug | Found by | State |
+|---|---|---|
+| Four storage nodes restarted, and then a worker died. The election ended before they were confirmed, so no fragment could be placed, and a complete local set was abandoned at once. | Seed 40570, then a simulator scenario | Fixed in `92116aa`: the commit waits for up to one failure timeout. The scenario fails before it and passes after. |
+
+All 23 planted bugs have been detected, but three passed at first. Two need a write during the background
+copy: each fresh process repeats the dry run, and an early write during it turns the copy off. Early writes now
+begin at a process's seventh step, and those two schedules have no kills. The third, no default encryption,
+was detected once its schedule had 12 refused connections instead of 5.
+
+### Mistakes in the fourth audit
+
+- The model took each epoch's order from a loader of one rank. With compressed, tar and Arrow files, the order
+  depends on the count of ranks. This and two errors in parsing and counting ended a first run, from seed 40,010.
+- On a saturated machine the suite's schedule pinned before the first commit, and requested a checkpoint at the
+  held last step. Its faults are now ordered by what they need.
+- Refactors had outdated eight planted bugs. A test now compares each with the source.
+
 ## On real machines
 
 `e7c7e31` ran 110 steps of 16 workers with 320 to 480 MB each, and 4 spares, on 20 two-core VMs. A client on another
