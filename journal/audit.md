@@ -130,7 +130,7 @@ reported, and in one decision to stop.
 |---|---|---|
 | After `stepmark drain`, a brief loss of any agent stopped the job with exit code 75. | Reading, then 2 schedules | Fixed: only a drain by SIGTERM may stop a job. |
 | During a failover, `status --join` printed a standby's `committed_step` of 0. | 10 of the first 14 schedules | Fixed: the command waits for a leader. `Job.get_status` still returns the reply with `is_leader=False`, which the checker skips. |
-| A paused leader woke and answered as leader: step 22 after step 40. | Reading, then a directed schedule, now the fault `revive_old_leader` | Fixed for `status`: after a pause it must commit a write first. Record requests were fixed later. |
+| A paused leader woke and answered as leader: step 22 after step 40. | Reading, then a directed schedule, now the fault `resume_old_leader` | Fixed for `status`: after a pause it must commit a write first. Record requests were fixed later. |
 | `load_state` before the job existed said "rank=1 is outside 0 to -1". | 2 schedules | Fixed. |
 | With the job down, `status --dir` went from step 38 back to 35. | 1 schedule | Flagged in the message; see below. |
 

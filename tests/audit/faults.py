@@ -104,7 +104,7 @@ def pause_machine(run, rng):
 
 
 @register_fault(FAULT_WEIGHTS, 1.5)
-def revive_old_leader(run, rng):
+def resume_old_leader(run, rng):
     """After its successor has committed, the old leader is the only coordinator to answer."""
     old_leaders = choose_processes(run, rng, "leader")
     coordinators = run.deployment.find_nodes("coordinator")

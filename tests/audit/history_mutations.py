@@ -115,7 +115,7 @@ def retract_generation(history):
     find_last_event(history, "status")["reply"]["generation"] -= 1
 
 
-def forget_logged_commit(history):
+def ignore_logged_commit(history):
     """Only the event log shows a commit that the last generation did not restore."""
     commit = select_logged(history, "commit")[0]
     commit["step"] = find_last_event(history, "restore")["step"] + 1
@@ -270,7 +270,7 @@ EXPECTED_CHECKS = {
     stop_job: "unattended",
     leave_process: "unattended",
     retract_generation: "generations_monotonic",
-    forget_logged_commit: "restores_newest",
+    ignore_logged_commit: "restores_newest",
     change_all_output: "all_output_consistent",
     commit_on_corrupt_base: "objects_verified",
     share_base: "objects_verified",

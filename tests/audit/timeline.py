@@ -11,7 +11,7 @@ from tests.audit.history import select_events
 from tests.audit.scenario import PLANNED_STOPS, SETTLING_SECONDS
 
 COMMIT_REPORTS = ("status", "checkpoints", "checkpoint", "output", "state", "exported", "archive")
-HARMLESS_FAULTS = (
+NON_DISRUPTIVE_FAULTS = (
     "export",
     "pin",
     "checkpoint",
@@ -65,7 +65,7 @@ def select_logged(history, name):
 def list_disturbances(history):
     """Return the faults and expired timeouts, each of which may repeat steps."""
     faults = select_events(history, "fault")
-    disturbances = [f for f in faults if f["name"] not in HARMLESS_FAULTS]
+    disturbances = [f for f in faults if f["name"] not in NON_DISRUPTIVE_FAULTS]
     disturbances += select_events(history, "user_fault")
     disturbances += [
         event
