@@ -18,6 +18,7 @@ from file_service import receive_file, send_request
 from torch.distributed.checkpoint.filesystem import FileSystem
 
 SERVERS = list(map(tuple, json.loads(os.environ["FILE_SERVERS"])))
+UPLOAD_RATE = 1e6 * float(os.environ.get("UPLOAD_MB_PER_SECOND", 40))  # 0 is unpaced.
 log_local_event, load_local_checkpoint = worker.log_event, dcp.load
 
 
@@ -45,9 +46,17 @@ class UploadStream(io.RawIOBase):
 
     def __init__(self, connection):
         self.connection, self.offset = connection, 0
+        self.start_time = time.monotonic()
+        if UPLOAD_RATE:
+            os.setpriority(os.PRIO_PROCESS, 0, 10)  # On Linux, of this thread alone.
 
     def write(self, data):
-        self.connection.sendall(data)
+        chunk_bytes = 1 << 20 if UPLOAD_RATE else len(data) + 1
+        for start in range(0, len(data), chunk_bytes):
+            if UPLOAD_RATE:
+                due_time = self.start_time + (self.offset + start) / UPLOAD_RATE
+                time.sleep(max(0, due_time - time.monotonic()))
+            self.connection.sendall(memoryview(data)[start : start + chunk_bytes])
         self.offset += len(data)
         return len(data)
 
