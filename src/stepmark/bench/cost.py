@@ -82,6 +82,8 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         members = [by_step[key] for key in keys if key in by_step]
         if not members or len(members) != len(keys):
             continue
+        if following["held"] and commit["time"] > members[-1].end_time:
+            continue  # The steps ended before the upload, so they show only a part of its cost.
         if any(members[0].begin_time <= time <= members[-1].end_time for time in excluded_times):
             continue
         quiet_time = commit["time"] + TAIL_STEP_FRACTION * members[-1].seconds

@@ -121,6 +121,11 @@ def test_a_checkpoint_that_fills_its_interval_still_counts(tmp_path):
     assert report["checkpoint_cost"]["raw"]["delays"] == pytest.approx([COST] * 8)
 
 
+def test_a_checkpoint_that_outlasts_the_last_step_gives_no_sample(tmp_path):
+    write_logs(tmp_path, spec=replace(SPEC, steps=56))
+    assert summarize(tmp_path)["checkpoint_cost"]["raw"]["delays"] == pytest.approx([COST] * 7)
+
+
 def test_missing_truncated_and_copied_files_change_no_figure(tmp_path):
     faults = write_logs(tmp_path, fault_step=43)
     (tmp_path / "host2" / "timing-host-1.jsonl").unlink()
