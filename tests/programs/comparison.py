@@ -34,6 +34,8 @@ def iterate_leaves(value, path):
             yield from iterate_leaves(item, f"{path}[{key!r}]")
     elif hasattr(value, "to_dense"):  # The pickle of a tensor contains a memory address.
         yield path, pickle.dumps((str(value.dtype), tuple(value.shape), value.to_dense().tolist()))
+    elif hasattr(value, "to_csv"):  # The pickle of a pandas table contains cached properties.
+        yield path, repr((value.dtypes, value.axes, value.to_csv(na_rep="<NA>"))).encode()
     else:
         yield path, pickle.dumps(value)
 

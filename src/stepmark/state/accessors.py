@@ -44,6 +44,22 @@ def _write_database(connection: Any, data: bytes | None) -> None:
             source.backup(connection)  # A deserialized database could not grow past 1 GiB.
 
 
+def hash_duckdb_tables(connection: Any) -> object:
+    """Cover the in-memory tables. A second cursor leaves the connection's pending result intact."""
+    query = """
+        SELECT database_name, schema_name, table_name FROM duckdb_tables()
+        JOIN duckdb_databases() USING (database_name) WHERE path IS NULL ORDER BY ALL
+    """
+    with contextlib.suppress(sys.modules["duckdb"].Error), connection.cursor() as cursor:
+        tables = [
+            ".".join('"' + name.replace('"', '""') + '"' for name in names)
+            for names in cursor.execute(query).fetchall()
+        ]
+        row_hash = "SELECT sum(hash(*COLUMNS(*))) FROM "
+        return [(table, cursor.execute(row_hash + table).fetchall()) for table in tables]
+    return None
+
+
 _ACCESSORS = {
     "decimal": {name: _pair_decimal_field(name) for name in ("prec", "rounding")},
     "numpy": {"errors": Accessor(lambda np: np.geterr(), lambda np, modes: np.seterr(**modes))},

@@ -34,6 +34,8 @@ def match_targets(structure: Structure, initial_objects: dict[str, Any]) -> dict
             is_match = node.detail == cls.__qualname__
         elif node.kind == "instance":
             is_match = type(node.detail) is tuple or node.detail == instances.get_class_name(cls)
+        elif node.kind == "reduced":
+            is_match = node.items[:1] == [instances.get_class_name(cls)]
         elif cls in containers.CONTAINERS:
             is_match = cls.__name__ == node.kind and cls not in (tuple, frozenset)
         else:
@@ -84,6 +86,8 @@ class Builder:
             node, target = self._structure.nodes[index], targets.get(index)
             if isinstance(node, Array):
                 built = self._finish_array(node, self._arrays[index], target)
+            elif isinstance(node, Composite) and node.kind == "cycle":
+                built = self._allocate_ancestor(node.detail, targets)
             elif isinstance(node, Composite):
                 built = self._build_composite(index, node, target)
             else:
@@ -100,6 +104,21 @@ class Builder:
                 paths.update(dict.fromkeys(found, f"variable {change.get_name()}"))
         state_paths = get_first_paths(index_paths(structure.nodes, structure.state))
         return paths | {index: f"state key {path!r}" for index, path in state_paths.items()}
+
+    def _allocate_ancestor(self, index: Any, targets: dict[int, Any]) -> Any:
+        """Return the object that the later node `index` will fill. Plain data gets None."""
+        if self._classes is None:
+            return None
+        if index not in targets:
+            node: Any = self._structure.nodes[index]
+            if node.kind != "instance":
+                targets[index] = [] if node.kind == "list" else containers.MAPPINGS[node.kind]()
+                return targets[index]
+            name = self.get_object(node.detail)
+            if (instance := instances.allocate_instance(name, self._classes)) is None:
+                return create_placeholder(self._paths.get(index, ""), name)
+            targets[index] = instance
+        return targets[index]
 
     def _finish_array(self, node: Array, array: Any, target: Any) -> Any:
         if node.kind != "ndarray":

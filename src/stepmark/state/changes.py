@@ -1,5 +1,6 @@
 """Compares the job's variables with their baseline, and adds what differs to a snapshot's graph."""
 
+import functools
 import itertools
 import re
 from collections import deque
@@ -69,7 +70,8 @@ class ChangeFinder:
         while self._pending:
             self._compare_contents(*self._pending.popleft())
         graph.variables = None
-        for identity in self._baselines.keys() - self._is_kept.keys() - graph.references.keys():
+        reached_ids = self._inspector.state_ids.union(self._is_kept, graph.references)
+        for identity in self._baselines.keys() - reached_ids:
             if type((baseline := self._baselines[identity]).value) is not Global:
                 del self._baselines[identity]  # Frees an object that is out of reach.
                 self._inspector.forget_object(baseline.value)
@@ -132,6 +134,8 @@ class ChangeFinder:
         accessors = get_accessors(owner)  # Each returns a new object, so equality counts.
         for key, value in fields.items():
             if accessors and baseline.fields[key] == value:
+                continue
+            if baseline.library_path and key not in baseline.fields and _is_cached(owner, key):
                 continue
             if baseline.fields.get(key, CHANGED) is not value:
                 self._add_assignment(baseline, key, value)
@@ -234,6 +238,10 @@ def omit_setup_flags(changes: list[Change], variables: Variables, code: list[str
     return [
         c for c in changes if type(c.value) is not bool or _get_name(c.path, c.key) not in flags
     ]
+
+
+def _is_cached(owner: object, key: Any) -> bool:
+    return isinstance(getattr(type(owner), str(key), None), functools.cached_property)
 
 
 def _get_name(path: str, key: Any) -> Any:

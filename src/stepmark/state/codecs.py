@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stepmark.state import jax_values
+from stepmark.state import jax_values, reductions
 from stepmark.state.generators import GENERATORS, build_generator, split_generator
 from stepmark.state.instances import get_class_name
 from stepmark.state.memory import LARGE_COPY_BYTES
@@ -15,6 +15,7 @@ from stepmark.state.memory import LARGE_COPY_BYTES
 Build = Callable[[str, list[Any], Any], Any]
 """Takes the kind, the parts, and the object to refill or None."""
 _GENERATOR_KINDS = {cls: kind for kind, cls in GENERATORS.items()}
+_GLOBAL_GENERATOR = vars(np.random.mtrand)["_rand"]
 
 
 class Codec(NamedTuple):
@@ -28,6 +29,8 @@ class Codec(NamedTuple):
 def split_value(value: Any) -> tuple[str, list[Any]] | None:
     """Return the kind and the parts. An ndarray must be one of strings or of objects."""
     cls = type(value)
+    if value is _GLOBAL_GENERATOR:  # An estimator without random_state stores it.
+        return "global generator", []
     if kind := _GENERATOR_KINDS.get(cls):
         return kind, split_generator(kind, value)
     if cls is bytearray:
@@ -71,6 +74,7 @@ _DTENSOR_CODEC = Codec(
 )
 CODECS = {
     **{kind: Codec(build_generator, get_class_name(cls)) for kind, cls in GENERATORS.items()},
+    "global generator": Codec(lambda *_: _GLOBAL_GENERATOR, read=lambda *_: None),
     "bytes": Codec(lambda _, parts, __: b"".join(parts)),
     "bytearray": Codec(_build_bytearray, "builtins:bytearray"),
     "strings": Codec(_build_array, "numpy:ndarray"),
@@ -82,6 +86,7 @@ CODECS = {
         f"torch.{name}": Codec(_build_torch_value) for name in ("Size", "dtype", "device", "sparse")
     },
     "torch.Generator": Codec(_build_torch_value, "torch._C:Generator"),
+    "reduced": Codec(reductions.build_object),
     "DTensor": _DTENSOR_CODEC,
     "DeviceMesh": _DTENSOR_CODEC,
 }

@@ -115,8 +115,9 @@ def _compute_digest(graph: Graph, value: Value, digests: dict[int, int]) -> int:
         if type(node) is Array:
             digests[index] = _hash_array(node, graph.addresses[index])
         elif type(node) is Composite:
-            # The layout of a set may depend on addresses.
-            children = [*node.keys, *node.items, None if node.kind in SET_KINDS else node.detail]
+            # The layout of a set may depend on addresses, and a node's index on excluded keys.
+            detail = None if node.kind in (*SET_KINDS, "cycle") else node.detail
+            children = [*node.keys, *node.items, detail]
             if node.packed:  # Only a set's separate items have no digests of their own.
                 children = [node.packed, *(children if node.kind in SET_KINDS else [node.detail])]
             child_digests = [_compute_digest(graph, child, digests) for child in children]

@@ -17,6 +17,7 @@ from stepmark.state.codecs import split_value
 from stepmark.state.containers import compute_sort_key
 from stepmark.state.dtypes import encode_dtype
 from stepmark.state.paths import join_path
+from stepmark.state.reductions import split_object
 
 _SAFETENSORS_DTYPES = {
     *("bool", "bfloat16", "float16", "float32", "float64", "complex64"),
@@ -81,7 +82,7 @@ def _sort_header(encoded: bytes) -> bytes:
 
 def _is_strided_array(value: Any) -> bool:
     if isinstance(value, np.ndarray):
-        return bool(value.dtype.kind != "T")
+        return bool(value.dtype.kind not in "OT")
     torch = sys.modules.get("torch")
     return bool(torch and torch.is_tensor(value) and value.layout is torch.strided)
 
@@ -126,7 +127,7 @@ def _convert_to_json(value: Any, path: str) -> Any:
         dtype, data = _extract_bytes(np.asarray(value) if isinstance(value, np.generic) else value)
         encoded = base64.b64encode(data.tobytes()).decode()
         return {"type": "array", "dtype": dtype, "shape": list(value.shape), "value": encoded}
-    elif isinstance(value, np.ndarray):
+    elif isinstance(value, np.ndarray) and value.dtype.kind == "T":
         content = value.tolist()
     elif isinstance(value, dict):
         content = {key: _convert_to_json(item, path) for key, item in value.items()}
@@ -143,4 +144,6 @@ def _split_value(value: Any, path: str) -> list[Any]:
         return list(value)
     if parts := split_value(value):
         return parts[1]
+    if reduction := split_object(value):
+        return reduction
     raise UsageError(f"cannot export key {path!r}: type {name} is not supported")

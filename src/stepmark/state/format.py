@@ -1,7 +1,7 @@
 """The snapshot format: a header, memory regions, then the structure section.
 
-The structure is a table of nodes in post-order. A node refers only to earlier nodes, so a snapshot
-cannot describe a cycle. An object that appears under several keys is one node.
+The structure is a table of nodes in post-order. A node refers only to earlier nodes, except that
+the `detail` of a "cycle" node is the index of an ancestor. A shared object is one node.
 """
 
 import struct

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from stepmark.errors import UsageError
-from stepmark.state import codecs, containers, instances, jax_values, packing
+from stepmark.state import codecs, containers, instances, jax_values, packing, reductions
 from stepmark.state.dtypes import UnsupportedValueError
 from stepmark.state.format import Array, Composite, Node, Value
 from stepmark.state.iterators import SEQUENCE_ITERATORS
@@ -60,6 +60,9 @@ class Graph:
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
         self._is_target = is_target
+        # By id of an unfinished object, the "cycle" nodes that await its index.
+        self._cycles: dict[int, list[Composite]] = {}
+        self._is_reducing = False
         self._viewed_bytearrays: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
@@ -105,7 +108,7 @@ class Graph:
             try:
                 added.append(self._add_object(value))
             except UnsupportedValueError as error:
-                if self._owner_ids or self.variables:
+                if (self._owner_ids or self.variables) and not self._is_reducing:
                     added.append(self._add_instance(value))
                     continue
                 if not self._is_target:
@@ -120,9 +123,7 @@ class Graph:
     def _add_object(self, value: Any) -> Value:
         identity = id(value)
         if reference := self.references.get(identity):
-            if reference is _IN_PROGRESS:
-                raise UnsupportedValueError("the value contains itself")
-            return reference
+            return self._add_cycle(value) if reference is _IN_PROGRESS else reference
         if self.variables and self.variables.is_kept(value):
             return self._add_instance(value, is_kept=True)
         self.references[identity] = _IN_PROGRESS
@@ -152,9 +153,27 @@ class Graph:
         else:
             # Whether equal immutable values are one object is up to the interpreter.
             del self.references[identity]
+        return self._append_node(node, value)
+
+    def _append_node(self, node: Node, value: object) -> Value:
+        for cycle in self._cycles.pop(id(value), ()) if self._cycles else ():
+            cycle.detail = len(self.nodes)
         self.nodes.append(node)
         self.objects.append(value)
-        return reference
+        return (len(self.nodes) - 1,)
+
+    def _add_cycle(self, ancestor: Any) -> Value:
+        """A restore uses `ancestor` while it is still empty, so its hash must not read a field."""
+        cls: Any = type(ancestor)
+        is_instance = (
+            instances.classify_value(ancestor, ())[0] == "instance"
+            and cls.__hash__ in (None, object.__hash__)
+            and (self.variables or not hasattr(cls, "state_dict"))
+        )
+        if self._owner_ids or not (is_instance or cls in (list, *containers.MAPPINGS.values())):
+            raise UnsupportedValueError("the value contains itself")
+        self._cycles.setdefault(id(ancestor), []).append(node := Composite("cycle", []))
+        return self._append_node(node, None)
 
     def _add_instance(self, value: Any, *, is_kept: bool = False) -> Value:
         """Add an attribute or variable of another type, or one that closes a cycle."""
@@ -182,9 +201,7 @@ class Graph:
             self.opaque_indexes.append(len(self.nodes))
             if kind == "reference":
                 self.opaque_references[identity] = (len(self.nodes),)
-        self.nodes.append(node)
-        self.objects.append(value)
-        return (len(self.nodes) - 1,)
+        return self._append_node(node, value)
 
     def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:
         if kind in ("instance", "enum"):
@@ -199,7 +216,9 @@ class Graph:
 
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
-        may_hold_objects = dtype.kind == "O" and (self._owner_ids or self.variables)
+        may_hold_objects = dtype.kind == "O" and (
+            self._owner_ids or self.variables or self._is_reducing
+        )
         if may_hold_objects or (dtype.kind == "T" and dtype == np.dtypes.StringDType()):
             return self._describe_object(array)
         if (base := array.base) is not None:
@@ -246,12 +265,27 @@ class Graph:
             self.classes[name := containers.get_namedtuple_name(value)] = value_type
             return self._describe_container("namedtuple", value_type._fields, value, name)
         kind, type_name = instances.classify_value(value, ())
-        if kind in ("instance", "enum") and not (self._owner_ids or self.variables):
-            return self._describe_instance(kind, type_name, value)
+        is_in_state = not (self._owner_ids or self.variables)
+        package = instances.get_package(value_type)
+        may_reduce = (
+            self._is_reducing or package == "sklearn" or (is_in_state and package == "pandas")
+        )
+        if may_reduce and (reduction := reductions.split_object(value)):
+            return self._describe_reduction(reduction)
+        if is_in_state and (kind in ("instance", "enum") or is_pure_data(value)):
+            return self._describe_instance(kind.replace("reference", "instance"), type_name, value)
         raise UnsupportedValueError(
             f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "
             "the value to a supported type, or give its class state_dict and load_state_dict"
         )
+
+    def _describe_reduction(self, parts: list[Any]) -> Composite:
+        """The parts are temporary objects, so a target has none to refill."""
+        was_reducing, self._is_reducing = self._is_reducing, True
+        try:
+            return self._describe_parts("reduced", [] if self._is_target else parts)
+        finally:
+            self._is_reducing = was_reducing
 
     def _describe_parts(self, kind: str, parts: list[Any]) -> Composite:
         return Composite(kind, self._add_values(parts, [None] * len(parts)))

@@ -108,12 +108,20 @@ def build_instance(
     if kind == "enum":
         return cls.__members__.get(items[0]) if isinstance(cls, enum.EnumType) else None
     if kind == "instance":
-        is_new = target is None and isinstance(cls, type)
-        if is_new and (is_plain_class(cls, name in classes) or has_default_pickling(cls)):
-            target = (find_mutable_base(cls) or object).__new__(cls)
+        target = allocate_instance(name, classes) if target is None else target
         if target is not None:
             _set_fields(target, dict(zip(keys, items, strict=True)))
     return target if kind in ("instance", "reference") else None
+
+
+def allocate_instance(name: str, classes: dict[str, Any]) -> Any:
+    """Return an instance without fields, or None if the class needs its constructor."""
+    cls = classes.get(name) or find_class(name)
+    if isinstance(cls, type) and (
+        is_plain_class(cls, name in classes) or has_default_pickling(cls)
+    ):
+        return (find_mutable_base(cls) or object).__new__(cls)
+    return None
 
 
 @functools.lru_cache(maxsize=1024)
@@ -130,7 +138,10 @@ def is_plain_class(cls: Any, is_job_class: bool) -> bool:
     ):
         return dataclasses.is_dataclass(cls) or _has_only_fields(cls)
     is_selected = (
-        is_job_class or not is_installed_module(cls.__module__) or hasattr(cls, "load_state_dict")
+        is_job_class
+        or (get_package(cls) == "sklearn" and has_default_pickling(cls))
+        or not is_installed_module(cls.__module__)
+        or hasattr(cls, "load_state_dict")
     )
     return is_selected and _has_only_fields(cls)
 

@@ -22,6 +22,8 @@ RESOURCE_PACKAGES = frozenset(
 _DATA_TYPES = (UnsavedValue, io.BytesIO, io.StringIO)
 _MAX_OBJECT_COUNT = 5000
 """A larger graph, such as a figure's or a tokenizer's, is not compared at each snapshot."""
+_CONTAINER_SHARE = 0.9
+"""Unless this share of it are containers and arrays, which a digest compares quickly."""
 
 
 def is_resource(value: object) -> bool:
@@ -70,13 +72,15 @@ def _is_data_leaf(value: Any) -> bool:
 
 
 def _check_reachable(root: Any, is_accepted: Callable[[Any], bool]) -> bool:
-    pending, visited = [root], {id(root)}
+    pending, visited, container_count = [root], {id(root)}, 0
     for value in pending:
-        if len(pending) > _MAX_OBJECT_COUNT or not is_accepted(value):
+        is_data = container_count > _CONTAINER_SHARE * len(pending)
+        if (len(pending) > _MAX_OBJECT_COUNT and not is_data) or not is_accepted(value):
             return False
         if not (issubclass(type(value), CODE_TYPES) or _is_data_leaf(value)):
             for item in gc.get_referents(value):
                 if not (id(item) in visited or item is type(value) or instances.is_immutable(item)):
                     visited.add(id(item))
                     pending.append(item)
+                    container_count += type(item) in CONTAINERS or _is_data_leaf(item)
     return True

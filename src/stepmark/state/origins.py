@@ -63,6 +63,11 @@ class Origins:
             if (reference := self.target.graph.references.get(id(value)))
             and requires_target(self.target.graph.nodes[reference[0]])
         }
+        self._submodules = {
+            location: (origin, type(module))
+            for location, module in self._list_submodules(self.target.graph)
+            if (origin := self.find_path(module)) is not None
+        }
 
     def add_object(self, origin: str, value: Any) -> None:
         """An ndarray is known by its id and address alone, because any reference prevents `resize`.
@@ -103,11 +108,30 @@ class Origins:
                 origin, cls = self._replaceable.get(path, ("", None))
                 if cls is type(value) and origin not in claimed:
                     claimed.add(origin)
-                    self._entries = {i: e for i, e in self._entries.items() if e[0] != origin}
-                    self._entries[id(value)] = origin, None, value
+                    self._transfer_origins({origin: value})
                     break
             else:
                 raise create_missing_target_error(graph.nodes, root, index)
+        replacements = {}
+        for location, module in self._list_submodules(graph):
+            origin, cls = self._submodules.get(location, ("", None))
+            if cls is type(module) and self.find_path(module) != origin:
+                replacements[origin] = module
+        if replacements:
+            self._transfer_origins(replacements)
+
+    def _transfer_origins(self, replacements: dict[str, Any]) -> None:
+        self._entries = {i: e for i, e in self._entries.items() if e[0] not in replacements}
+        self._entries |= {id(value): (path, None, value) for path, value in replacements.items()}
+
+    def _list_submodules(self, graph: Graph) -> list[tuple[tuple[str | None, str], Any]]:
+        """A restore loads each into the initial one at its root's origin and its prefix."""
+        return [
+            ((self.find_path(root), prefix), owner)
+            for root, members in graph.owners
+            for prefix, owner in members.items()
+            if id(owner) not in graph.references and "_modules" in vars(owner)
+        ]
 
     def list_owners(self, graph: Graph) -> dict[str, Any]:
         """Return the objects of the state that may have hooks or code, by origin."""

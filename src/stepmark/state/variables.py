@@ -14,7 +14,7 @@ from typing import Any
 
 from stepmark.errors import MismatchError
 from stepmark.state import frames, iterators
-from stepmark.state.accessors import MODULE_NAMES
+from stepmark.state.accessors import MODULE_NAMES, get_accessors
 from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CONTAINERS
 from stepmark.state.graph import Graph
@@ -223,7 +223,8 @@ class Variables:
                 baseline.library_path = library_path
                 if baseline.is_opaque:
                     opaque.append(baseline)
-                children = [*baseline.links.items(), *baseline.fields.items()]
+                fields = {} if get_accessors(value) else baseline.fields
+                children = [*baseline.links.items(), *fields.items()]
                 for index, (key, child) in reversed(list(enumerate(children))):
                     if not is_immutable(child):
                         pending.append((join_variable_path(baseline, key, index), child))

@@ -259,3 +259,17 @@ def test_new_initial_value_of_a_scalar_that_steps_changed_is_refused():
 
     with pytest.raises(MismatchError, match=r"start state key 'rate' at 0\.2"):
         resume_with_new_rate(train, "second")
+
+
+@pytest.mark.parametrize("node_count", [20, 3000])
+def test_networkx_graph_with_cached_views_is_restored(node_count):
+    networkx = pytest.importorskip("networkx")
+
+    def run_job(worker):
+        graph = networkx.path_graph(node_count)
+        for step in worker.steps({}):
+            graph.add_edge(step, node_count + step, weight=step)
+            graph.nodes[step]["size"] = graph.degree[step] + len(graph.edges)
+        return list(graph.edges(data=True)), list(graph.nodes(data=True))
+
+    check_job(run_job)

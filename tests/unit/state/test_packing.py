@@ -4,12 +4,10 @@ import collections
 import pickle
 
 import numpy as np
-import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.errors import UsageError
-from stepmark.state import capture_state, compute_state_digests
+from stepmark.state import compute_state_digests, restore_state
 from stepmark.state.format import decode_structure
 from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
 
@@ -92,12 +90,12 @@ def test_digest_depends_on_contents_and_not_on_outside_references():
     assert compute_state_digests(state, 1, ["rows[8]/id"]) == expected
 
 
-@pytest.mark.parametrize("function", [capture_state, compute_state_digests])
-def test_cycle_is_refused_with_its_key_path(function):
+def test_cycle_in_a_packed_list_is_restored():
     rows = create_rows()
     rows[8]["pair"][1].append(rows[8])
-    with pytest.raises(UsageError, match=r"state\[0\]\[8\].*contains itself"):
-        function([rows])
+    restore_state(restored := [], take_snapshot([rows]), 1)
+    assert restored[0][8]["pair"][1][-1] is restored[0][8]
+    assert compute_state_digests(restored) == compute_state_digests([rows])
 
 
 def test_replaced_key_of_a_large_dict_in_a_variable_is_saved():

@@ -10,7 +10,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state import Origins, capture_state, read_state, restore_state
-from tests.unit.state.helpers import check_resume, restore_copy, take_snapshot
+from tests.unit.state.helpers import check_job, check_resume, restore_copy, take_snapshot
 
 
 class Model(torch.nn.Module):
@@ -182,3 +182,19 @@ def test_load_hook_of_a_plain_module_runs():
     target.register_load_state_dict_post_hook(lambda module, _: loaded.append(module))
     restore_copy([torch.nn.Linear(1, 1)], [target])
     assert loaded == [target]
+
+
+def test_variables_keep_a_replaced_submodule_and_its_replacement():
+    def run_job(worker):
+        torch.manual_seed(0)
+        model = torch.nn.Sequential(torch.nn.Linear(2, 2))
+        teacher = head = model[0]
+        outputs = []
+        for step in worker.steps({"model": model}):
+            if step == 1:
+                model[0] = head = torch.nn.Linear(2, 3)
+            head.bias.data += 1
+            outputs.append([module(torch.ones(2)).tolist() for module in (teacher, head, model)])
+        return outputs, head is model[0]
+
+    check_job(run_job)

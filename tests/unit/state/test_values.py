@@ -209,10 +209,18 @@ def test_unsupported_value_names_its_key_path(value):
         capture_state({"a": [0, {"b": value}]})
 
 
-def test_cycle_and_deep_nesting_are_refused():
+def test_cycle_is_restored_and_is_read_without_its_back_reference():
     cycle = {"a": []}
     cycle["a"].append(cycle)
-    with pytest.raises(UsageError, match=re.escape("state['a'][0]: the value contains itself")):
+    restore_state(restored := {}, take_snapshot(cycle), 1)
+    assert restored["a"][0] is restored
+    assert read_state(take_snapshot(cycle)) == {"a": [None]}
+
+
+def test_cycle_to_a_tuple_and_deep_nesting_are_refused():
+    cycle = {"a": ([],)}
+    cycle["a"][0].append(cycle["a"])
+    with pytest.raises(UsageError, match=re.escape("state['a'][0][0]: the value contains itself")):
         capture_state(cycle)
     nested = []
     for _ in range(5000):

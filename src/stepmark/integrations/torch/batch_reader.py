@@ -31,6 +31,7 @@ from stepmark.state.generators import get_global_states
 
 logger = logging.getLogger(__name__)
 
+COMPONENT_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn")
 ENDLESS_BATCH_COUNT = 256
 """An endless loader has no length, and at least this many batches after an epoch's last step."""
 END_SEARCH_SECONDS = 5.0
@@ -53,8 +54,9 @@ class BatchReader:
     def __init__(self, loader: Any, epoch_steps: int) -> None:
         self.loader = loader
         generators = list_generators(loader)
-        names = ("dataset", "sampler", "batch_sampler", "collate_fn")
-        self.monitor = VariableMonitor({name: getattr(loader, name) for name in names}, generators)
+        self.monitor = VariableMonitor(
+            {name: getattr(loader, name) for name in COMPONENT_NAMES}, generators
+        )
         self.cursor = Cursor([generator.initial_seed() for generator in generators], epoch_steps)
         self.step = 0
         self._start_time = time.monotonic()

@@ -17,7 +17,7 @@ import msgspec
 from stepmark.data.digests import compute_batch_digest
 from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
-from stepmark.integrations.torch.batch_reader import BatchReader
+from stepmark.integrations.torch.batch_reader import COMPONENT_NAMES, BatchReader
 from stepmark.integrations.torch.epoch_reader import can_seek, has_own_order
 from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step
@@ -25,6 +25,8 @@ from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
 from stepmark.state.generators import get_global_states, set_global_states
 
 logger = logging.getLogger(__name__)
+
+_MAX_LISTED_PATH_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -128,7 +130,16 @@ class _ResumeOperation:
             f"the dataset of TorchLoader differs from the checkpoint's: {failure}. Either its data "
             "or code has changed (--allow-change dataset accepts this), or it depends on an "
             "unseeded generator, the time, or a value that the loop changes outside `state`"
+            + self._describe_variables()
         )
+
+    def _describe_variables(self) -> str:
+        paths = {path for changes in self._saved.variables.values() for path in changes}
+        names = sorted(
+            (p for p in paths if p.startswith(COMPONENT_NAMES)), key=lambda p: (len(p), p)
+        )
+        listed = ", ".join(names[:_MAX_LISTED_PATH_COUNT])
+        return listed and f". These variables of the loader had changed: {listed}"
 
     def _try_attempt(self, attempt: _Attempt, report_progress: ReportProgress) -> str:
         with closing(self._reader) as reader:
