@@ -25,6 +25,9 @@ variables reach at the request for the first batch, and a snapshot holds the dif
 | Changed hooks and classes | Refusing the snapshot: stops a job that never resumes | A warning at the snapshot, and a refusal after the resume's first step, which may install the hook again |
 | Changes inside a library object | A placeholder when its pickle changes: refuses every object with a cache. `__reduce_ex__`: a checkpoint could then call anything. | Its attributes are compared like those of the job's objects, unless it reaches a resource. If one change cannot be saved, none is, with a warning. |
 | An unsaved value over `None` | Always created again: the best candidate of a search came back as `None` | Created again only if a test of that variable, or of a flag, decides the assignment. Otherwise a placeholder. |
+| A module that a step imports | Restoring all its globals: an edited constant got its old value. Restoring the changed ones: the import may draw random numbers. | All are saved. The unchanged ones are restored unless code or arguments changed. |
+| Cycles | A refusal: trees have parent links | A node that names its ancestor, which a restore allocates early and fills later |
+| pandas values and compiled parts of estimators | Arrow: loses an index's frequency. A pickle: its bytes depend on caches, so digests would differ. | The result of `__reduce_ex__` as nodes, with a fixed pattern of allowed constructors |
 
 ## Wrong guesses
 
@@ -37,6 +40,9 @@ variables reach at the request for the first batch, and a snapshot holds the dif
   and broke with all restored. Saving the side effect fixed some (library settings, in-memory SQLite), and
   bytecode patterns fixed others (handlers, hooks, profilers, rotated files). An index of temporary files
   looks like any other dict, so `save_variables=False` exists.
+- **Only the state's own entries are replaced.** A restore loads `model[2] = new_head` into the initial
+  submodule. The replaced one kept its origin, so the variables then overwrote that object with the old
+  fields. A replacement now takes over the origin.
 - **Advancing a `range` is enough.** `zip(range(n), batches)` has taken its first item before the restore
   runs. That item is replaced in `zip`'s pending tuple.
 - **`xxh3_64(data)` releases the GIL.** Only `update` does. With the constructor, 400 MB took 21 ms on 4

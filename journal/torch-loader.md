@@ -72,6 +72,8 @@ could not serve: it walks values in Python, and must refuse what it cannot decod
 
 - Cursors of 0.1.0 have no digests. Of the same 126 resumes from them, 6 are still wrong: a map-style
   dataset with an unsaved generator, and a stream that saves the global generator, after epoch 0.
+- If the loop changes a dataset or collator outside `state`, reading again gives other batches. The
+  resume is refused, and the message lists the loader's changed variables.
 - State inside C objects, such as the count of `itertools.islice`, is seen only through the batches.
 - A sampler with an unsaved generator causes all epochs' records to be read again. Running the sampler
   alone would suffice.

@@ -3,11 +3,22 @@
 import contextlib
 import decimal
 import sys
+import tempfile
 import types
+import weakref
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, NamedTuple
 
+from stepmark.errors import MismatchError
+
 MODULE_NAMES = ("decimal", "numpy", "torch")
+_DUCKDB_TABLES_QUERY = """
+SELECT format('memory."{}"."{}"', schema_name.replace('"', '""'), table_name.replace('"', '""')),
+    sql FROM duckdb_tables() WHERE database_name = 'memory' ORDER BY ALL
+"""
+_duckdb_images: weakref.WeakKeyDictionary[Any, tuple[object, bytes]] = weakref.WeakKeyDictionary()
+"""By connection, the digest of its tables and their last image."""
 
 
 class Accessor(NamedTuple):
@@ -44,20 +55,42 @@ def _write_database(connection: Any, data: bytes | None) -> None:
             source.backup(connection)  # A deserialized database could not grow past 1 GiB.
 
 
-def hash_duckdb_tables(connection: Any) -> object:
-    """Cover the in-memory tables. A second cursor leaves the connection's pending result intact."""
-    query = """
-        SELECT database_name, schema_name, table_name FROM duckdb_tables()
-        JOIN duckdb_databases() USING (database_name) WHERE path IS NULL ORDER BY ALL
-    """
-    with contextlib.suppress(sys.modules["duckdb"].Error), connection.cursor() as cursor:
-        tables = [
-            ".".join('"' + name.replace('"', '""') + '"' for name in names)
-            for names in cursor.execute(query).fetchall()
-        ]
-        row_hash = "SELECT sum(hash(*COLUMNS(*))) FROM "
-        return [(table, cursor.execute(row_hash + table).fetchall()) for table in tables]
-    return None
+def _read_duckdb(connection: Any) -> bytes | str | None:
+    """Return an image of the in-memory database, or the text of the error that prevents one."""
+    duckdb = sys.modules["duckdb"]
+    try:
+        # A second cursor leaves the connection's pending result intact.
+        with connection.cursor() as cursor, tempfile.TemporaryDirectory() as directory:
+            if ("memory",) not in cursor.execute("SHOW DATABASES").fetchall():
+                return None
+            digest = [
+                (sql, cursor.execute(f"SELECT sum(hash(*COLUMNS(*))) FROM {name}").fetchall())
+                for name, sql in cursor.execute(_DUCKDB_TABLES_QUERY).fetchall()
+            ]
+            if _duckdb_images.get(connection, [None])[0] != digest:
+                cursor.execute(
+                    f"ATTACH '{directory}/image' AS stepmark_image;"
+                    "COPY FROM DATABASE memory TO stepmark_image; DETACH stepmark_image"
+                )
+                _duckdb_images[connection] = digest, Path(directory, "image").read_bytes()
+            return _duckdb_images[connection][1]
+    except duckdb.ConnectionException:  # It is closed.
+        return None
+    except duckdb.PermissionException as error:
+        return f"{error} (table digests: {digest})"
+
+
+def _write_duckdb(connection: Any, image: bytes | str | None) -> None:
+    if isinstance(image, str):
+        raise MismatchError(f"the loop changed a DuckDB database that could not be saved: {image}")
+    if image:
+        with tempfile.TemporaryDirectory() as directory:
+            Path(directory, "image").write_bytes(image)
+            connection.execute(
+                f"ATTACH '{directory}/image' AS stepmark_image; USE stepmark_image;"
+                "DETACH memory; ATTACH ':memory:' AS memory;"
+                "COPY FROM DATABASE stepmark_image TO memory; USE memory; DETACH stepmark_image"
+            )
 
 
 _ACCESSORS = {
@@ -73,6 +106,7 @@ _ACCESSORS = {
         ]
     },
     "sqlite3.Connection": {"<database>": Accessor(_read_database, _write_database)},
+    "_duckdb.DuckDBPyConnection": {"<database>": Accessor(_read_duckdb, _write_duckdb)},
 }
 
 

@@ -19,7 +19,7 @@ import numpy as np
 import xxhash
 
 from stepmark.state import frames, instances, iterators
-from stepmark.state.accessors import get_accessors, hash_duckdb_tables
+from stepmark.state.accessors import get_accessors
 from stepmark.state.callables import list_hooks
 from stepmark.state.containers import CONTAINERS
 from stepmark.state.content_index import ContentIndex
@@ -165,8 +165,6 @@ class Inspector:
             table = sys.modules["pandas"].DataFrame(value)
             numbers = table.select_dtypes(["number", "bool"]).to_numpy(float, na_value=np.nan)
             return table.shape, table[:MAX_ITEM_COUNT].to_csv(), hash(numbers.tobytes())
-        if cls.__name__ == "DuckDBPyConnection":
-            return hash_duckdb_tables(value)
         if hasattr(cls, "hexdigest") and value.digest_size:
             return value.hexdigest()
         frame = self.get_suspended_frame(value)

@@ -273,3 +273,19 @@ def test_networkx_graph_with_cached_views_is_restored(node_count):
         return list(graph.edges(data=True)), list(graph.nodes(data=True))
 
     check_job(run_job)
+
+
+def test_duckdb_tables_and_sequences_are_restored():
+    duckdb = pytest.importorskip("duckdb")
+
+    def run_job(worker):
+        connection = duckdb.connect(config={"threads": 1})
+        connection.execute(
+            "CREATE SEQUENCE ids; CREATE TABLE events (id INT PRIMARY KEY, step INT)"
+        )
+        for step in worker.steps({}):
+            connection.execute(f'CREATE OR REPLACE TABLE "one batch" AS SELECT {step} AS step')
+            connection.execute("""INSERT INTO events SELECT nextval('ids'), * FROM "one batch" """)
+        return connection.execute("FROM events").fetchall()
+
+    check_job(run_job)
