@@ -33,6 +33,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [parquet.md](parquet.md) | Reading Parquet in shuffled order |
 | [corpora.md](corpora.md) | Compressed shards, mixing and packing |
 | [pytorch.md](pytorch.md) | DistributedDataParallel with exact sums |
+| [sharded-training.md](sharded-training.md) | FSDP2, DTensors and their step times |
 | [torch-loader.md](torch-loader.md) | Resuming another library's loader |
 | [command-timings.md](command-timings.md) | Commands on large runs |
 | [measuring.md](measuring.md) | How the benchmark measures and checks |

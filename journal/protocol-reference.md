@@ -143,3 +143,15 @@ Mode `T` runs this handshake inside TLS 1.3, and mode `P` (`--trusted-network`) 
 
 A proof is the HMAC-SHA256, keyed with the job token, of the sender's role, the first two messages
 and the job name.
+
+## Functions of `stepmark.state`
+
+| Function | Result |
+|---|---|
+| `Origins(state, program)` | A record of the initial objects. Create it before the restore, and pass it to that and to each capture. |
+| `capture_state(state, cursor, origins)` | A `Capture` without variables, with `size_bytes` and `write_into(buffer, thread_count)` |
+| `restore_state(state, buffer, thread_count, origins)` | The cursor. `state` is restored in place. |
+| `read_state(buffer)` | New objects, with each `state_dict` object as its dict |
+| `flatten_state(tree)` | The leaves by key path |
+| `encode_safetensors(tree)` | The bytes of a safetensors file |
+| `compute_state_digests(state)` | A 64-bit digest for each key path of a live state |
