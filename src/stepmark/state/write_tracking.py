@@ -16,6 +16,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 
 from stepmark.state.memory import Copy
+from stepmark.system_calls import check_result
 
 # The values are from linux/userfaultfd.h, linux/fs.h and linux/io_uring.h.
 _USERFAULTFD_NUMBERS = {"x86_64": 323, "aarch64": 282}
@@ -53,7 +54,7 @@ class WriteTracker:
         number = _USERFAULTFD_NUMBERS.get(platform.machine(), -1)
         flags = os.O_CLOEXEC | _UFFD_USER_MODE_ONLY
         with ExitStack() as stack:
-            self._descriptor = _check_result(_libc_with_gil.syscall(number, flags))
+            self._descriptor = check_result(_libc_with_gil.syscall(number, flags))
             stack.callback(os.close, self._descriptor)
             _run_ioctl(self._descriptor, _UFFDIO_API, _UFFD_API, _UFFD_FEATURE_WP_ASYNC, 0)
             self._pagemap = stack.enter_context(open("/proc/self/pagemap", "rb")).fileno()
@@ -144,11 +145,11 @@ def _has_io_uring(descriptor_count: int, flags: int) -> bool:
 
 def _read_with_gil(path: bytes) -> bytes:
     """A file in /proc returns one page for each read, and Python would release the GIL for each."""
-    descriptor = _check_result(_libc_with_gil.open(path, os.O_RDONLY | os.O_CLOEXEC))
+    descriptor = check_result(_libc_with_gil.open(path, os.O_RDONLY | os.O_CLOEXEC))
     buffer, chunks = ctypes.create_string_buffer(1 << 13), []
     capacity = ctypes.c_size_t(len(buffer))
     try:
-        while size := _check_result(_libc_with_gil.read(descriptor, buffer, capacity)):
+        while size := check_result(_libc_with_gil.read(descriptor, buffer, capacity)):
             chunks.append(buffer.raw[:size])
     finally:
         _libc_with_gil.close(descriptor)
@@ -160,10 +161,4 @@ def _pack_words(words: Sequence[int]) -> ctypes.Array[ctypes.c_uint64]:
 
 
 def _run_ioctl(descriptor: int, request: int, *words: int) -> None:
-    _check_result(_libc_with_gil.ioctl(descriptor, ctypes.c_ulong(request), _pack_words(words)))
-
-
-def _check_result(result: int) -> int:
-    if result < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return result
+    check_result(_libc_with_gil.ioctl(descriptor, ctypes.c_ulong(request), _pack_words(words)))
