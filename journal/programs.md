@@ -113,3 +113,10 @@ there. The 13 failures were of these kinds:
 | An unsupported value in `state` was refused by name | 4 | A `Series`, a `DataFrame`, a Halton sampler, a tree with parent links |
 | A variable was refused by name, but the program declared no `refusal_names` | 2 | A masked array, agents that refer to each other |
 | `TorchLoader` refused without naming the value | 3 | A seeded collator shared with evaluation, a dataset with a buffer and an option in `state`, negatives that the loop resamples |
+
+## After the third round's fixes (measured)
+
+Of all 208 programs, 185 are identical and 23 are refused by name. Nine of the third round's 13
+failures became identical. The other four change a masked array, a dataset or a collator outside
+`state`, and are refused; three of them were given `refusal_names` afterwards. A pandas table is now
+compared by its dtypes, axes and CSV text, because its pickle includes cached properties.
