@@ -120,3 +120,24 @@ Of all 208 programs, 185 are identical and 23 are refused by name. Nine of the t
 failures became identical. The other four change a masked array, a dataset or a collator outside
 `state`, and are refused; three of them were given `refusal_names` afterwards. A pandas table is now
 compared by its dtypes, axes and CSV text, because its pickle includes cached properties.
+
+## Fourth round (measured)
+
+A fourth model ported 30 more scripts in miniature, without reading the worker. It chose several for
+values that the documentation excludes or omits, so the failure rate is not that of typical jobs.
+
+| Version | Identical | Refused | Wrongly refused | Failed | Silently different |
+|---|---|---|---|---|---|
+| The redesign, first run | 17 | 1 | 5 | 3 | 4 |
+| The same, with one test error corrected | 18 | 1 | 5 | 2 | 4 |
+
+One program read `batch.step` from an item of a `range`. The 8 refused or failed programs also ran at
+`c78ec48`, with a `Loader` in place of a `range`. None was exact there. The 11 failures were of these kinds:
+
+| Kind | Programs | Values |
+|---|---|---|
+| A change outside `state` was lost silently | 3 | A `memoryview`, an XML element, a dict that is its own `__dict__` |
+| A placeholder was used without a `UsageError` | 2 | The `repr` of an exception went into the result file; Arrow tables passed to C code caused a `TypeError` |
+| `load_state` raised `CorruptionError` for an uninterrupted run | 1 | A frozen dataclass as a dict key |
+| A value in `state` was refused at a snapshot | 4 | A `DynamicCache`, a nested `defaultdict`, a layer's activation function, a `date` |
+| A value in `state` was refused on resume | 1 | An optimizer and scheduler that each fold creates |
