@@ -11,7 +11,7 @@ from statistics import fmean
 
 from stepmark.bench.cost import select_quiet_periods
 from stepmark.bench.recovery import group_starts
-from stepmark.bench.report import round_figures
+from stepmark.bench.report import round_metrics
 from stepmark.bench.run_log import read_run_log
 
 BASELINE_PERIODS = 6
@@ -24,7 +24,7 @@ def observe_losses(log, report):
     quiet steps, in its own generation if that has any.
     """
     quiet = select_quiet_periods(log, log.compute_periods())
-    begin_times = {}
+    begin_times = {(s.generation, s.step): s.time for s in sorted(log.starts, key=lambda s: s.time)}
     for step in log.steps:
         key = step.generation, step.step
         begin_times[key] = max(step.begin_time, begin_times.get(key, 0))
@@ -61,7 +61,7 @@ def main(directory, report_path):
     }
     summary = {"wall_seconds": wall_seconds, "M": gap, "p": share, "lost_seconds": losses}
     summary |= {"observed": sum(losses.values()) / wall_seconds, "formula": sum(terms.values())}
-    print(json.dumps(round_figures(summary | {"terms": terms}), indent=2))
+    print(json.dumps(round_metrics(summary | {"terms": terms}), indent=2))
 
 
 if __name__ == "__main__":
