@@ -22,6 +22,22 @@ _CLASS_NAMES = {kind: codec.target_class for kind, codec in CODECS.items()} | {
 }
 
 
+class KeyFields(dict[str, Any]):
+    """Outside the job, the fields of an instance that is a key. Equal ones remain separate keys."""
+
+    __hash__ = object.__hash__  # type: ignore[assignment]
+
+
+def _convert_to_hashable(keys: Any) -> Any:
+    if not any(issubclass(cls, dict | tuple) for cls in set(map(type, keys))):
+        return keys
+    keys = [KeyFields(key) if type(key) is dict else key for key in keys]
+    return [
+        tuple.__new__(type(key), _convert_to_hashable(key)) if isinstance(key, tuple) else key
+        for key in keys
+    ]
+
+
 def match_targets(structure: Structure, initial_objects: dict[str, Any]) -> dict[int, Any]:
     """Return the object at each node's origin. Changed code may have put another type there."""
     targets, claimed_ids = {}, set()
@@ -136,6 +152,9 @@ class Builder:
         detail = self.get_object(node.detail)
         if node.packed:
             keys, items = unpack_entries(self.get_object(node.packed), items)
+        if self._classes is None:
+            keys = _convert_to_hashable(keys)
+            items = _convert_to_hashable(items) if kind in containers.SET_KINDS else items
         try:
             if kind in containers.MAPPINGS:
                 return containers.build_mapping(kind, keys, items, detail, target)
@@ -153,13 +172,19 @@ class Builder:
         if kind == "namedtuple":
             return containers.build_namedtuple(detail, tuple(keys), items, self._classes or {})
         if kind in instances.INSTANCE_KINDS:
-            if self._classes is None:
+            if self._classes is None and (kind != "value" or self._has_opaque_item(node)):
                 return dict(zip(keys, items, strict=True)) if keys else next(iter(items), None)
-            target = instances.build_instance(kind, detail, keys, items, target, self._classes)
+            target = instances.build_instance(
+                kind, detail, keys, items, target, self._classes or {}
+            )
             if target is None:
                 return create_placeholder(self._paths.get(index, ""), detail)
             return target
         raise ValueError(f"unknown kind {kind!r}")
+
+    def _has_opaque_item(self, node: Composite) -> bool:
+        kinds = {self._structure.nodes[item[0]].kind for item in node.items if type(item) is tuple}
+        return bool(kinds & instances.INSTANCE_KINDS - {"value"})
 
     def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
         try:

@@ -166,7 +166,7 @@ class ChangeFinder:
         is_whole |= bool(unsaved) and not self._inspector.has_fields(value) and is_pure_data(value)
         is_constant = is_whole and not (
             issubclass(type(value), Iterator | UnsavedValue)
-            or self._inspector.compute_digest(value)
+            or self._inspector.hash_known_type(value)
         )
         name = _get_name(baseline.path, key)
         has_resource = any(map(is_resource, unsaved))

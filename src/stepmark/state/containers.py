@@ -3,6 +3,7 @@
 import collections
 import functools
 import sys
+import types
 from typing import Any
 
 from stepmark.state.dtypes import UnsupportedValueError
@@ -23,6 +24,8 @@ _FACTORIES: dict[str, Any] = {
     **{cls.__name__: cls for cls in (bool, int, float, complex, str, bytes, bytearray)},
 }
 CUSTOM_FACTORY = "custom"
+NESTED_FACTORY = "nested"
+"""The factory follows from that of the defaultdict which holds this one."""
 SET_KINDS = ("set", "frozenset")
 
 
@@ -69,12 +72,45 @@ def build_mapping(kind: str, keys: list[Any], items: list[Any], detail: Any, tar
     if kind == "defaultdict":
         if callable(detail):
             mapping.default_factory = detail
+        elif detail == NESTED_FACTORY:
+            mapping.default_factory = mapping.default_factory or NESTED_FACTORY
         elif detail != CUSTOM_FACTORY:
             mapping.default_factory = _FACTORIES[detail] if detail else None
+        _set_nested_factories(mapping)
     elif kind != "dict":
         vars(mapping).clear()
         vars(mapping).update(detail or {})
     return mapping
+
+
+def _derive_nested_factory(factory: Any) -> Any:
+    """Return the lambda that `factory` defines. Without one, `factory` may be recursive."""
+    if type(factory) is not types.FunctionType:
+        return None
+    for code in factory.__code__.co_consts:
+        if type(code) is types.CodeType:
+            needs_values = code.co_freevars or code.co_argcount or code.co_kwonlyargcount
+            return None if needs_values else types.FunctionType(code, factory.__globals__)
+    return factory
+
+
+def list_nested_mappings(mapping: Any) -> list[Any]:
+    """Return the values of a defaultdict whose factory a restore can derive from its own."""
+    if (nested := _derive_nested_factory(mapping.default_factory)) is None:
+        return []
+    children = [item for item in list(mapping.values()) if type(item) is collections.defaultdict]
+    if nested is mapping.default_factory:
+        return [child for child in children if child.default_factory is nested]
+    return [c for c in children if getattr(c.default_factory, "__code__", None) is nested.__code__]
+
+
+def _set_nested_factories(mapping: Any) -> None:
+    nested = _derive_nested_factory(mapping.default_factory)
+    for item in mapping.values() if nested else ():
+        factory: object = item.default_factory if type(item) is collections.defaultdict else None
+        if factory is NESTED_FACTORY:
+            item.default_factory = nested
+            _set_nested_factories(item)
 
 
 def build_collection(kind: str, items: list[Any], detail: Any, target: Any) -> Any:

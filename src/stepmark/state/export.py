@@ -16,6 +16,7 @@ from stepmark.errors import UsageError
 from stepmark.state.codecs import split_value
 from stepmark.state.containers import compute_sort_key
 from stepmark.state.dtypes import encode_dtype
+from stepmark.state.instances import classify_value, split_instance
 from stepmark.state.paths import join_path
 from stepmark.state.reductions import split_object
 
@@ -144,6 +145,8 @@ def _split_value(value: Any, path: str) -> list[Any]:
         return list(value)
     if parts := split_value(value):
         return parts[1]
+    if classify_value(value, ())[0] == "value":
+        return split_instance("value", value)[1]
     if reduction := split_object(value):
         return reduction
     raise UsageError(f"cannot export key {path!r}: type {name} is not supported")

@@ -16,7 +16,7 @@ from stepmark.state.memory import describe_ndarray, get_address
 from stepmark.state.placeholders import UnsavedValue
 from stepmark.state.scalars import encode_scalar
 
-_IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "jax.Array"}
+_IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
 _IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
 _IN_PROGRESS = (-1,)
 
@@ -63,6 +63,9 @@ class Graph:
         # By id of an unfinished object, the "cycle" nodes that await its index.
         self._cycles: dict[int, list[Composite]] = {}
         self._is_reducing = False
+        self._is_in_instance = False
+        # The functions inside the state's instances. A restore takes them from the new process.
+        self.function_indexes: list[int] = []
         self._viewed_bytearrays: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
@@ -111,6 +114,11 @@ class Graph:
                 if (self._owner_ids or self.variables) and not self._is_reducing:
                     added.append(self._add_instance(value))
                     continue
+                if self._is_in_instance and not self._is_reducing and instances.is_function(value):
+                    reference: Any = self._add_instance(value)
+                    added.append(reference)
+                    self.function_indexes += reference
+                    continue
                 if not self._is_target:
                     error.keys.append(key)
                     raise
@@ -141,6 +149,8 @@ class Graph:
                         node.grad = self._add_value(grad)
             if node is None:
                 node = self._describe_object(value)
+                if node.kind == "defaultdict" and not self.variables:
+                    self._mark_nested_factories(value)
         except UnsupportedValueError:
             del self.references[identity]
             raise
@@ -154,6 +164,12 @@ class Graph:
             # Whether equal immutable values are one object is up to the interpreter.
             del self.references[identity]
         return self._append_node(node, value)
+
+    def _mark_nested_factories(self, mapping: Any) -> None:
+        for child in containers.list_nested_mappings(mapping):
+            if (reference := self.references.get(id(child), _IN_PROGRESS)) is not _IN_PROGRESS:
+                node: Any = self.nodes[reference[0]]
+                node.detail = containers.NESTED_FACTORY
 
     def _append_node(self, node: Node, value: object) -> Value:
         for cycle in self._cycles.pop(id(value), ()) if self._cycles else ():
@@ -206,12 +222,13 @@ class Graph:
     def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:
         if kind in ("instance", "enum"):
             self.classes[type_name] = type(value)
-        outer_ids = self._owner_ids
+        outer_ids, was_in_instance = self._owner_ids, self._is_in_instance
+        self._is_in_instance = True
         # Like a module, an estimator holds compiled helpers, and a pytree static functions.
         if type_name.startswith("sklearn.") or jax_values.is_pytree_class(type(value)):
             self._owner_ids = outer_ids | {id(value)}
         node = self._describe_container(kind, *instances.split_instance(kind, value), type_name)
-        self._owner_ids = outer_ids
+        self._owner_ids, self._is_in_instance = outer_ids, was_in_instance
         return node
 
     def _describe_array(self, array: Any) -> Node:
@@ -247,7 +264,7 @@ class Graph:
             items = self._add_values(objects.values(), map(_RelativePath, objects))
             return Composite(kind, items, paths, self._add_value(detail), self._add_value(data))
         if value_type is UnsavedValue:
-            raise UnsupportedValueError(f"it is {value!r}")
+            raise UnsupportedValueError(f"it is the unsaved {value._type_name} of {value._path}")
         owner_ids = self._owner_ids
         if owner_ids and (id(value) in owner_ids or instances.is_input_source(value_type)):
             raise UnsupportedValueError("it is saved elsewhere")
@@ -267,12 +284,11 @@ class Graph:
         kind, type_name = instances.classify_value(value, ())
         is_in_state = not (self._owner_ids or self.variables)
         package = instances.get_package(value_type)
-        may_reduce = (
-            self._is_reducing or package == "sklearn" or (is_in_state and package == "pandas")
-        )
+        is_data = package in ("pandas", "datetime", "zoneinfo") and kind != "value"
+        may_reduce = self._is_reducing or package == "sklearn" or (is_in_state and is_data)
         if may_reduce and (reduction := reductions.split_object(value)):
             return self._describe_reduction(reduction)
-        if is_in_state and (kind in ("instance", "enum") or is_pure_data(value)):
+        if is_in_state and (kind in ("instance", "enum", "value") or is_pure_data(value)):
             return self._describe_instance(kind.replace("reference", "instance"), type_name, value)
         raise UnsupportedValueError(
             f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "

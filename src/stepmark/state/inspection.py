@@ -27,6 +27,7 @@ from stepmark.state.generators import GENERATORS
 from stepmark.state.guards import is_assigned_after_creation
 from stepmark.state.library_objects import RESOURCE_PACKAGES, is_resource
 from stepmark.state.memory import describe_array
+from stepmark.state.opaque_objects import has_mutable_c_data, hash_opaque_object
 from stepmark.state.range_hasher import RangeHasher
 
 Contents = tuple[dict[Any, Any], dict[Any, Any]]
@@ -123,6 +124,8 @@ class Inspector:
             return dict(zip(["cell_contents"], gc.get_referents(value), strict=False)), {}
         if names := getattr(cls, "_fields", ()) if issubclass(cls, tuple) else _LINK_NAMES.get(cls):
             return {}, {name: getattr(value, name) for name in names}
+        if cls is memoryview:  # Unlike value.obj, this also accepts a released view.
+            return {}, dict(enumerate(gc.get_referents(*gc.get_referents(value))))
         if cls is types.FunctionType:
             return self._read_function(value)
         if accessors := get_accessors(value):
@@ -148,6 +151,14 @@ class Inspector:
 
     def compute_digest(self, value: Any) -> object:
         """Cover whatever can change apart from the fields and the position. None if nothing."""
+        digest = self.hash_known_type(value)
+        if digest is None and has_mutable_c_data(value) and self.read_contents(value) is None:
+            return hash_opaque_object(
+                value, lambda v: id(v) in self.state_ids or self.has_fields(v)
+            )
+        return digest
+
+    def hash_known_type(self, value: Any) -> object:
         cls: Any = type(value)
         if (digest := self.hasher.hash_array(value)) is not None:
             is_deep = cls is np.ndarray and value.dtype.kind == "O"

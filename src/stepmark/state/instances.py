@@ -39,6 +39,7 @@ _VALUE_CLASSES: dict[str, Any] = {
 _IMMUTABLE_CLASSES = {type(None), bool, int, float, complex, str, bytes, *_VALUE_CLASSES.values()}
 _INPUT_CLASSES = ("torch.utils.data:Dataset", "torch.utils.data:DataLoader")
 _CONTENTS_FIELD = "<contents>"
+_IS_OWN_DICT_FIELD = "<is own __dict__>"
 _LIBRARY_INSTANCES = (
     "argparse:Namespace",
     "types:SimpleNamespace",
@@ -151,7 +152,16 @@ def find_global_name(value: Any) -> str | None:
         name = get_class_name(value)
         if get_package(value) in _NUMERICAL_PACKAGES and find_class(name) is value:
             return name
+    elif issubclass(type(value), type) and value.__module__ == "transformers.cache_utils":
+        return get_class_name(value)  # A cache stores the class of its layers.
     return None
+
+
+def is_function(value: object) -> bool:
+    """Includes classes, and compiled functions such as NumPy's."""
+    cls = type(value)
+    bases = (type, types.BuiltinFunctionType, types.MethodType, functools.partial, np.ufunc)
+    return issubclass(cls, bases) or (callable(value) and hasattr(cls, "__get__"))
 
 
 def may_hold_data(cls: type) -> bool:
@@ -212,12 +222,16 @@ def get_fields(instance: Any, *, include_contents: bool = True) -> dict[str, Any
     fields = {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else dict(state or {})
     if include_contents and (base := find_mutable_base(type(instance))):
         fields[_CONTENTS_FIELD] = base(instance)
+        if base is dict and type(instance).__dictoffset__ and vars(instance) is instance:
+            fields[_IS_OWN_DICT_FIELD] = True
     return fields
 
 
 def _set_fields(instance: Any, fields: dict[str, Any]) -> None:
     if base := find_mutable_base(type(instance)):
         contents = fields.pop(_CONTENTS_FIELD)
+        if fields.pop(_IS_OWN_DICT_FIELD, False):
+            object.__setattr__(instance, "__dict__", instance)
         # A subclass may forbid these methods, and dict's would bypass an OrderedDict's order.
         methods: Any = next(cls for cls in type(instance).__mro__ if _is_standard_container(cls))
         methods.clear(instance)

@@ -20,6 +20,7 @@ RESOURCE_PACKAGES = frozenset(
     | {"concurrent", "multiprocessing", "subprocess"}
 )
 _DATA_TYPES = (UnsavedValue, io.BytesIO, io.StringIO)
+_TORCH_CONSTANTS = ("torch:dtype", "torch:device", "torch:Size")
 _MAX_OBJECT_COUNT = 5000
 """A larger graph, such as a figure's or a tokenizer's, is not compared at each snapshot."""
 _CONTAINER_SHARE = 0.9
@@ -55,10 +56,10 @@ def is_pure_data(value: Any) -> bool:
 
 def _has_only_attributes(value: Any) -> bool:
     cls = type(value)
-    return instances.has_default_pickling(cls) and not is_resource(value) and _is_python_class(cls)
+    return instances.has_default_pickling(cls) and not is_resource(value) and is_python_class(cls)
 
 
-def _is_python_class(cls: type) -> bool:
+def is_python_class(cls: type) -> bool:
     """An instance that is larger than its slots has C fields."""
     base = instances.find_mutable_base(cls) or object
     slot_count = len(vars(copyreg)["_slotnames"](cls))
@@ -68,7 +69,9 @@ def _is_python_class(cls: type) -> bool:
 
 def _is_data_leaf(value: Any) -> bool:
     is_constant = instances.is_immutable(value) or instances.find_global_name(value)
-    return bool(is_constant or type(value) in GENERATORS.values() or describe_array(value))
+    if is_constant or instances.get_class_name(type(value)) in _TORCH_CONSTANTS:
+        return True
+    return bool(type(value) in GENERATORS.values() or describe_array(value))
 
 
 def _check_reachable(root: Any, is_accepted: Callable[[Any], bool]) -> bool:

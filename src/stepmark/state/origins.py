@@ -18,8 +18,10 @@ from stepmark.state.format import STATE_DICT_KINDS, Array, Composite, Node, Valu
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.graph import Graph
 from stepmark.state.memory import get_address
-from stepmark.state.paths import index_paths
+from stepmark.state.paths import ATTRIBUTES, index_paths
 from stepmark.state.settings import encode_settings, list_settings
+
+_WRAPPER_FLAG = "_wrapped_by_lr_sched"
 
 
 class Target:
@@ -109,8 +111,14 @@ class Origins:
                 if cls is type(value) and origin not in claimed:
                     claimed.add(origin)
                     self._transfer_origins({origin: value})
+                    # A scheduler replaces the step method of its optimizer by a wrapper.
+                    if hasattr(step := getattr(value, "__dict__", {}).get("step"), _WRAPPER_FLAG):
+                        self._transfer_origins({f"{origin}{ATTRIBUTES}/step": step})
                     break
             else:
+                raise create_missing_target_error(graph.nodes, root, index)
+        for index in graph.function_indexes:
+            if graph.nodes[index].kind != "global" and self.find_path(graph.objects[index]) is None:
                 raise create_missing_target_error(graph.nodes, root, index)
         replacements = {}
         for location, module in self._list_submodules(graph):

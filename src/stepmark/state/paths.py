@@ -54,6 +54,8 @@ def _decode_key(nodes: list[Node], key: Value) -> Any:
         return decode_scalar(node)
     if isinstance(node, Composite) and node.kind in ("tuple", "namedtuple", "frozenset"):
         return tuple(_decode_key(nodes, item) for item in node.items)
+    if isinstance(node, Composite) and node.kind == "value":
+        return node.detail, *(_decode_key(nodes, item) for item in node.items)
     # Keys that hash by identity have no name other than their node.
     return node.kind, key[0]
 

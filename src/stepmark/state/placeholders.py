@@ -1,5 +1,6 @@
 """What a restore puts in place of a value that the checkpoint lacks."""
 
+import weakref
 from concurrent.futures import Future
 from typing import Any, NoReturn
 
@@ -8,8 +9,11 @@ from stepmark.state.containers import find_class
 
 _OPERATORS = (
     "call bool iter next len contains getitem setitem delitem enter hash eq ne lt le gt ge neg abs "
-    "int float index add radd sub rsub mul rmul matmul rmatmul truediv rtruediv pow"
+    "int float index add radd sub rsub mul rmul matmul rmatmul truediv rtruediv pow rpow mod rmod "
+    "floordiv rfloordiv divmod rdivmod and rand or ror xor rxor lshift rshift invert pos round "
+    "repr str format bytes fspath reversed dir sizeof delattr reduce reduce_ex getstate exit"
 )
+_placeholders: "weakref.WeakValueDictionary[int, UnsavedValue]" = weakref.WeakValueDictionary()
 
 
 class UnsavedValue:
@@ -20,6 +24,7 @@ class UnsavedValue:
 
     def __init__(self, path: str, type_name: str) -> None:
         vars(self).update(_path=path, _type_name=type_name)
+        _placeholders[id(self)] = self
 
     def _refuse_use(self, *_arguments: Any, **_options: Any) -> NoReturn:
         type_name = self._type_name.removeprefix("builtins:").replace(":", ".")
@@ -32,9 +37,6 @@ class UnsavedValue:
     def __deepcopy__(self, _memo: object) -> "UnsavedValue":
         return self
 
-    def __repr__(self) -> str:
-        return f"<unsaved {self._type_name} at {self._path!r}>"
-
     __getattr__ = __setattr__ = _refuse_use
     # isinstance reads __class__.
     __class__ = property(_refuse_use)
@@ -42,6 +44,16 @@ class UnsavedValue:
 
 for _operator in _OPERATORS.split():
     setattr(UnsavedValue, f"__{_operator}__", UnsavedValue._refuse_use)
+
+
+def check_placeholder_error(error: Exception) -> None:
+    """C code checks an argument's type without calling a method, and names it in `error`."""
+    paths = dict.fromkeys(placeholder._path for placeholder in _placeholders.values())
+    if paths and UnsavedValue.__name__ in str(error):
+        raise UsageError(
+            f"the resumed job uses a value of {' or '.join(paths)} that a checkpoint cannot save "
+            f"({error}); keep its data in the state, for example in arrays or lists"
+        ) from error
 
 
 def create_placeholder(path: str, type_name: str) -> Any:

@@ -11,6 +11,7 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.protocol.text import join_names
 from stepmark.state.loop_state import LoopState
+from stepmark.state.placeholders import check_placeholder_error
 from stepmark.worker.machine import FINISH, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
@@ -206,6 +207,7 @@ def run_function(function: Callable[[Worker], object], session: Session) -> None
     except StepmarkError:
         raise
     except Exception as error:
+        check_placeholder_error(error)
         state, start_step = worker._loop_state, session.assignment.start_step or 0
         if state and state.restored_paths and session.step < start_step + _RESUME_NOTE_STEPS:
             error.add_note(

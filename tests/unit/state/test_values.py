@@ -199,7 +199,7 @@ def create_local_namedtuple():
     "value",
     [
         *(object(), len, np.array([None]), np.zeros(1, [("a", object)]), np.ma.zeros(2)),
-        *(type("Text", (str,), {})(), types.SimpleNamespace(function=len)),
+        *(type("Text", (str,), {})(), types.SimpleNamespace(handle=object())),
         *(random.SystemRandom(), create_local_namedtuple()),
     ],
     ids=lambda value: type(value).__name__,
