@@ -141,3 +141,8 @@ One program read `batch.step` from an item of a `range`. The 8 refused or failed
 | `load_state` raised `CorruptionError` for an uninterrupted run | 1 | A frozen dataclass as a dict key |
 | A value in `state` was refused at a snapshot | 4 | A `DynamicCache`, a nested `defaultdict`, a layer's activation function, a `date` |
 | A value in `state` was refused on resume | 1 | An optimizer and scheduler that each fold creates |
+
+## After the fourth round's fixes (measured)
+
+Of those 11 programs, 8 are identical. The XML element, the exceptions and the Arrow tables are refused
+by name. One program also exposed an error in the harness, which took a `range`'s item for the step.

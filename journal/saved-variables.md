@@ -24,6 +24,7 @@ variables reach at the request for the first batch, and a snapshot holds the dif
 | Detecting changes in 1M dicts | Hashing a pickle: 919 ms | Hashing the addresses from `gc.get_referents`: 305 ms, and 1.6 s in place of 0.9 s at the start |
 | Changed hooks and classes | Refusing the snapshot: stops a job that never resumes | A warning at the snapshot, and a refusal after the resume's first step, which may install the hook again |
 | Changes inside a library object | A placeholder when its pickle changes: refuses every object with a cache. `__reduce_ex__`: a checkpoint could then call anything. | Its attributes are compared like those of the job's objects, unless it reaches a resource. If one change cannot be saved, none is, with a warning. |
+| Changes inside C data | A digest for each type: every round of programs found another type | A digest of its pickle, up to 16 MiB, and a placeholder if that changes. A `memoryview` links to its exporter. |
 | An unsaved value over `None` | Always created again: the best candidate of a search came back as `None` | Created again only if a test of that variable, or of a flag, decides the assignment. Otherwise a placeholder. |
 | A module that a step imports | Restoring all its globals: an edited constant got its old value. Restoring the changed ones: the import may draw random numbers. | All are saved. The unchanged ones are restored unless code or arguments changed. |
 | Cycles | A refusal: trees have parent links | A node that names its ancestor, which a restore allocates early and fills later |

@@ -251,7 +251,7 @@ class Graph:
             raise UnsupportedValueError("the state holds both a bytearray and an array view of it")
 
     def _describe_object(self, value: Any) -> Node:
-        value_type = type(value)
+        value_type: Any = type(value)
         if kind := containers.CONTAINERS.get(value_type):
             keys, items, detail = containers.split_container(kind, value)
             if self.variables and detail == containers.CUSTOM_FACTORY:
@@ -285,7 +285,8 @@ class Graph:
         is_in_state = not (self._owner_ids or self.variables)
         package = instances.get_package(value_type)
         is_data = package in ("pandas", "datetime", "zoneinfo") and kind != "value"
-        may_reduce = self._is_reducing or package == "sklearn" or (is_in_state and is_data)
+        is_data &= is_in_state or value_type.__hash__ not in (None, object.__hash__)
+        may_reduce = self._is_reducing or package == "sklearn" or is_data
         if may_reduce and (reduction := reductions.split_object(value)):
             return self._describe_reduction(reduction)
         if is_in_state and (kind in ("instance", "enum", "value") or is_pure_data(value)):

@@ -20,8 +20,9 @@ def read_control():
     return json.loads((DIRECTORY / "control.json").read_text())
 
 
-def apply_control(worker, batch):
-    step, epoch = (batch, 0) if isinstance(batch, int) else (batch.step, batch.epoch)
+def apply_control(worker, source, batch):
+    is_range = isinstance(batch, int)
+    step, epoch = (source.get_cursor() - 1, 0) if is_range else (batch.step, batch.epoch)
     if step >= read_control()["breakpoint_step"]:
         position = {"pid": os.getpid(), "step": step, "epoch": epoch}
         (DIRECTORY / "position.tmp").write_text(json.dumps(position))
@@ -40,7 +41,7 @@ def wrap_fetch_batch(fetch_batch):
         # A program may iterate over another Loader itself, for evaluation.
         is_step = sys._getframe(1).f_globals["__name__"].startswith("stepmark.worker.")
         if is_step and worker.rank == worker.world_size - 1:
-            apply_control(worker, batch)
+            apply_control(worker, args[0], batch)
         return batch
 
     return fetch_controlled_batch
