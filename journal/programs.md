@@ -146,3 +146,4 @@ One program read `batch.step` from an item of a `range`. The 8 refused or failed
 
 Of those 11 programs, 8 are identical. The XML element, the exceptions and the Arrow tables are refused
 by name. One program also exposed an error in the harness, which took a `range`'s item for the step.
+In three runs, which covered 238 of the 238 programs, 211 were identical and 27 were refused by name.
