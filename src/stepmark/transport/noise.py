@@ -70,6 +70,7 @@ class Cipher:
         try:
             self._aead.decrypt_into(_NONCE.pack(self._message_count), message, associated, output)
         except InvalidTag:
+            output[:] = bytes(len(output))  # cryptography 47 leaves the unauthenticated plaintext.
             raise ProtocolError(f"message of {len(message)} bytes was changed in transit") from None
         self._count_message()
 
