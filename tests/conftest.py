@@ -1,5 +1,6 @@
 import gc
 import multiprocessing
+import os
 import signal
 
 import pytest
@@ -27,6 +28,8 @@ RUN_ORDER = (
 
 def pytest_sessionstart():
     gc.set_threshold(50_000)  # The default of 700 allocations slows imports and the simulation.
+    # On a loaded machine, OpenMP's spinning threads make a small scikit-learn fit take minutes.
+    os.environ["OMP_WAIT_POLICY"] = "PASSIVE"
     # A shell starts a background job with SIGINT ignored, which the Ctrl-C tests' processes
     # would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)

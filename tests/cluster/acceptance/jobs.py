@@ -33,9 +33,7 @@ def pass_gate(worker, name):
         if name.startswith("step-") and not (CONTROL / "upload-is-stalled").exists():
             # With the permit at hand, the next multiple of --checkpoint-steps is never skipped.
             session = get_session(worker)
-            if (
-                session.machine.phase is not WorkerPhase.REFERENCE
-            ):  # The attempt waits for that step.
+            if session.machine.phase is not WorkerPhase.REFERENCE:  # The commit waits for it.
                 session.wait_until(session.machine.has_unused_permit)
         append_line("arrivals", name, worker.rank, worker.generation, os.getpid())
         while gate.exists():

@@ -11,7 +11,7 @@ import xxhash
 
 import stepmark
 from stepmark.worker import background_copy
-from stepmark.worker.machine import WorkerPhase
+from tests.cluster.permits import wait_for_permit
 
 STEP_COUNT = 14
 EARLY_WRITE_STEP = 6
@@ -55,9 +55,7 @@ def train(worker):
         may_read.set()
         copier._executor.submit(int).result()
         may_read.clear()
-        session = worker._session
-        if session.machine.phase is not WorkerPhase.REFERENCE:  # The commit waits for that step.
-            session.wait_until(session.machine.has_unused_permit)
+        wait_for_permit(worker)
         if batch.step == CRASH_STEP and not (directory / "crashed").exists():
             (directory / "crashed").touch()
             os.kill(os.getpid(), signal.SIGKILL)

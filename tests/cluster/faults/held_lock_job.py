@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 import stepmark
+from tests.cluster.permits import wait_for_permit
 
 LOCK = threading.Lock()
 STEP_COUNT = 6
@@ -15,6 +16,7 @@ def train(worker):
         dataset = stepmark.GeneratedDataset(lambda ids: ids, record_count=2 * STEP_COUNT)
     fault_path = Path(worker.args[0])
     for batch in worker.steps({}, stepmark.Loader(dataset, batch_size=1)):
+        wait_for_permit(worker)
         if batch.step == 3 and not fault_path.exists():
             while not fault_path.with_suffix(".gate").exists():
                 time.sleep(0.01)

@@ -12,7 +12,7 @@ from tests.write_tracking import needs_write_tracking
 @needs_write_tracking
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the copy needs a spare core")
 def test_write_during_the_copy_aborts_the_attempt_and_changes_no_result(cluster, tmp_path):
-    cluster.run(f"{job.__file__}:train", tmp_path, workers=1, storage_nodes=3, checkpoint_steps=2)
+    cluster.run(f"{job.__name__}:train", tmp_path, workers=1, storage_nodes=3, checkpoint_steps=2)
 
     weights = job.create_weights()
     expected = b"".join(job.apply_step(weights, step) for step in range(job.STEP_COUNT))

@@ -5,6 +5,7 @@ import torch
 from torch import nn
 
 from stepmark.integrations.torch import init_process_group
+from tests.cluster.permits import wait_for_permit
 
 VOCABULARY_SIZE = 2000
 
@@ -41,6 +42,7 @@ def train(worker):
     }
     total_loss = torch.zeros(())
     for _ in worker.steps(state, range(step_count)):
+        wait_for_permit(worker)
         optimizer.zero_grad()  # The gradients are still there at the next snapshot.
         output = model(torch.randint(VOCABULARY_SIZE, (1, 4), generator=generator))
         loss = getattr(output, "logits", output).square().mean()

@@ -2,7 +2,6 @@
 
 import shutil
 from contextlib import closing
-from pathlib import Path
 
 import pytest
 
@@ -10,9 +9,10 @@ from stepmark.reader.job import Job
 from stepmark.reader.verify import verify_job
 from tests.cluster.harness import Cluster, run_command
 
-TARGET = f"{Path(__file__).with_name('replicated_job.py')}:train"
-OPTIONS = {"workers": 3, "storage_nodes": 5, "checkpoint_steps": 1}
-STEP_COUNT = 8
+TARGET = "tests.cluster.pytorch.replicated_job:train"
+OPTIONS = {"workers": 3, "storage_nodes": 5, "checkpoint_steps": 2}
+"""With an interval of 1, every step is a reference step and cannot wait for its permit."""
+STEP_COUNT = 16
 
 
 @pytest.fixture
@@ -52,6 +52,7 @@ def test_checkpoint_and_archive_hold_one_state_and_resume(clusters, tmp_path, ki
 def test_frozen_model_is_uploaded_twice_and_restored_without_two_disks(clusters, tmp_path):
     cluster = clusters[0].run(TARGET, "frozen", STEP_COUNT, **OPTIONS)
     older, newest = read_verified_record(cluster).checkpoints
+    assert (older.step, newest.step) == (STEP_COUNT - 2, STEP_COUNT)
     assert set(older.list_objects()).isdisjoint(newest.list_objects())
     assert any(share.delta for share in older.shared[0])
     assert cluster.read_events("commit")[-1]["stored_bytes"] < 0.5 * newest.parts[0].size

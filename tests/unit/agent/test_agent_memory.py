@@ -67,7 +67,9 @@ def buffers():
 
 
 @pytest.fixture
-def transfers(storage, buffers, tmp_path):
+def transfers(storage, buffers, tmp_path, monkeypatch):
+    # Later tests and their processes would inherit the main thread's nice value.
+    monkeypatch.setattr("stepmark.agent.transfers.lower_thread_priority", lambda: None)
     config = NodeConfig(
         role="agent",
         name="agent",
