@@ -1,6 +1,6 @@
 # A second reading of the changed tests
 
-Every test of `c78ec48` that was changed or deleted up to `d963020`, except in `tests/audit`, was read by a model that
+Every test of `c78ec48` that was changed or deleted up to `1468024` was read by a model that
 did not write the change. Each change below follows from an intended change of behaviour. *Strict* means that the new
 test is at least as strict as the old one, *tightened* that it was weaker and no longer is, and *obsolete* that the
 behaviour is gone. Files that only gained tests or follow a renamed interface are not listed.
@@ -62,3 +62,36 @@ behaviour is gone. Files that only gained tests or follow a renamed interface ar
 | `test_loader`: iteration is no error | Evaluation | Obsolete |
 | `test_public_address_without_tls_is_refused`; `allows_forwarding` | Encryption by default | Obsolete; a forwarded plain connection is still refused |
 | `test_file_of_a_newer_release_...`: version 3 | Envelope version 2 | Strict |
+
+## After `d963020`
+
+| Test | Cause | Verdict |
+|---|---|---|
+| `comparison.iterate_leaves`: pandas values as CSV, not as a pickle | The pickle holds cached properties | Tightened: the cells' types, categories and `attrs` count again |
+| `test_endless_stream_runs_for_max_batches`: a search of 0.2 s | The loader searches for the end | Strict: a long finite stream has its own test |
+| The link checks of `test_packaging` | Moved | Strict: in `test_docs` |
+| `test_no_preload_spares_...`; `random_faults` draws no `preload_spares` or `relay_record` | The options are gone | Obsolete; the other draws are unchanged |
+| Simulator scenarios: `has_deltas=False` | `delta_uploads` is gone | Strict: the model takes the same path |
+| Exchange tests: a listener is closed or replaced, not fenced | A listener has one generation | Strict: old and skipped generations are still refused |
+| `test_loader`, `test_formats`, `test_compositions`, `test_parquet`: a new `Loader` for each resume | Fresh processes | Strict |
+| `test_cycle_...` in `test_values` and `test_packing` | Cycles are restored | Strict: identity is asserted, and a cycle to a tuple is refused |
+| `restore_copy` uses `LoopState` | That is the worker's path | Strict: the buffer is still filled before and overwritten after |
+| `async_io.Ring`: a sparse file, not `/dev/zero` | Short reads under load | Strict |
+| `test_agent_memory`: no `background_niceness=0` | The option is gone | Strict, but later tests inherited a nice value of 10; fixed |
+
+## The audit
+
+| Test | Cause | Verdict |
+|---|---|---|
+| `interrupts_safe`, `processes_alike`, `block_reused_worker` and three planted bugs | Fresh processes | Obsolete; `processes_fresh` forbids any reuse, and `hashes_equal` remains |
+| `planned_stops_exact`: one repeated step | The reference step | Strict: the count is exact on every rank. A generation with a trial restore is exempt, and `held_commits_last` bounds it |
+| `exactly_once` | Moved; mixes and packing | Strict: the check of a single dataset is the same |
+| The model reads each rank's order, except for plain JSONL | Other formats' order depends on the rank count | Strict: `exactly_once` uses no loader |
+| `unverified_keys=["generations"]` | The state is verified | Strict: `fencing` checks that key |
+| No early write in a process's first 6 steps | The background copy must be enabled first | Strict |
+| Planted bugs: fewer kills, and `--no-replay-check` | The product's check would fail first | Strict: the same audit check must fail |
+| `destroy_newest_part`: any object that no older pin shares; silent corruption too | Shares, independent bases | Strict |
+| A local run restarts with two lost votes | Witnesses | Strict: more faults are injected |
+| A forwarded connection is refused only on a trusted network | Encryption by default | Strict: `traffic_encrypted` covers the rest |
+| `parse_events` skips a line that does not parse | A cut can follow a nested `}` | Strict: a missing step fails `exactly_once` |
+| Fixed schedules: more damage; packed `jsonl.zst` and local snapshots on five machines | New features | Strict: the seeds and earlier faults remain |

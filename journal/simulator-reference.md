@@ -11,7 +11,7 @@ python -m tests.simulation.sweep --plant no_fencing
 pytest tests/simulation                            # 240 seeds, the scenarios and the planted bugs
 ```
 
-Seeds 0 to 9,999 pass. They contain 127,000 checkpoints, 34,000 generations, 9,800 wiped disks, 6,000
+Seeds 0 to 9,999 pass. They contain 128,000 checkpoints, 34,000 generations, 9,800 wiped disks, 6,000
 rolled-back disks and 4,900 destroyed hosts. A seed takes 0.17 s of CPU time on a shared AMD EPYC machine.
 
 ## What runs
@@ -52,8 +52,8 @@ after it:
 - Each host can reach a coordinator through one of the addresses that it was started with.
 
 If the remaining disks cannot rule out a lost commit, the simulated operator passes
-`--accept-bare-majority`. 637 of 10,000 seeds need that: in 435 every host has a storage node, in 151
-witnesses were lost too, and in 51 none was named. Any other stall or `failed` state fails the seed.
+`--accept-bare-majority`. 606 of 10,000 seeds need that: in 436 every host has a storage node, in 129
+witnesses were lost too, and in 41 none was named. Any other stall or `failed` state fails the seed.
 
 ## Checks
 

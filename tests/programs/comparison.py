@@ -36,6 +36,10 @@ def iterate_leaves(value, path):
         yield path, pickle.dumps((str(value.dtype), tuple(value.shape), value.to_dense().tolist()))
     elif hasattr(value, "to_csv"):  # The pickle of a pandas table contains cached properties.
         yield path, repr((value.dtypes, value.axes, value.to_csv(na_rep="<NA>"))).encode()
+        # CSV omits the cells' types, the order of categories and the middle of an array in a cell.
+        columns = [value] if value.ndim == 1 else [column for _, column in value.items()]
+        cells = [(repr(column.dtype), column.tolist()) for column in columns]
+        yield from iterate_leaves({"attrs": value.attrs, "columns": cells}, path)
     else:
         yield path, pickle.dumps(value)
 
