@@ -35,7 +35,7 @@ def _list_guarded_blocks(code: CodeType) -> list[tuple[set[str], set[str]]]:
     for jump in (i for i in instructions if i.opname.startswith("POP_JUMP")):
         line = jump.positions and jump.positions.lineno
         test = [i for i in instructions if i.positions and i.positions.lineno == line]
-        body = [i for i in instructions if jump.offset < i.offset < jump.argval]
+        body = _find_block(instructions, jump)
         stored = _collect_names(i for i in body if i.opname.startswith("STORE"))
         if guards := stored & _collect_names(test):
             effects = {f"{a.argval}.{b.argval}" for a, b in itertools.pairwise(body)}
@@ -53,6 +53,24 @@ def _list_guarded_blocks(code: CodeType) -> list[tuple[set[str], set[str]]]:
                     effects |= {f"only {name}=" for name in stored - guards}
             blocks.append((guards, effects | _collect_names(body)))
     return blocks
+
+
+def _find_block(
+    instructions: list[dis.Instruction], jump: dis.Instruction
+) -> list[dis.Instruction]:
+    """From Python 3.12 on, the last test of a loop skips a backward jump to reach its block."""
+    skipped = [i for i in instructions if jump.offset < i.offset < jump.argval]
+    is_inverted = skipped and all(i.positions == jump.positions for i in skipped)
+    if not is_inverted or skipped[-1].opname != "JUMP_BACKWARD":
+        return skipped
+    block, last_target = [], jump.argval
+    for instruction in (i for i in instructions if i.offset >= jump.argval):
+        block.append(instruction)
+        if instruction.opcode in dis.hasjrel:
+            last_target = max(last_target, instruction.argval)
+            if instruction.argval == skipped[-1].argval and instruction.offset >= last_target:
+                break
+    return block
 
 
 def _is_single_step_test(code: CodeType, line: object) -> bool:
