@@ -9,6 +9,7 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
+import psutil
 from typer.testing import CliRunner
 
 from stepmark.cli.main import app
@@ -66,6 +67,25 @@ def wait_until(condition, describe=str, timeout=TIMEOUT_SECONDS):
         time.sleep(min(0.25, max(0.02, 9 * (time.thread_time() - cpu_time))))
         cpu_time = time.thread_time()
     return value
+
+
+def has_ended(process):
+    try:
+        # A zombie's other threads may still hold its sockets.
+        return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+    except psutil.NoSuchProcess:
+        return True
+
+
+def kill_launchers(launchers):
+    """The kernel kills each node with its launcher."""
+    running = [launcher for launcher in launchers if launcher.poll() is None]
+    nodes = [node for launcher in running for node in psutil.Process(launcher.pid).children()]
+    for launcher in launchers:
+        launcher.kill()
+    for launcher in launchers:
+        launcher.wait()
+    wait_until(lambda: all(map(has_ended, nodes)))
 
 
 def signal_node(node, number):

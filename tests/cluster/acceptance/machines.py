@@ -5,7 +5,13 @@ import os
 import secrets
 
 from tests.cluster.acceptance.support import JOB_DIRECTORY, WORKERS, Control
-from tests.cluster.harness import read_command_output, run_command, start_command, wait_until
+from tests.cluster.harness import (
+    kill_launchers,
+    read_command_output,
+    run_command,
+    start_command,
+    wait_until,
+)
 
 
 class Machines(Control):
@@ -44,10 +50,8 @@ class Machines(Control):
             process.terminate()
 
     def kill(self):
-        while self.processes:
-            _, process = self.processes.popitem()
-            process.kill()
-            process.wait()
+        kill_launchers(self.processes.values())
+        self.processes.clear()
 
     def read_logs(self):
         paths = sorted(self.root.glob("machine-*.log"))

@@ -4,31 +4,13 @@ import os
 import shutil
 from contextlib import ExitStack
 
-import psutil
 import pytest
 
 from stepmark.storage.control_files import STATE_FILE
 from tests.cluster.faults.machines import start_machine
 from tests.cluster.faults.scenario import STOPPED_EXIT_CODE, flip_bit
 from tests.cluster.faults.test_failure_domains import is_serving
-from tests.cluster.harness import run_command, wait_until
-
-
-def has_ended(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
-
-
-def kill_launchers(launchers):
-    """The kernel kills each node with its launcher."""
-    nodes = [node for launcher in launchers for node in psutil.Process(launcher.pid).children()]
-    for launcher in launchers:
-        launcher.kill()
-    for launcher in launchers:
-        launcher.wait()
-    wait_until(lambda: all(map(has_ended, nodes)))
+from tests.cluster.harness import kill_launchers, run_command, wait_until
 
 
 @pytest.mark.parametrize("node_count", [3, 5])
