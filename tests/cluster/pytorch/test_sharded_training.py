@@ -19,6 +19,7 @@ def assert_equal(actual, expected):
     torch.testing.assert_close(actual, expected, rtol=0, atol=0)
 
 
+@pytest.mark.timeout(600)  # It takes 240 s on 2 cores beside two other tests.
 def test_fsdp_example_is_bit_identical_and_loads_in_transformers(
     create_cluster, tmp_path, monkeypatch
 ):
