@@ -19,7 +19,7 @@ from stepmark.cli.display import (
 from stepmark.cli.options import open_job, use_options
 from stepmark.protocol.text import join_names
 from stepmark.reader.job import Job, UnreachableError
-from stepmark.reader.output import iterate_job_output
+from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.run_directory import count_nodes_per_disk
 from stepmark.reader.verify import check_still_serving, verify_job
@@ -68,16 +68,23 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
 
 @use_options(job=open_job)
 def write_output(
-    job: Job, rank: Annotated[int | None, Option(min=0, help="Only this rank.")] = None
+    job: Job,
+    rank: Annotated[int | None, Option(min=0, help="Only this rank.")] = None,
+    follow: Annotated[
+        bool, Option("--follow", help="Append the output of each commit until the job ends.")
+    ] = False,
 ) -> None:
     """Write the committed output, in rank order and then step order."""
-    view = job.get_view()
-    if rank is not None and view.record.world_size:
-        view.check_rank(rank)
-    ranks = range(view.record.world_size) if rank is None else (rank,)
+    views = follow_views(job) if follow else [job.get_view()]
+    written = None
     with keep_readable(job):
-        sys.stdout.buffer.writelines(iterate_job_output(job, view.record, ranks))
-    sys.stdout.buffer.flush()
+        for view in views:
+            if rank is not None and view.record.world_size:
+                view.check_rank(rank)
+            ranks = range(view.record.world_size) if rank is None else (rank,)
+            sys.stdout.buffer.writelines(iterate_job_output(job, view.record, ranks, written))
+            sys.stdout.buffer.flush()
+            written = view.record.get_newest_checkpoint()
 
 
 @use_options(job=open_job)

@@ -1,14 +1,19 @@
 """Reads the committed output of many ranks concurrently, and yields it in order."""
 
+import time
 from collections import deque
 from collections.abc import Collection, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import pairwise
 from typing import NamedTuple
 
-from stepmark.quorum.record import ControlRecord
+from stepmark.errors import StepmarkError
+from stepmark.protocol.control import FINAL_STATES
+from stepmark.quorum.record import Checkpoint, ControlRecord
 from stepmark.reader.job import Job
+from stepmark.reader.view import CommittedView
 
+POLL_SECONDS = 0.5
 READ_THREAD_COUNT = 16
 MAX_PENDING_COUNT = 4 * READ_THREAD_COUNT
 MAX_PENDING_BYTES = 64 << 20
@@ -21,11 +26,20 @@ class _Range(NamedTuple):
     end: int
 
 
+def follow_views(job: Job) -> Iterator[CommittedView]:
+    """Yield the committed view every POLL_SECONDS, the last time after the job has ended."""
+    while (status := job.get_status()).state not in (*FINAL_STATES, "interrupted"):
+        newest = job.get_view().record.get_newest_checkpoint()
+        yield job.get_view(refresh=status.committed_step != (newest.step if newest else 0))
+        time.sleep(POLL_SECONDS)
+    yield job.get_view(refresh=True)
+
+
 def iterate_job_output(
-    job: Job, record: ControlRecord, ranks: Collection[int]
+    job: Job, record: ControlRecord, ranks: Collection[int], after: Checkpoint | None = None
 ) -> Iterator[memoryview]:
-    """Yield the output of ranks up to record's newest checkpoint, in rank order."""
-    ranges = _list_ranges(record, ranks)
+    """Yield the output of ranks between `after` and record's newest checkpoint, in rank order."""
+    ranges = _list_ranges(record, ranks, after)
     if job.local_dir is None:
         yield from _read_concurrently(job, deque(ranges))
         return
@@ -55,10 +69,15 @@ def _read_concurrently(job: Job, waiting: deque[_Range]) -> Iterator[memoryview]
         executor.shutdown(wait=False, cancel_futures=True)
 
 
-def _list_ranges(record: ControlRecord, ranks: Collection[int]) -> Iterator[_Range]:
+def _list_ranges(
+    record: ControlRecord, ranks: Collection[int], after: Checkpoint | None
+) -> Iterator[_Range]:
     checkpoint = record.get_newest_checkpoint()
+    if after and not (checkpoint and checkpoint.step >= after.step):
+        raise StepmarkError(f"the job was rolled back after the output up to step {after.step}")
     for rank, part in enumerate(checkpoint.parts if checkpoint else ()):
         if rank in ranks:
-            offsets = {min(s.offset, part.output_size) for s in record.outputs.get(rank, ())}
-            for start, end in pairwise(sorted({0, *offsets, part.output_size})):
+            first, last = after.parts[rank].output_size if after else 0, part.output_size
+            offsets = {s.offset for s in record.outputs.get(rank, ()) if first < s.offset < last}
+            for start, end in pairwise(sorted({first, *offsets, last})):
                 yield _Range(rank, start, end)

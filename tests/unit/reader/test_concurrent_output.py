@@ -17,7 +17,7 @@ OUTPUTS = [bytes(range(35)), b"", bytes(range(100, 120)), b"x"]
 def create_record():
     parts = [SimpleNamespace(output_size=len(data)) for data in OUTPUTS]
     return SimpleNamespace(
-        get_newest_checkpoint=lambda: SimpleNamespace(parts=parts),
+        get_newest_checkpoint=lambda: SimpleNamespace(step=4, parts=parts),
         outputs={
             rank: [SimpleNamespace(offset=offset) for offset in range(0, len(data), SEGMENT_BYTES)]
             for rank, data in enumerate(OUTPUTS)
@@ -120,3 +120,13 @@ def test_read_uses_the_record_that_another_thread_has_fetched():
         return view.record.version
 
     assert job.read(read_version) == 1
+
+
+def test_output_after_a_checkpoint_starts_inside_a_segment_and_refuses_a_rollback():
+    sizes = [13, 0, 20, 0]
+    written = SimpleNamespace(step=3, parts=[SimpleNamespace(output_size=size) for size in sizes])
+    chunks = iterate_job_output(RecordingJob(), create_record(), range(4), written)
+    assert b"".join(chunks) == OUTPUTS[0][13:] + OUTPUTS[3]
+    written.step = 5
+    with pytest.raises(StepmarkError, match="rolled back after the output up to step 5"):
+        list(iterate_job_output(RecordingJob(), create_record(), range(4), written))
