@@ -338,3 +338,18 @@ The one-way partition hit no running rank, and only aborted a checkpoint.
   had asked about 11 s or more earlier.
 
 Only the `drain` command changed in the source afterwards.
+
+### With local snapshots and fresh processes
+
+Commit 1468024 ran 220 steps of 16 workers on 18 two-core VMs, with default encryption, local snapshots, deltas, shares
+and packed `jsonl.zst` data. `tests.audit.remote` applied the audit's checks to the records of the machines and of a
+client on another machine. The faults were four partitions (one machine, two machines, an even split, and one in one
+direction only), two power losses on all machines, one on a single machine, and an exception in a step.
+
+There was no violation in 5,305 steps, 160 restores, 3,037 status replies and 262 reads of output. A first run ended
+before its first fault, and was discarded.
+
+## After the fourth round of programs
+
+Commit 1489468 passed 57 schedules from seed 45,000 on, with no violation. 200 were planned. The run was ended to
+free the machine, so up to 32 schedules that were in progress have no verdict, and the 57 lean to the short ones.

@@ -95,3 +95,16 @@ behaviour is gone. Files that only gained tests or follow a renamed interface ar
 | A forwarded connection is refused only on a trusted network | Encryption by default | Strict: `traffic_encrypted` covers the rest |
 | `parse_events` skips a line that does not parse | A cut can follow a nested `}` | Strict: a missing step fails `exactly_once` |
 | Fixed schedules: more damage; packed `jsonl.zst` and local snapshots on five machines | New features | Strict: the seeds and earlier faults remain |
+
+## Changes for independence of the load, and the fourth round of programs
+
+| Change | Reason | Verdict |
+|---|---|---|
+| `test_shared_content`: an interval of 2, 16 steps, and a wait for the permit | A slow commit skipped a checkpoint | Stricter: the retained steps are asserted |
+| `wait_for_permit` in two fault jobs | The same | Strict |
+| `kill_launchers` waits for every thread of the nodes | A port was still in use | Strict |
+| The pandas comparison includes types and attributes | CSV omits them | Stricter |
+| `test_agent_memory` leaves the priority alone; OpenMP threads do not spin | Both slowed other tests | No assertion changed |
+| The FSDP example may take 600 s | It takes 240 s on 2 cores | No assertion changed |
+| The unsupported value is `object()`, not `len` | Functions are now supported | Strict |
+| The fault injection reads the step from the cursor | It hung on a `range` that starts above 0 | Strict |

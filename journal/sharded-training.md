@@ -56,3 +56,12 @@ standbys' imports. On 3 and 4 ranks it gave 1.05 to 1.22 (DDP, small), 0.91 to 1
 
 On the same machine, `experiments/ddp_recovery_time.py` measured 0.30, 0.31 and 0.36 s from a worker's SIGKILL
 until all 4 ranks of the small DDP job had started a step. The standbys were ready.
+
+## On real machines
+
+`examples/fsdp_language_model.py` ran 60 steps with 8 ranks and one spare on nine two-core VMs, with a checkpoint every
+10 steps. Every library was restricted to AVX2, so that all processors give the same bits. The machine of rank 4 was
+destroyed at step 32, and the job resumed from step 30 on the spare. All 11 exported files, the 8 ranks' states and
+the merged weights, have the SHA-256 of a run without faults.
+
+A first attempt destroyed the spare by mistake, which only tested the loss of a storage node. Its files matched too.

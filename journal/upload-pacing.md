@@ -76,3 +76,23 @@ checkpoint of that run, which does stop it, took 8.9 s.
 
 The real-time worker gains a further third of C, but it needs root and the right core. On the core that takes the
 network's interrupts it starved the tunnel and delayed the exchange by 2 s. It stays an experiment.
+
+## The sender's own delay
+
+With storage on other machines, sending still delays a rank. `experiments/sender_variants` rotated eight ways to send
+among 12 ranks, with 10 machines that only store, at 45 MB/s (commit 1468024, two-core VMs). Each row has 20 to 22
+uploads. The figures are the measured extra seconds of a rank's work for one upload, with standard errors.
+
+| Variant | Elapsed | CPU |
+|---|---|---|
+| Default: rounds of 512 KiB | 0.57 ± 0.08 | 0.27 ± 0.06 |
+| `SCHED_IDLE` | 0.52 ± 0.08 | 0.24 ± 0.06 |
+| Step and upload pinned to different cores | 0.75 ± 0.10 | 0.44 ± 0.08 |
+| Pinned, `SCHED_IDLE` | 0.64 ± 0.10 | 0.36 ± 0.09 |
+| Rounds of 64 KiB | 0.80 ± 0.08 | 0.36 ± 0.08 |
+| Rounds of 64 KiB, `SCHED_IDLE` | 0.98 ± 0.09 | 0.52 ± 0.08 |
+| Rounds of 2 MiB | 0.74 ± 0.10 | 0.23 ± 0.07 |
+| 100 MB/s, `SCHED_IDLE` | 0.67 ± 0.08 | 0.26 ± 0.05 |
+
+No variant beats the default beyond the noise, so none was adopted. About half of the delay is slower arithmetic,
+which no scheduling policy reduced.

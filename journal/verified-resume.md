@@ -61,3 +61,21 @@ A permutation of a tensor escapes that sum, and shows in the state's digests.
 It needed no change in the worker. The coordinator asks for a checkpoint, withholds permits for 28
 steps, and then asks for a held snapshot that it never commits. The reference step of that snapshot
 leaves the state's digests in the agent's log, where the next generation finds them.
+
+## Cost
+
+Measured on one machine with 8 workers, in three alternating runs of each commit. C has a 95% interval of 80 to
+190 ms in each direction, so its difference is within the noise. L grew by the step that a commit waits for.
+
+```sh
+stepmark bench --cores-per-worker 2 --storage-nodes 8 --checkpoint-steps 4 --checkpoint-count 4 \
+    --fault kill-worker --fault-count 1
+```
+
+| | `c78ec48` | `f14d61f` |
+|---|---|---|
+| Pause, ms | 3.4, 3.6, 3.2 | 10.1, 9.4, 8.9 |
+| C, raw, ms | 70, 121, 56 | 139, 122, 104 |
+| C, corrected for drift, ms | 52, 28, 28 | 100, 30, 37 |
+| L, s | 1.6 | 3.8 |
+| R, s | 0.73, 0.78, 0.76 | 0.44, 0.55, 0.44 |
