@@ -38,6 +38,8 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [torch-loader.md](torch-loader.md) | Resuming another library's loader |
 | [command-timings.md](command-timings.md) | Commands on large runs |
 | [measuring.md](measuring.md) | How the benchmark measures and checks |
+| [peer-comparison.md](peer-comparison.md) | Lost time against PyTorch on 20 machines |
+| [two-level-validation.md](two-level-validation.md) | The two-level projection against a long run |
 | [simulation.md](simulation.md) | The simulator and the bugs that it found |
 | [programs.md](programs.md) | Testing resumes with many programs |
 | [audit.md](audit.md) | Audits of the promises |
