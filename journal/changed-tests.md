@@ -109,8 +109,8 @@ behaviour is gone. Files that only gained tests or follow a renamed interface ar
 | The unsupported value is `object()`, not `len` | Functions are now supported | Strict |
 | The fault injection reads the step from the cursor | It hung on a `range` that starts above 0 | Strict |
 
-## Not yet read a second time
+## An intermittent failure
 
-`test_background_copy` repeats its setup's dry run up to twice if that accepts no array. In two full runs on Python 3.14,
-a copy was not deferred. The cause is unknown: 48 runs of the file and 3,903 tracked heap arrays did not reproduce it.
-Page migration is a guess, so the repetition may not help. No assertion changed.
+In two full runs on Python 3.14, `test_background_copy` found a copy not deferred. The cause is unknown: 48 runs of
+the file and 3,903 tracked heap arrays did not reproduce it. A retry of the setup's dry run was added and then removed,
+because it could hide the cause.

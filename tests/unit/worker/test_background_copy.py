@@ -66,14 +66,9 @@ def take_snapshot(copier, state, run_step=lambda: None, is_held=False, prefaulte
 
 
 def create_calibrated_copier(state):
-    """A dry run may accept no array, for example while the kernel migrates one of its pages."""
-    for remaining_count in (2, 1, 0):
-        copier = BackgroundCopier(2, is_enabled=True)
-        assert take_snapshot(copier, state) == (None, False)
-        if copier._stable_indexes or not remaining_count:
-            return closing(copier)
-        copier.close()
-        time.sleep(0.1)
+    copier = BackgroundCopier(2, is_enabled=True)
+    assert take_snapshot(copier, state) == (None, False)
+    return closing(copier)
 
 
 @settings(max_examples=25, derandomize=True, deadline=None)
