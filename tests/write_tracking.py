@@ -2,7 +2,7 @@
 
 import pytest
 
-from stepmark.state.write_tracking import WriteTracker
+from stepmark.state.memory.write_tracking import WriteTracker
 
 
 def is_write_tracking_available():

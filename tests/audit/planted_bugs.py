@@ -181,7 +181,7 @@ BUGS = {
         create_directed_scenario([]),
     ),
     "attributes_not_restored": PlantedBug(
-        "state/attributes.py",
+        "state/torch/attributes.py",
         "vars(owner)[key] = value",
         "pass",
         "states_match_model",

@@ -11,7 +11,7 @@ from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 
 from stepmark.errors import StepmarkError
 from stepmark.state import encode_safetensors, read_state
-from stepmark.state.format import HEADER
+from stepmark.state.snapshot.format import HEADER
 
 MINIMUM_TOTAL_STRUCTURE_BYTES = 4 << 20
 """About 2 s of conversion. Less does not repay the start of the processes."""

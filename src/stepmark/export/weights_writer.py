@@ -9,7 +9,7 @@ from stepmark.parts.layout import split_part
 from stepmark.reader.modules import ModuleWeights, UnwrappingBuilder
 from stepmark.reader.shards import merge_shards
 from stepmark.state import encode_safetensors, read_state
-from stepmark.state.paths import join_path
+from stepmark.state.snapshot.paths import join_path
 
 WEIGHTS_NAME = "model.safetensors"
 CONFIG_NAME = "config.json"

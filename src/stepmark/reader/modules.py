@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from typing import Any
 
-from stepmark.state.builder import Builder
+from stepmark.state.snapshot.builder import Builder
 
 # Among the saved attributes of a module, this one identifies DistributedDataParallel.
 _DDP_ATTRIBUTE = "require_backward_grad_sync"

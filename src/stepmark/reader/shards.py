@@ -9,8 +9,8 @@ from typing import Any
 import msgspec
 
 from stepmark.errors import UsageError
-from stepmark.state.paths import join_path
-from stepmark.state.sharding import ZERO_RANKS_KEY
+from stepmark.state.snapshot.paths import join_path
+from stepmark.state.torch.sharding import ZERO_RANKS_KEY
 
 
 def merge_shards(read_tree: Callable[[int], Any], rank: int) -> Any:
@@ -39,7 +39,7 @@ def merge_shards(read_tree: Callable[[int], Any], rank: int) -> Any:
 
 
 def _replace_shards(path: str, value: Any, replace: Callable[[str, Any], Any]) -> Any:
-    dtensors = sys.modules.get("stepmark.state.dtensors")  # Reading a shard imports it.
+    dtensors = sys.modules.get("stepmark.state.torch.dtensors")  # Reading a shard imports it.
     if (dtensors and type(value) is dtensors.TensorShard) or (
         type(value) is dict and value.keys() == {"state", "param_groups", ZERO_RANKS_KEY}
     ):
@@ -64,7 +64,7 @@ class _OptimizerMerger:
 
 class _TensorMerger:
     def __init__(self, path: str, shard: Any, rank: int) -> None:
-        from stepmark.state.dtensors import Layout, Mesh
+        from stepmark.state.torch.dtensors import Layout, Mesh
 
         self._description = shard[1:]
         self._mesh = mesh = msgspec.json.decode(shard.mesh, type=Mesh)
@@ -85,7 +85,7 @@ class _TensorMerger:
     def add_shard(self, rank: int, shard: Any) -> None:
         import torch
 
-        from stepmark.state.dtensors import PLACEMENTS
+        from stepmark.state.torch.dtensors import PLACEMENTS
 
         if rank not in self.missing_ranks or shard[1:] != self._description:
             return

@@ -1,10 +1,10 @@
 """Serialization of a worker's state: capture, in-place restore, export and digests."""
 
-from stepmark.state.capture import Capture, capture_state
 from stepmark.state.digests import compute_state_digests
 from stepmark.state.export import encode_safetensors, flatten_state
-from stepmark.state.origins import Origins
-from stepmark.state.restore import read_state, restore_state
+from stepmark.state.snapshot.capture import Capture, capture_state
+from stepmark.state.snapshot.origins import Origins
+from stepmark.state.snapshot.restore import read_state, restore_state
 
 __all__ = [
     "Capture",

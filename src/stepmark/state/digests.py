@@ -11,18 +11,18 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stepmark.state.containers import MAPPINGS, SET_KINDS
-from stepmark.state.format import STATE_DICT_KINDS, Array, Composite, Value
+from stepmark.state.codec.containers import MAPPINGS, SET_KINDS
 from stepmark.state.garbage_collection import suspend_garbage_collection
-from stepmark.state.graph import Graph
-from stepmark.state.memory import (
+from stepmark.state.memory.ranges import (
     LARGE_COPY_BYTES,
     copy_elements,
     get_address,
     get_executor,
     get_layout,
 )
-from stepmark.state.paths import list_children
+from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Value
+from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.paths import list_children
 
 _BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque", "instance"}
 _BLOCK_BYTES = 4 << 20

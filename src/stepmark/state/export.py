@@ -13,12 +13,12 @@ import numpy as np
 import safetensors
 
 from stepmark.errors import UsageError
-from stepmark.state.codecs import split_value
-from stepmark.state.containers import compute_sort_key
-from stepmark.state.dtypes import encode_dtype
-from stepmark.state.instances import classify_value, split_instance
-from stepmark.state.paths import join_path
-from stepmark.state.reductions import split_object
+from stepmark.state.codec.codecs import split_value
+from stepmark.state.codec.containers import compute_sort_key
+from stepmark.state.codec.dtypes import encode_dtype
+from stepmark.state.codec.instances import classify_value, split_instance
+from stepmark.state.codec.reductions import split_object
+from stepmark.state.snapshot.paths import join_path
 
 _SAFETENSORS_DTYPES = {
     *("bool", "bfloat16", "float16", "float32", "float64", "complex64"),

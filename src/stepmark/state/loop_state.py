@@ -5,14 +5,14 @@ import sys
 from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
-from stepmark.state.callables import check_callables, describe_callables, describe_change
-from stepmark.state.capture import Capture, describe_state
-from stepmark.state.changes import ChangeFinder, LibraryChangeError, omit_setup_flags
 from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
-from stepmark.state.origins import Origins, Target
-from stepmark.state.restore import Restore
-from stepmark.state.variables import Variables, describe_refusal
+from stepmark.state.snapshot.capture import Capture, describe_state
+from stepmark.state.snapshot.origins import Origins, Target
+from stepmark.state.snapshot.restore import Restore
+from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
+from stepmark.state.variables.baselines import Variables, describe_refusal
+from stepmark.state.variables.changes import ChangeFinder, LibraryChangeError, omit_setup_flags
 
 BatchT = TypeVar("BatchT")
 

@@ -16,8 +16,8 @@ import numpy as np
 
 from stepmark.state import Capture
 from stepmark.state.digests import DeferBlocks
-from stepmark.state.memory import Copy, get_address, get_buffer_address, view_memory
-from stepmark.state.write_tracking import (
+from stepmark.state.memory.ranges import Copy, get_address, get_buffer_address, view_memory
+from stepmark.state.memory.write_tracking import (
     WriteTracker,
     get_whole_pages,
     may_have_pinned_pages,

@@ -6,8 +6,8 @@ from collections.abc import Collection, Iterator
 import xxhash
 
 from stepmark.state.digests import Block
-from stepmark.state.memory import get_buffer_address
-from stepmark.state.write_tracking import WriteTracker, get_whole_pages, read_memory
+from stepmark.state.memory.ranges import get_buffer_address
+from stepmark.state.memory.write_tracking import WriteTracker, get_whole_pages, read_memory
 
 
 class ArrayChanged(Exception):

@@ -4,8 +4,8 @@ import ctypes
 import mmap
 
 from stepmark.parts.shared_buffer import MADV_POPULATE_WRITE
-from stepmark.state.capture import group_regions
-from stepmark.state.origins import Target
+from stepmark.state.snapshot.capture import group_regions
+from stepmark.state.snapshot.origins import Target
 
 _MINIMUM_BYTES = 1 << 20
 _madvise = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(

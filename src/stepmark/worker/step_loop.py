@@ -17,7 +17,7 @@ from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.loop_state import LoopState
-from stepmark.state.sharding import reshard_modules
+from stepmark.state.torch.sharding import reshard_modules
 from stepmark.worker.machine import (
     UNVERIFIED,
     RunBarrier,

@@ -10,8 +10,8 @@ from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.protocol.text import join_names
+from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
-from stepmark.state.placeholders import check_placeholder_error
 from stepmark.worker.machine import FINISH, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session

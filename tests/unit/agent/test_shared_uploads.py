@@ -24,7 +24,7 @@ from stepmark.parts.upload import Transfer, Uploader
 from stepmark.protocol.agent import Placement, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import Checkpoint, Part
-from stepmark.state.capture import capture_state
+from stepmark.state.snapshot.capture import capture_state
 from tests.unit.storage.fragment_cluster import (
     CREDENTIALS,
     GENERATION,

@@ -12,7 +12,7 @@ import torch
 
 from stepmark.errors import CorruptionError, MismatchError, UsageError
 from stepmark.state import read_state, restore_state
-from stepmark.state.format import HEADER, encode_header
+from stepmark.state.snapshot.format import HEADER, encode_header
 from tests.unit.state.helpers import take_snapshot
 
 REPLACEMENTS = [

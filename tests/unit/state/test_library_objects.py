@@ -12,7 +12,7 @@ from stepmark.errors import MismatchError, UsageError
 from tests.unit.state.helpers import LocalWorker, check_job, check_resume, take_snapshot
 
 torch = pytest.importorskip("torch")
-register_wrapper = pytest.importorskip("stepmark.state.attributes").register_wrapper
+register_wrapper = pytest.importorskip("stepmark.state.torch.attributes").register_wrapper
 nn, dist = torch.nn, torch.distributed
 create_wrapper = partial(nn.parallel.DistributedDataParallel, init_sync=False)
 

@@ -11,9 +11,9 @@ from xml.etree import ElementTree
 import pytest
 
 from stepmark.errors import UsageError
+from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.export import encode_safetensors
-from stepmark.state.placeholders import UnsavedValue
-from stepmark.state.restore import read_state
+from stepmark.state.snapshot.restore import read_state
 from tests.unit.state.helpers import LocalWorker, check_job, restore_copy, take_snapshot
 
 

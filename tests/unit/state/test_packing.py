@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stepmark.state import compute_state_digests, restore_state
-from stepmark.state.format import decode_structure
+from stepmark.state.snapshot.format import decode_structure
 from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
 
 SCALARS = st.none() | st.booleans() | st.integers() | st.floats() | st.text() | st.binary()

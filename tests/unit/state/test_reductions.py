@@ -13,7 +13,7 @@ from stepmark.state import (
     read_state,
     restore_state,
 )
-from stepmark.state.reductions import build_object
+from stepmark.state.codec.reductions import build_object
 from tests.unit.state.helpers import check_job, take_snapshot
 
 pd = pytest.importorskip("pandas")

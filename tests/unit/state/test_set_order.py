@@ -6,8 +6,8 @@ import sys
 import pytest
 
 from stepmark.state import compute_state_digests, read_state
-from stepmark.state.containers import build_collection
-from stepmark.state.set_layout import encode_layout
+from stepmark.state.codec.containers import build_collection
+from stepmark.state.codec.set_layout import encode_layout
 from tests.unit.state.helpers import check_resume, take_snapshot
 
 

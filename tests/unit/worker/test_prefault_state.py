@@ -3,7 +3,7 @@ from pathlib import Path
 
 import numpy as np
 
-from stepmark.state.memory import get_address
+from stepmark.state.memory.ranges import get_address
 from stepmark.worker.prefault import prefault_state
 
 ARRAY_BYTES = 4 << 20

@@ -27,7 +27,7 @@ from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_
 from stepmark.integrations.torch.loader_variables import VariableMonitor
 from stepmark.integrations.torch.process_seeds import draw_keys
 from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
-from stepmark.state.generators import get_global_states
+from stepmark.state.codec.generators import get_global_states
 
 logger = logging.getLogger(__name__)
 

@@ -13,8 +13,8 @@ from stepmark.data.digests import compute_value_digest
 from stepmark.integrations.torch.generator_use import EpochGenerators
 from stepmark.integrations.torch.loader_variables import VariableMonitor
 from stepmark.integrations.torch.process_seeds import BatchSeeder
-from stepmark.state.generators import get_global_states
-from stepmark.state.instances import get_package
+from stepmark.state.codec.generators import get_global_states
+from stepmark.state.codec.instances import get_package
 
 END = object()
 _STANDARD_PACKAGES = ("torch", "torchdata", "builtins")

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from stepmark.integrations.torch.process_seeds import seed_global_generators
-from stepmark.state.generators import get_global_states, set_global_states
+from stepmark.state.codec.generators import get_global_states, set_global_states
 
 
 @contextmanager

@@ -22,7 +22,7 @@ from stepmark.integrations.torch.epoch_reader import can_seek, has_own_order
 from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step
 from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
-from stepmark.state.generators import get_global_states, set_global_states
+from stepmark.state.codec.generators import get_global_states, set_global_states
 
 logger = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from torch.nn.modules.module import register_module_module_registration_hook
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.collective_thread import CollectiveThread
 from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
-from stepmark.state.attributes import register_wrapper
+from stepmark.state.torch.attributes import register_wrapper
 from stepmark.worker.worker import Worker, get_session
 
 

@@ -1,0 +1,1 @@
+"""How each type of value is split into parts, and built from them."""

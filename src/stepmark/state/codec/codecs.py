@@ -1,0 +1,92 @@
+"""The kinds of values that consist of a fixed list of parts, for capture, restore and export."""
+
+import sys
+from collections.abc import Callable
+from importlib import import_module
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stepmark.state.codec import jax_values, reductions
+from stepmark.state.codec.generators import GENERATORS, build_generator, split_generator
+from stepmark.state.codec.instances import get_class_name
+from stepmark.state.memory.ranges import LARGE_COPY_BYTES
+
+Build = Callable[[str, list[Any], Any], Any]
+"""Takes the kind, the parts, and the object to refill or None."""
+_GENERATOR_KINDS = {cls: kind for kind, cls in GENERATORS.items()}
+_GLOBAL_GENERATOR = vars(np.random.mtrand)["_rand"]
+
+
+class Codec(NamedTuple):
+    build: Build
+    target_class: str = ""
+    """The class of the initial object that `build` can refill."""
+    read: Build | None = None
+    """Replaces `build` outside the job."""
+
+
+def split_value(value: Any) -> tuple[str, list[Any]] | None:
+    """Return the kind and the parts. An ndarray must be one of strings or of objects."""
+    cls = type(value)
+    if value is _GLOBAL_GENERATOR:  # An estimator without random_state stores it.
+        return "global generator", []
+    if kind := _GENERATOR_KINDS.get(cls):
+        return kind, split_generator(kind, value)
+    if cls is bytearray:
+        return "bytearray", [bytes(value)]
+    if cls is bytes and len(value) >= LARGE_COPY_BYTES:
+        return "bytes", [np.frombuffer(value, np.uint8)]
+    if cls is np.ndarray:
+        return "objects" if value.dtype == "O" else "strings", [value.shape, value.ravel().tolist()]
+    if jax_values.is_array_class(cls):
+        return "jax.Array", jax_values.split_array(value)
+    if "torch" in sys.modules and (cls.__module__.startswith("torch") or hasattr(cls, "data_ptr")):
+        from stepmark.state.torch import tensors
+
+        return tensors.split_value(value)
+    return None
+
+
+def _build_bytearray(_kind: str, parts: list[Any], target: Any) -> Any:
+    data = bytearray() if target is None else target
+    data[:] = memoryview(parts[0])
+    return data
+
+
+def _build_array(kind: str, parts: list[Any], target: Any) -> Any:
+    dtype = "T" if kind == "strings" else "O"
+    array = np.fromiter(parts[1], object).astype(dtype).reshape(parts[0])
+    if target is None or target.shape != array.shape or not target.flags.writeable:
+        return array
+    target[...] = array
+    return target
+
+
+def _build_torch_value(kind: str, parts: list[Any], target: Any) -> Any:
+    return import_module("stepmark.state.torch.tensors").build_value(kind, parts, target)
+
+
+_DTENSOR_CODEC = Codec(
+    lambda *arguments: import_module("stepmark.state.torch.dtensors").build_value(*arguments),
+    "torch.distributed.tensor:DTensor",
+    lambda kind, parts, _: import_module("stepmark.state.torch.dtensors").read_value(kind, parts),
+)
+CODECS = {
+    **{kind: Codec(build_generator, get_class_name(cls)) for kind, cls in GENERATORS.items()},
+    "global generator": Codec(lambda *_: _GLOBAL_GENERATOR, read=lambda *_: None),
+    "bytes": Codec(lambda _, parts, __: b"".join(parts)),
+    "bytearray": Codec(_build_bytearray, "builtins:bytearray"),
+    "strings": Codec(_build_array, "numpy:ndarray"),
+    "objects": Codec(_build_array, "numpy:ndarray"),
+    "jax.Array": Codec(
+        lambda _, parts, __: jax_values.build_array(*parts), read=lambda _, parts, __: parts[0]
+    ),
+    **{
+        f"torch.{name}": Codec(_build_torch_value) for name in ("Size", "dtype", "device", "sparse")
+    },
+    "torch.Generator": Codec(_build_torch_value, "torch._C:Generator"),
+    "reduced": Codec(reductions.build_object),
+    "DTensor": _DTENSOR_CODEC,
+    "DeviceMesh": _DTENSOR_CODEC,
+}

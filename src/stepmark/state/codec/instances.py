@@ -1,0 +1,259 @@
+"""Other objects, in the attributes of a module or optimizer and in the job's variables.
+
+Such a value is no error, because most are constants or caches. It becomes one of these nodes:
+
+instance    An object of the job's own classes, or of a few library classes, by its fields.
+value       An immutable object of a standard class, by its constructor's arguments.
+iterator    An iterator over a list, tuple or range that the loop has created.
+global      A function of a numerical library, by name.
+enum        A member of an enumeration, by name.
+reference   An object that existed before the first step. A restore keeps it.
+unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
+"""
+
+import dataclasses
+import datetime
+import decimal
+import enum
+import fractions
+import functools
+import io
+import pathlib
+import types
+from collections import deque
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import numpy as np
+
+from stepmark.state.codec.containers import CONTAINERS, find_class
+from stepmark.state.codec.jax_values import is_array_class, is_pytree_class
+from stepmark.state.codec.placeholders import UnsavedValue
+from stepmark.state.sources import is_installed_module
+
+INSTANCE_KINDS = {"instance", "value", "iterator", "global", "enum", "reference", "unsaved"}
+_VALUE_CLASSES: dict[str, Any] = {
+    cls.__name__: cls
+    for cls in (range, slice, fractions.Fraction, decimal.Decimal, pathlib.PosixPath)
+} | {name: getattr(datetime, name) for name in ("date", "datetime", "timedelta", "timezone")}
+_IMMUTABLE_CLASSES = {type(None), bool, int, float, complex, str, bytes, *_VALUE_CLASSES.values()}
+_INPUT_CLASSES = ("torch.utils.data:Dataset", "torch.utils.data:DataLoader")
+_CONTENTS_FIELD = "<contents>"
+_IS_OWN_DICT_FIELD = "<is own __dict__>"
+_LIBRARY_INSTANCES = (
+    "argparse:Namespace",
+    "types:SimpleNamespace",
+    "torch.quasirandom:SobolEngine",
+    "torch.distributed.algorithms.ddp_comm_hooks.powerSGD_hook:PowerSGDState",
+    "torch.distributed.algorithms.ddp_comm_hooks.post_localSGD_hook:PostLocalSGDState",
+)
+_LIBRARY_BASES = (
+    "torch.distributions:Distribution",
+    "torch.nn:Module",
+    "torch.optim:Optimizer",
+    "torch.optim.lr_scheduler:LRScheduler",
+    "sklearn.base:BaseEstimator",
+    "scipy.sparse._base:_spbase",
+)
+CODE_TYPES = (type, types.ModuleType, types.FunctionType)
+_PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getnewargs__")
+_NUMERICAL_PACKAGES = ("math", "numpy", "scipy")
+_MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
+
+
+def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
+    """Return the node kind and the type name. Classes in `packages` count as the job's own."""
+    cls: Any = type(value)
+    if cls is UnsavedValue:
+        return "unsaved", value._type_name
+    name = get_class_name(cls)
+    if cls in _VALUE_CLASSES.values():
+        return "value", cls.__name__
+    if issubclass(cls, enum.Enum) and value.name in cls.__members__:
+        return "enum", name
+    if global_name := find_global_name(value):
+        return "global", global_name
+    if is_plain_class(cls, get_package(cls) in packages):
+        return "instance", name
+    if issubclass(cls, Iterator) and not issubclass(cls, io.IOBase):
+        return "unsaved", name  # Its position changes although its identity does not.
+    if issubclass(cls, type | types.FunctionType | types.BuiltinFunctionType):
+        name = f"{cls.__name__} {value.__name__}"
+    return "reference", name
+
+
+def split_instance(kind: str, value: Any) -> tuple[list[str], list[Any]]:
+    """Return the keys and the items of its node."""
+    if kind == "instance":
+        fields = get_fields(value)
+        return list(fields), list(fields.values())
+    if kind in ("value", "iterator"):
+        _, arguments, *index = value.__reduce__()
+        return [], [*arguments, sum(filter(None, index))] if kind == "iterator" else [*arguments]
+    return [], [value.name] if kind == "enum" else []
+
+
+def build_instance(
+    kind: str, name: str, keys: list[Any], items: list[Any], target: Any, classes: dict[str, Any]
+) -> Any:
+    """Return None if it cannot be built. `classes` has those that are not at module level."""
+    cls = classes.get(name) or find_class(name)
+    if kind == "value" and UnsavedValue not in map(type, items):
+        return _VALUE_CLASSES[name](*items)
+    if kind == "iterator":
+        iterator = iter(items[0])
+        iterator.__setstate__(items[1])
+        return iterator
+    if kind == "global":
+        return cls if find_global_name(cls) else None
+    if kind == "enum":
+        return cls.__members__.get(items[0]) if isinstance(cls, enum.EnumType) else None
+    if kind == "instance":
+        target = allocate_instance(name, classes) if target is None else target
+        if target is not None:
+            _set_fields(target, dict(zip(keys, items, strict=True)))
+    return target if kind in ("instance", "reference") else None
+
+
+def allocate_instance(name: str, classes: dict[str, Any]) -> Any:
+    """Return an instance without fields, or None if the class needs its constructor."""
+    cls = classes.get(name) or find_class(name)
+    if isinstance(cls, type) and (
+        is_plain_class(cls, name in classes) or has_default_pickling(cls)
+    ):
+        return (find_mutable_base(cls) or object).__new__(cls)
+    return None
+
+
+@functools.lru_cache(maxsize=1024)
+def is_plain_class(cls: Any, is_job_class: bool) -> bool:
+    """Whether the attributes of an instance are all of its state, and hold no input source."""
+    if is_input_source(cls) or issubclass(cls, type | enum.Enum | UnsavedValue):
+        return False
+    if get_class_name(cls) in _LIBRARY_INSTANCES or _is_subclass(cls, _LIBRARY_BASES):
+        return True
+    if (
+        is_pytree_class(cls)
+        and not issubclass(cls, (tuple, types.NoneType))
+        and cls not in CONTAINERS
+    ):
+        return dataclasses.is_dataclass(cls) or _has_only_fields(cls)
+    is_selected = (
+        is_job_class
+        or (get_package(cls) == "sklearn" and has_default_pickling(cls))
+        or not is_installed_module(cls.__module__)
+        or hasattr(cls, "load_state_dict")
+    )
+    return is_selected and _has_only_fields(cls)
+
+
+def find_global_name(value: Any) -> str | None:
+    if type(value) in (types.FunctionType, types.BuiltinFunctionType):
+        name = get_class_name(value)
+        if get_package(value) in _NUMERICAL_PACKAGES and find_class(name) is value:
+            return name
+    elif issubclass(type(value), type) and value.__module__ == "transformers.cache_utils":
+        return get_class_name(value)  # A cache stores the class of its layers.
+    return None
+
+
+def is_function(value: object) -> bool:
+    """Includes classes, and compiled functions such as NumPy's."""
+    cls = type(value)
+    bases = (type, types.BuiltinFunctionType, types.MethodType, functools.partial, np.ufunc)
+    return issubclass(cls, bases) or (callable(value) and hasattr(cls, "__get__"))
+
+
+def may_hold_data(cls: type) -> bool:
+    """Excludes what must be released, and tables and arrays, which are compared by a digest."""
+    names = ("__enter__", "__del__", "close", "to_csv", "__array_interface__", "data_ptr")
+    return not (
+        issubclass(cls, (*CODE_TYPES, Iterator, UnsavedValue))
+        or cls in (object, *CONTAINERS)
+        or is_input_source(cls)
+        or any(hasattr(cls, name) for name in names)
+    )
+
+
+def has_default_pickling(cls: type) -> bool:
+    """Whether pickle, too, would create an instance without calling its constructor."""
+    methods = [(getattr(cls, name, None), getattr(object, name, None)) for name in _PICKLE_METHODS]
+    return all(method is default for method, default in methods) and may_hold_data(cls)
+
+
+def is_input_source(cls: type) -> bool:
+    """Whether it is a dataset or loader, which may be large and belongs to the cursor."""
+    is_source = hasattr(cls, "fetch_batch") or hasattr(cls, "read_records")
+    return is_source or get_package(cls) == "datasets" or _is_subclass(cls, _INPUT_CLASSES)
+
+
+def is_immutable(value: object) -> bool:
+    cls = type(value)
+    return cls in _IMMUTABLE_CLASSES or issubclass(cls, np.generic) or is_array_class(cls)
+
+
+def _is_subclass(cls: type, base_names: tuple[str, ...]) -> bool:
+    return any(base in cls.__mro__ for base in map(find_class, base_names))
+
+
+def get_class_name(cls: type) -> str:
+    return f"{cls.__module__}:{cls.__qualname__}"
+
+
+def get_package(cls: type) -> str:
+    return str(cls.__module__).partition(".")[0]
+
+
+@functools.lru_cache(maxsize=1024)
+def _has_only_fields(cls: type) -> bool:
+    """Whether the class has no base that keeps data elsewhere, such as Thread or ndarray."""
+    return all(
+        base is object
+        or base in _MUTABLE_BASES
+        or base.__module__ in ("abc", "typing", "collections", "collections.abc")
+        or get_package(base) == get_package(cls)
+        or not is_installed_module(base.__module__)
+        for base in cls.__mro__
+    )
+
+
+def get_fields(instance: Any, *, include_contents: bool = True) -> dict[str, Any]:
+    state: Any = object.__getstate__(instance)
+    fields = {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else dict(state or {})
+    if include_contents and (base := find_mutable_base(type(instance))):
+        fields[_CONTENTS_FIELD] = base(instance)
+        if base is dict and type(instance).__dictoffset__ and vars(instance) is instance:
+            fields[_IS_OWN_DICT_FIELD] = True
+    return fields
+
+
+def _set_fields(instance: Any, fields: dict[str, Any]) -> None:
+    if base := find_mutable_base(type(instance)):
+        contents = fields.pop(_CONTENTS_FIELD)
+        if fields.pop(_IS_OWN_DICT_FIELD, False):
+            object.__setattr__(instance, "__dict__", instance)
+        # A subclass may forbid these methods, and dict's would bypass an OrderedDict's order.
+        methods: Any = next(cls for cls in type(instance).__mro__ if _is_standard_container(cls))
+        methods.clear(instance)
+        if base is dict:
+            for key, value in contents.items():
+                methods.__setitem__(instance, key, value)
+        else:
+            (methods.update if base is set else methods.extend)(instance, contents)
+    for name, value in fields.items():
+        set_field(instance, name, value)
+
+
+def set_field(instance: Any, name: str, value: object) -> None:
+    if isinstance(getattr(type(instance), name, None), types.MemberDescriptorType):
+        object.__setattr__(instance, name, value)
+    else:
+        vars(instance)[name] = value
+
+
+def find_mutable_base(cls: type) -> Any:
+    return next((base for base in _MUTABLE_BASES if issubclass(cls, base)), None)
+
+
+def _is_standard_container(cls: type) -> bool:
+    return issubclass(cls, _MUTABLE_BASES) and cls.__module__ in ("builtins", "collections")

@@ -1,0 +1,56 @@
+"""Immutable values that MessagePack cannot hold inline."""
+
+import struct
+from typing import Any
+
+import numpy as np
+
+from stepmark.state.codec.dtypes import decode_dtype, encode_dtype, find_data_ranges
+from stepmark.state.snapshot.format import Scalar
+
+
+def encode_scalar(value: Any) -> Scalar | None:
+    """Return the node for `value`, or None if it is not a scalar."""
+    value_type = type(value)
+    if value_type is int:
+        return Scalar("int", value.to_bytes(value.bit_length() // 8 + 1, "little", signed=True))
+    if value_type is str:
+        return Scalar("str", value.encode("utf-8", "surrogatepass"))
+    if value_type is bytes:
+        return Scalar("bytes", value)
+    if value_type is complex:
+        return Scalar("complex", struct.pack("<dd", value.real, value.imag))
+    # A round trip through an array would drop trailing null characters.
+    if value_type is np.str_:
+        return Scalar("numpy.str", value.encode("utf-8", "surrogatepass"))
+    if value_type is np.bytes_:
+        return Scalar("numpy.bytes", bytes(memoryview(value)))
+    if isinstance(value, np.generic) and value_type.__module__ in ("numpy", "ml_dtypes"):
+        dtype = encode_dtype(value.dtype)
+        data = value.tobytes()
+        if (ranges := find_data_ranges(dtype)) is not None:
+            cleared = bytearray(len(data))
+            for offset, size in ranges:
+                cleared[offset : offset + size] = data[offset : offset + size]
+            data = bytes(cleared)
+        return Scalar("numpy", data, dtype)
+    return None
+
+
+def decode_scalar(node: Scalar) -> object:
+    match node.kind:
+        case "int":
+            return int.from_bytes(node.data, "little", signed=True)
+        case "str":
+            return node.data.decode("utf-8", "surrogatepass")
+        case "bytes":
+            return node.data
+        case "complex":
+            return complex(*struct.unpack("<dd", node.data))
+        case "numpy.str":
+            return np.str_(node.data.decode("utf-8", "surrogatepass"))
+        case "numpy.bytes":
+            return np.bytes_(node.data)
+        case "numpy":
+            return np.ndarray((), decode_dtype(node.dtype), bytearray(node.data))[()]
+    raise ValueError(f"unknown scalar kind {node.kind!r}")

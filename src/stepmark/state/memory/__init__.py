@@ -1,0 +1,1 @@
+"""Raw memory: copies by address, and the kernel's record of writes."""

@@ -1,0 +1,216 @@
+"""Raw memory: strided layouts, views by address and multi-threaded copies."""
+
+import contextlib
+import ctypes
+import functools
+import os
+import sys
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stepmark.errors import UsageError
+from stepmark.state.codec.dtypes import UnsupportedValueError, encode_dtype, find_data_ranges
+from stepmark.state.snapshot.format import Array, compute_bounds
+
+# A smaller copy takes less time than handing the GIL to another thread.
+LARGE_COPY_BYTES = 64 * 1024
+# While another Python thread runs, taking the GIL back costs a switch interval (5 ms). A single
+# thread therefore releases it only for copies that last about as long.
+_RELEASE_GIL_BYTES = 64 * 1024 * 1024
+_OBJECT_HEADER_BYTES = object.__basicsize__
+_memmove_with_gil = ctypes.PYFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t)(
+    ("memmove", ctypes.pythonapi)
+)
+
+# Destination address, source address and size.
+Copy = tuple[int, int, int]
+
+
+class Layout(NamedTuple):
+    """The bytes that an array touches, relative to its first element."""
+
+    low: int
+    high: int
+    # Whether the elements cover every byte from `low` to `high` exactly once, without padding.
+    dense: bool
+
+
+def describe_ndarray(array: Any) -> Array:
+    # NumPy's broadcast_arrays warns when its result is asked for flags.writeable.
+    dtype, writeable = array.dtype, bool(array.flags.num & 0x400)
+    return Array(
+        "ndarray", encode_dtype(dtype), dtype.itemsize, array.shape, array.strides, writeable
+    )
+
+
+def describe_array(value: Any) -> tuple[Array, int] | None:
+    """Return the node and address of a supported array or strided tensor, and otherwise None."""
+    with contextlib.suppress(UnsupportedValueError):
+        if type(value) is np.ndarray:
+            return describe_ndarray(value), get_address(value)
+        if "torch" in sys.modules and hasattr(type(value), "data_ptr"):
+            from stepmark.state.torch import tensors
+
+            value = getattr(value, "_local_tensor", value)  # The data of a DTensor.
+            kind = tensors.ARRAY_KINDS.get(type(value))
+            if kind and (node := tensors.describe_tensor(kind, value)):
+                return node, value.data_ptr()
+    return None
+
+
+def get_layout(node: Array) -> Layout:
+    return _compute_layout(node.shape, node.strides, node.itemsize, _get_dtype_key(node))
+
+
+def _get_dtype_key(node: Array) -> str:
+    """Tensor dtypes have no padding, like the unsigned byte."""
+    return node.dtype if node.kind == "ndarray" else "|u1"
+
+
+@functools.lru_cache(maxsize=4096)
+def _compute_layout(
+    shape: tuple[int, ...], strides: tuple[int, ...], itemsize: int, dtype: str
+) -> Layout:
+    low, high = compute_bounds(shape, strides, itemsize)
+    if low == high:
+        return Layout(0, 0, True)
+    dense = find_data_ranges(dtype) is None
+    expected_stride = itemsize
+    for stride, length in sorted(zip(map(abs, strides), shape, strict=True)):
+        if length > 1:
+            dense = dense and stride == expected_stride
+            expected_stride *= length
+    return Layout(low, high, dense)
+
+
+def reduce_strides(node: Array) -> tuple[int, ...]:
+    """Shrink each gap between elements to one item.
+
+    Axis order, directions and the set of contiguous axes stay the same, because they decide the
+    order in which NumPy and PyTorch sum floats. Overlapping axes keep their strides.
+    """
+    strides = list(node.strides)
+    extent = contiguous_stride = reduced_stride = node.itemsize
+    for axis in sorted(range(len(strides)), key=lambda axis: abs(node.strides[axis])):
+        length, stride = node.shape[axis], abs(node.strides[axis])
+        if length < 2 or stride == 0:
+            continue
+        if stride < extent:
+            return node.strides
+        if stride != contiguous_stride:
+            reduced_stride += node.itemsize
+        strides[axis] = reduced_stride if node.strides[axis] > 0 else -reduced_stride
+        extent += (length - 1) * stride
+        contiguous_stride = length * stride
+        reduced_stride *= length
+    return tuple(strides)
+
+
+class _ArrayInterface:
+    def __init__(self, interface: dict[str, Any], owner: object) -> None:
+        self.__array_interface__ = interface
+        self.owner = owner
+
+
+def view_memory(
+    address: int,
+    shape: tuple[int, ...],
+    strides: tuple[int, ...] = (1,),
+    itemsize: int = 1,
+    owner: object = None,
+) -> NDArray[Any]:
+    """View memory as opaque items. The view keeps `owner` alive."""
+    interface = {
+        "version": 3,
+        "data": (address, False),
+        "shape": shape,
+        "strides": strides,
+        "typestr": f"<u{itemsize}" if itemsize in (1, 2, 4, 8) else f"|V{itemsize}",
+    }
+    return np.asarray(_ArrayInterface(interface, owner))
+
+
+def get_address(array: NDArray[Any]) -> int:
+    """Read the `data` field like the C macro PyArray_DATA. `array.ctypes.data` is much slower."""
+    return ctypes.c_size_t.from_address(id(array) + _OBJECT_HEADER_BYTES).value
+
+
+def get_buffer_address(buffer: memoryview) -> int:
+    return get_address(np.frombuffer(buffer, np.uint8))
+
+
+def copy_elements(
+    node: Array,
+    destination: int,
+    destination_strides: tuple[int, ...],
+    source: int,
+    source_strides: tuple[int, ...],
+) -> None:
+    """Copy the elements of `node` between two addresses, leaving gaps and padding untouched."""
+    shape = tuple(
+        length if stride else min(length, 1)
+        for length, stride in zip(node.shape, destination_strides, strict=True)
+    )
+    ranges = find_data_ranges(_get_dtype_key(node))
+    for offset, size in [(0, node.itemsize)] if ranges is None else ranges:
+        np.copyto(
+            view_memory(destination + offset, shape, destination_strides, size),
+            view_memory(source + offset, shape, source_strides, size),
+        )
+
+
+def run_copies(copies: list[Copy], thread_count: int) -> None:
+    """Run `copies` on `thread_count` threads, the calling one included."""
+    if thread_count < 1:
+        raise UsageError(f"thread_count must be at least 1, got {thread_count}")
+    limit = _RELEASE_GIL_BYTES if thread_count == 1 else LARGE_COPY_BYTES
+    pending = _split_copies([copy for copy in copies if copy[2] >= limit], thread_count)
+    futures = []
+    try:
+        for _ in range(min(thread_count, len(pending)) - 1):
+            futures.append(get_executor(thread_count - 1).submit(_drain_copies, pending.pop))
+        for destination, source, size in copies:
+            if size < limit:
+                _memmove_with_gil(destination, source, size)
+        # Taking from the other end balances the threads, even if one of them gets no core.
+        _drain_copies(pending.popleft)
+    finally:
+        # The addresses are valid only until this function returns.
+        started = [future for future in futures if not future.cancel()]
+        wait(started)
+    for future in started:
+        future.result()
+
+
+def _split_copies(copies: list[Copy], thread_count: int) -> deque[Copy]:
+    """Cut at most once per thread: glibc uses non-temporal stores only for long copies."""
+    share_size = max(-(-sum(copy[2] for copy in copies) // thread_count), 1 << 20)
+    pieces: deque[Copy] = deque()
+    remaining = share_size
+    for destination, source, size in copies:
+        while size > remaining:
+            pieces.append((destination, source, remaining))
+            destination, source = destination + remaining, source + remaining
+            size, remaining = size - remaining, share_size
+        pieces.append((destination, source, size))
+        remaining -= size
+    return pieces
+
+
+def _drain_copies(take_copy: Callable[[], Copy]) -> None:
+    with contextlib.suppress(IndexError):
+        while True:
+            ctypes.memmove(*take_copy())
+
+
+@functools.cache
+def get_executor(thread_count: int) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(thread_count, thread_name_prefix="stepmark-copy")
+
+
+os.register_at_fork(after_in_child=get_executor.cache_clear)

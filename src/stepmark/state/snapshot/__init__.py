@@ -1,0 +1,1 @@
+"""The snapshot of a state: its format, its capture and its restore."""

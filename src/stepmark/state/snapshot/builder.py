@@ -1,0 +1,205 @@
+"""Builds the object of each node of a snapshot: refills an initial one, or creates a new one."""
+
+import functools
+from collections.abc import Iterable
+from typing import Any
+
+from stepmark.errors import MismatchError, UsageError
+from stepmark.state.codec import containers, instances
+from stepmark.state.codec.codecs import CODECS
+from stepmark.state.codec.packing import unpack_entries
+from stepmark.state.codec.placeholders import UnsavedValue, create_placeholder
+from stepmark.state.codec.scalars import decode_scalar
+from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Scalar, Structure
+from stepmark.state.snapshot.paths import get_first_paths, index_paths
+from stepmark.state.snapshot.regions import ArrayRestorer
+from stepmark.state.snapshot.settings import Setting
+
+_CLASS_NAMES = {kind: codec.target_class for kind, codec in CODECS.items()} | {
+    "ndarray": "numpy:ndarray",
+    "tensor": "torch:Tensor",
+    "parameter": "torch.nn.parameter:Parameter",
+}
+
+
+class KeyFields(dict[str, Any]):
+    """Outside the job, the fields of an instance that is a key. Equal ones remain separate keys."""
+
+    __hash__ = object.__hash__  # type: ignore[assignment]
+
+
+def _convert_to_hashable(keys: Any) -> Any:
+    if not any(issubclass(cls, dict | tuple) for cls in set(map(type, keys))):
+        return keys
+    keys = [KeyFields(key) if type(key) is dict else key for key in keys]
+    return [
+        tuple.__new__(type(key), _convert_to_hashable(key)) if isinstance(key, tuple) else key
+        for key in keys
+    ]
+
+
+def match_targets(structure: Structure, initial_objects: dict[str, Any]) -> dict[int, Any]:
+    """Return the object at each node's origin. Changed code may have put another type there."""
+    targets, claimed_ids = {}, set()
+    for index, origin in structure.origins.items():
+        node: Any = structure.nodes[index]
+        if (value := initial_objects.get(origin)) is None:
+            continue
+        cls = type(value)
+        if node.kind in STATE_DICT_KINDS:
+            is_match = node.detail == cls.__qualname__
+        elif node.kind == "instance":
+            is_match = type(node.detail) is tuple or node.detail == instances.get_class_name(cls)
+        elif node.kind == "reduced":
+            is_match = node.items[:1] == [instances.get_class_name(cls)]
+        elif cls in containers.CONTAINERS:
+            is_match = cls.__name__ == node.kind and cls not in (tuple, frozenset)
+        else:
+            is_match = cls is containers.find_class(_CLASS_NAMES.get(node.kind, ""))
+        if node.kind == "reference":
+            targets[index] = value
+        elif is_match and id(value) not in claimed_ids:
+            targets[index] = value
+            claimed_ids.add(id(value))
+    return targets
+
+
+class Builder:
+    """Builds children before their parents. Without `classes`, an instance becomes a dict."""
+
+    def __init__(self, structure: Structure, classes: dict[str, type] | None) -> None:
+        self.objects: list[Any] = []
+        self._structure = structure
+        self._classes = classes
+        self._arrays: dict[int, Any] = {}
+        self._load_objects = True
+
+    def restart(self, structure: Structure) -> None:
+        """Prepare to build all nodes again, without another call of `load_state_dict`."""
+        self.objects, self._structure, self._load_objects = [], structure, False
+
+    def replace_settings(self, settings: Iterable[Setting]) -> None:
+        for _, scalar, node, index in list(settings):
+            node.items[index] = scalar  # type: ignore[assignment]
+
+    def get_object(self, value: Any) -> Any:
+        if type(value) is tuple:
+            return self.objects[value[0]]
+        return decode_scalar(value) if type(value) is Scalar else value
+
+    def read_module(self, state_dict: Any, *_other_items: Any) -> Any:
+        """Return what stands for a module outside its job."""
+        return state_dict
+
+    def build_nodes(
+        self, end_index: int, sources: dict[int, int], targets: dict[int, Any], thread_count: int
+    ) -> None:
+        """Continue up to `end_index`. `sources` has the address of each further region."""
+        restorer = ArrayRestorer(self._structure, sources, targets)
+        restorer.copy_data(thread_count)
+        self._arrays |= restorer.arrays
+        for index in range(len(self.objects), end_index):
+            node, target = self._structure.nodes[index], targets.get(index)
+            if isinstance(node, Array):
+                built = self._finish_array(node, self._arrays[index], target)
+            elif isinstance(node, Composite) and node.kind == "cycle":
+                built = self._allocate_ancestor(node.detail, targets)
+            elif isinstance(node, Composite):
+                built = self._build_composite(index, node, target)
+            else:
+                built = decode_scalar(node)
+            self.objects.append(built)
+
+    @functools.cached_property
+    def _paths(self) -> dict[int, str]:
+        """Where each node is, for error messages."""
+        structure, paths = self._structure, {}
+        for change in structure.changes:
+            if type(change.value) is tuple and change.value[0] < len(structure.nodes):
+                found = index_paths(structure.nodes, change.value).values()
+                paths.update(dict.fromkeys(found, f"variable {change.get_name()}"))
+        state_paths = get_first_paths(index_paths(structure.nodes, structure.state))
+        return paths | {index: f"state key {path!r}" for index, path in state_paths.items()}
+
+    def _allocate_ancestor(self, index: Any, targets: dict[int, Any]) -> Any:
+        """Return the object that the later node `index` will fill. Plain data gets None."""
+        if self._classes is None:
+            return None
+        if index not in targets:
+            node: Any = self._structure.nodes[index]
+            if node.kind != "instance":
+                targets[index] = [] if node.kind == "list" else containers.MAPPINGS[node.kind]()
+                return targets[index]
+            name = self.get_object(node.detail)
+            if (instance := instances.allocate_instance(name, self._classes)) is None:
+                return create_placeholder(self._paths.get(index, ""), name)
+            targets[index] = instance
+        return targets[index]
+
+    def _finish_array(self, node: Array, array: Any, target: Any) -> Any:
+        if node.kind != "ndarray":
+            from stepmark.state.torch import tensors
+
+            return tensors.finish_tensor(node, array, target, self.get_object(node.grad))
+        if not node.writeable:
+            array.flags.writeable = False
+        return array
+
+    def _build_composite(self, index: int, node: Composite, target: Any) -> Any:
+        kind = node.kind
+        items = list(map(self.get_object, node.items))
+        keys = list(map(self.get_object, node.keys))
+        detail = self.get_object(node.detail)
+        if node.packed:
+            keys, items = unpack_entries(self.get_object(node.packed), items)
+        if self._classes is None:
+            keys = _convert_to_hashable(keys)
+            items = _convert_to_hashable(items) if kind in containers.SET_KINDS else items
+        try:
+            if kind in containers.MAPPINGS:
+                return containers.build_mapping(kind, keys, items, detail, target)
+            if kind in containers.COLLECTIONS:
+                return containers.build_collection(kind, items, detail, target)
+        except UsageError:  # An UnsavedValue was hashed.
+            return UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
+        if codec := CODECS.get(kind):
+            build = codec.read if codec.read and self._classes is None else codec.build
+            return build(kind, items, target)
+        if kind == "module" and target is None:
+            return self.read_module(*items)
+        if kind in STATE_DICT_KINDS:
+            return items[0] if target is None else self._load_object(index, kind, items, target)
+        if kind == "namedtuple":
+            return containers.build_namedtuple(detail, tuple(keys), items, self._classes or {})
+        if kind in instances.INSTANCE_KINDS:
+            if self._classes is None and (kind != "value" or self._has_opaque_item(node)):
+                return dict(zip(keys, items, strict=True)) if keys else next(iter(items), None)
+            target = instances.build_instance(
+                kind, detail, keys, items, target, self._classes or {}
+            )
+            if target is None:
+                return create_placeholder(self._paths.get(index, ""), detail)
+            return target
+        raise ValueError(f"unknown kind {kind!r}")
+
+    def _has_opaque_item(self, node: Composite) -> bool:
+        kinds = {self._structure.nodes[item[0]].kind for item in node.items if type(item) is tuple}
+        return bool(kinds & instances.INSTANCE_KINDS - {"value"})
+
+    def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
+        try:
+            if kind != "object":
+                from stepmark.state.torch import attributes, modules
+
+                load = modules.load_module if kind == "module" else modules.load_optimizer
+                load(target, *items[:2])
+                if len(items) > 2:
+                    attributes.load_attributes(target, *items[2:4])
+            elif self._load_objects:
+                target.load_state_dict(items[0])
+        except Exception as error:
+            path = self._paths.get(index, "")
+            raise MismatchError(
+                f"cannot load {path} into {type(target).__name__}: {error!r}"
+            ) from error
+        return target

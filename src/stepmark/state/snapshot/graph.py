@@ -1,0 +1,347 @@
+"""Converts live objects to the node table of the snapshot format."""
+
+import sys
+from collections.abc import Collection, Iterable
+from typing import Any
+
+import numpy as np
+
+from stepmark.errors import UsageError
+from stepmark.state.codec import codecs, containers, instances, jax_values, packing, reductions
+from stepmark.state.codec.dtypes import UnsupportedValueError
+from stepmark.state.codec.library_objects import is_pure_data
+from stepmark.state.codec.placeholders import UnsavedValue
+from stepmark.state.codec.scalars import encode_scalar
+from stepmark.state.memory.ranges import describe_ndarray, get_address
+from stepmark.state.snapshot.format import Array, Composite, Node, Value
+from stepmark.state.variables.iterators import SEQUENCE_ITERATORS
+
+_IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
+_IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
+_IN_PROGRESS = (-1,)
+
+
+class _RelativePath(str):
+    """Stands for several keys in an error message."""
+
+
+class Graph:
+    """The nodes of one or more values, with the live object of each node.
+
+    With `is_target`, the values are about to be overwritten, so unsupported ones are skipped.
+    Without `include_attributes`, the plain attributes of modules and optimizers are left out.
+    """
+
+    def __init__(
+        self, *, is_target: bool = False, include_attributes: bool = True, may_pack: bool = True
+    ) -> None:
+        self.nodes: list[Node] = []
+        # Also keeps temporary objects alive, so that their ids stay unique.
+        self.objects: list[Any] = []
+        # The address of the first element of each Array node, by node index.
+        self.addresses: dict[int, int] = {}
+        # The reference to each mutable object, by id.
+        self.references: dict[int, tuple[int]] = {}
+        # The "reference" node of each object that has one, by id.
+        self.opaque_references: dict[int, tuple[int]] = {}
+        # The classes of namedtuples, enumerations and instances, by qualified name.
+        self.classes: dict[str, type] = {}
+        # The index of a "reference" or "unsaved" node, each time that a value refers to one.
+        self.opaque_indexes: list[int] = []
+        # Each state_dict object, with its submodules and parameters by the prefix of their names.
+        self.owners: list[tuple[Any, dict[str, Any]]] = []
+        # A ChangeFinder, while the job's variables are added.
+        self.variables: Any = None
+        mode = "target" if is_target else "snapshot" if include_attributes else "digest"
+        self._packing_mode = mode if may_pack else None
+        self._attribute_table: object = None
+        self._include_attributes = include_attributes
+        # While attributes are added: the ids of their owners, and the packages of those classes.
+        self._owner_ids: set[int] = set()
+        self._owner_packages: set[str] = set()
+        self._is_target = is_target
+        # By id of an unfinished object, the "cycle" nodes that await its index.
+        self._cycles: dict[int, list[Composite]] = {}
+        self._is_reducing = False
+        self._is_in_instance = False
+        # The functions inside the state's instances. A restore takes them from the new process.
+        self.function_indexes: list[int] = []
+        self._viewed_bytearrays: set[int] = set()
+        self._tensors: Any = None
+        self._modules: Any = None
+        self._attributes: Any = None
+        self._tensor_kinds: dict[Any, str] = {}
+        if "torch" in sys.modules:
+            from stepmark.state.torch import attributes, modules, tensors
+
+            self._attributes = attributes
+            self._tensors, self._modules, self._tensor_kinds = tensors, modules, tensors.ARRAY_KINDS
+
+    def add_root(self, name: str, value: object) -> Value:
+        """Add `value` and everything in it. `name` starts the key path in error messages."""
+        try:
+            return self._add_values([value], [None])[0]
+        except UnsupportedValueError as error:
+            keys = [key for key in reversed(error.keys) if key is not None]
+            path = "".join(key if type(key) is _RelativePath else f"[{key!r}]" for key in keys)
+            raise UsageError(f"cannot save {name}{path}: {error}") from None
+        except RecursionError:
+            raise UsageError(f"cannot save {name}: it is nested too deeply") from None
+
+    def list_saved_ids(self) -> set[int]:
+        """Return the ids of the objects that are saved completely. A state_dict may omit fields."""
+        ids = {id(owner) for _, members in self.owners for owner in members.values()}
+        roots = (id(root) for root, _ in self.owners)
+        partial = {i for i in roots if self.nodes[self.references[i][0]].kind == "object"}
+        return ids.union(self.references) - partial
+
+    def _add_values(self, values: Iterable[Any], keys: Iterable[Any]) -> list[Value]:
+        added: list[Value] = []
+        for value, key in zip(values, keys, strict=False):
+            value_type = type(value)
+            if (
+                value_type is float
+                or (value_type is str and value.isascii())
+                or (value_type is int and -(2**63) <= value < 2**63)
+                or value_type is bool
+                or value is None
+            ):
+                added.append(value)
+                continue
+            try:
+                added.append(self._add_object(value))
+            except UnsupportedValueError as error:
+                if (self._owner_ids or self.variables) and not self._is_reducing:
+                    added.append(self._add_instance(value))
+                    continue
+                if self._is_in_instance and not self._is_reducing and instances.is_function(value):
+                    reference: Any = self._add_instance(value)
+                    added.append(reference)
+                    self.function_indexes += reference
+                    continue
+                if not self._is_target:
+                    error.keys.append(key)
+                    raise
+                added.append(None)
+        return added
+
+    def _add_value(self, value: object) -> Value:
+        return None if value is None else self._add_values([value], [None])[0]
+
+    def _add_object(self, value: Any) -> Value:
+        identity = id(value)
+        if reference := self.references.get(identity):
+            return self._add_cycle(value) if reference is _IN_PROGRESS else reference
+        if self.variables and self.variables.is_kept(value):
+            return self._add_instance(value, is_kept=True)
+        self.references[identity] = _IN_PROGRESS
+        value_type = type(value)
+        node: Node | None = None
+        try:
+            if value_type is np.ndarray:
+                node = self._describe_array(value)
+                address = get_address(value)
+            elif kind := self._tensor_kinds.get(value_type):
+                node = self._tensors.describe_tensor(kind, value)
+                if node is not None:
+                    address = value.data_ptr()
+                    if (grad := value.grad) is not None:
+                        node.grad = self._add_value(grad)
+            if node is None:
+                node = self._describe_object(value)
+                if node.kind == "defaultdict" and not self.variables:
+                    self._mark_nested_factories(value)
+        except UnsupportedValueError:
+            del self.references[identity]
+            raise
+        reference = (len(self.nodes),)
+        if type(node) is Array:
+            self.addresses[reference[0]] = address
+            self.references[identity] = reference
+        elif type(node) is Composite and node.kind not in _IMMUTABLE_KINDS:
+            self.references[identity] = reference
+        else:
+            # Whether equal immutable values are one object is up to the interpreter.
+            del self.references[identity]
+        return self._append_node(node, value)
+
+    def _mark_nested_factories(self, mapping: Any) -> None:
+        for child in containers.list_nested_mappings(mapping):
+            if (reference := self.references.get(id(child), _IN_PROGRESS)) is not _IN_PROGRESS:
+                node: Any = self.nodes[reference[0]]
+                node.detail = containers.NESTED_FACTORY
+
+    def _append_node(self, node: Node, value: object) -> Value:
+        for cycle in self._cycles.pop(id(value), ()) if self._cycles else ():
+            cycle.detail = len(self.nodes)
+        self.nodes.append(node)
+        self.objects.append(value)
+        return (len(self.nodes) - 1,)
+
+    def _add_cycle(self, ancestor: Any) -> Value:
+        """A restore uses `ancestor` while it is still empty, so its hash must not read a field."""
+        cls: Any = type(ancestor)
+        is_instance = (
+            instances.classify_value(ancestor, ())[0] == "instance"
+            and cls.__hash__ in (None, object.__hash__)
+            and (self.variables or not hasattr(cls, "state_dict"))
+        )
+        if self._owner_ids or not (is_instance or cls in (list, *containers.MAPPINGS.values())):
+            raise UnsupportedValueError("the value contains itself")
+        self._cycles.setdefault(id(ancestor), []).append(node := Composite("cycle", []))
+        return self._append_node(node, None)
+
+    def _add_instance(self, value: Any, *, is_kept: bool = False) -> Value:
+        """Add an attribute or variable of another type, or one that closes a cycle."""
+        identity, cls = id(value), type(value)
+        may_detach = self._attributes and not is_kept
+        if may_detach and (detached := self._attributes.detach_activation(value)) is not None:
+            return self._add_value(detached)
+        if reference := self.opaque_references.get(identity):
+            self.opaque_indexes += reference
+            return reference
+        kind, type_name = instances.classify_value(value, self._owner_packages)
+        is_cycle = identity in self.references or identity in self._owner_ids
+        if kind != "enum" and (is_kept or is_cycle):
+            kind = "reference"
+        elif self.variables and cls in SEQUENCE_ITERATORS:
+            kind = "iterator"
+        elif self.variables.has_fields(value) if self.variables else is_pure_data(value):
+            kind = "instance"
+        if kind == "instance":
+            self.references[identity] = _IN_PROGRESS
+        node = self._describe_instance(kind, type_name, value)
+        if kind == "instance":
+            self.references[identity] = (len(self.nodes),)
+        elif kind in ("reference", "unsaved"):
+            self.opaque_indexes.append(len(self.nodes))
+            if kind == "reference":
+                self.opaque_references[identity] = (len(self.nodes),)
+        return self._append_node(node, value)
+
+    def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:
+        if kind in ("instance", "enum"):
+            self.classes[type_name] = type(value)
+        outer_ids, was_in_instance = self._owner_ids, self._is_in_instance
+        self._is_in_instance = True
+        # Like a module, an estimator holds compiled helpers, and a pytree static functions.
+        if type_name.startswith("sklearn.") or jax_values.is_pytree_class(type(value)):
+            self._owner_ids = outer_ids | {id(value)}
+        node = self._describe_container(kind, *instances.split_instance(kind, value), type_name)
+        self._owner_ids, self._is_in_instance = outer_ids, was_in_instance
+        return node
+
+    def _describe_array(self, array: Any) -> Node:
+        dtype = array.dtype
+        may_hold_objects = dtype.kind == "O" and (
+            self._owner_ids or self.variables or self._is_reducing
+        )
+        if may_hold_objects or (dtype.kind == "T" and dtype == np.dtypes.StringDType()):
+            return self._describe_object(array)
+        if (base := array.base) is not None:
+            while isinstance(base, np.ndarray | memoryview):
+                base = base.base if isinstance(base, np.ndarray) else base.obj
+            if type(base) is bytearray:
+                self._viewed_bytearrays.add(id(base))
+                self._check_bytearray(base)
+        return describe_ndarray(array)
+
+    def _check_bytearray(self, value: bytearray) -> None:
+        if id(value) in self._viewed_bytearrays and id(value) in self.references:
+            raise UnsupportedValueError("the state holds both a bytearray and an array view of it")
+
+    def _describe_object(self, value: Any) -> Node:
+        value_type: Any = type(value)
+        if kind := containers.CONTAINERS.get(value_type):
+            keys, items, detail = containers.split_container(kind, value)
+            if self.variables and detail == containers.CUSTOM_FACTORY:
+                detail = value.default_factory
+            mode = None if value is self._attribute_table else self._packing_mode
+            if not (packed := mode and packing.pack_entries(kind, keys, items, mode)):
+                return self._describe_container(kind, keys, items, detail)
+            data, objects = packed
+            paths = self._add_values(objects, objects)
+            items = self._add_values(objects.values(), map(_RelativePath, objects))
+            return Composite(kind, items, paths, self._add_value(detail), self._add_value(data))
+        if value_type is UnsavedValue:
+            raise UnsupportedValueError(f"it is the unsaved {value._type_name} of {value._path}")
+        owner_ids = self._owner_ids
+        if owner_ids and (id(value) in owner_ids or instances.is_input_source(value_type)):
+            raise UnsupportedValueError("it is saved elsewhere")
+        if value_type is bytearray:
+            self._check_bytearray(value)
+        if parts := codecs.split_value(value):
+            return self._describe_parts(*parts)
+        if scalar := encode_scalar(value):
+            return scalar
+        if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
+            if self.variables:
+                raise UnsupportedValueError("it is saved by its fields")
+            return self._describe_state_dict_object(value)
+        if isinstance(value, tuple) and hasattr(value_type, "_fields"):
+            self.classes[name := containers.get_namedtuple_name(value)] = value_type
+            return self._describe_container("namedtuple", value_type._fields, value, name)
+        kind, type_name = instances.classify_value(value, ())
+        is_in_state = not (self._owner_ids or self.variables)
+        package = instances.get_package(value_type)
+        is_data = package in ("pandas", "datetime", "zoneinfo") and kind != "value"
+        is_data &= is_in_state or value_type.__hash__ not in (None, object.__hash__)
+        may_reduce = self._is_reducing or package == "sklearn" or is_data
+        if may_reduce and (reduction := reductions.split_object(value)):
+            return self._describe_reduction(reduction)
+        if is_in_state and (kind in ("instance", "enum", "value") or is_pure_data(value)):
+            return self._describe_instance(kind.replace("reference", "instance"), type_name, value)
+        raise UnsupportedValueError(
+            f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "
+            "the value to a supported type, or give its class state_dict and load_state_dict"
+        )
+
+    def _describe_reduction(self, parts: list[Any]) -> Composite:
+        """The parts are temporary objects, so a target has none to refill."""
+        was_reducing, self._is_reducing = self._is_reducing, True
+        try:
+            return self._describe_parts("reduced", [] if self._is_target else parts)
+        finally:
+            self._is_reducing = was_reducing
+
+    def _describe_parts(self, kind: str, parts: list[Any]) -> Composite:
+        return Composite(kind, self._add_values(parts, [None] * len(parts)))
+
+    def _describe_container(
+        self, kind: str, keys: Collection[Any], items: Collection[Any], detail: object
+    ) -> Composite:
+        saved_detail, saved_keys = self._add_value(detail), self._add_values(keys, keys)
+        saved_items = self._add_values(items, keys or range(len(items)))
+        return Composite(kind, saved_items, saved_keys, saved_detail)
+
+    def _describe_state_dict_object(self, value: Any) -> Composite:
+        class_name = type(value).__qualname__
+        if not callable(value.state_dict) or not hasattr(value, "load_state_dict"):
+            raise UnsupportedValueError(f"{class_name} has state_dict but no load_state_dict")
+        parts: Any = self._modules.split_object(value) if self._modules else None
+        if parts is None:
+            parts = "object", [value.state_dict()]
+        node = self._describe_parts(*parts)
+        node.detail = class_name
+        if node.kind == "object":
+            self.owners.append((value, {"": value}))
+        elif self._include_attributes:
+            node.items += self._add_attributes(value)
+        return node
+
+    def _add_attributes(self, root: Any) -> list[Value]:
+        owners = self._attributes.list_owners(root)
+        parts = self._attributes.split_attributes(root, owners)
+        self.owners.append((root, owners))
+        self._attribute_table = parts[0]  # It is never packed, because it may hold settings.
+        outer = self._owner_ids, self._owner_packages
+        classes = set(map(type, owners.values()))
+        self._owner_ids = outer[0].union(map(id, owners.values()))
+        self._owner_packages = outer[1].union(map(instances.get_package, classes)) - {"torch"}
+        if self._is_target:  # Gives each submodule a key path, in case a step refers to it.
+            parts.append(
+                {key: owner for key, owner in owners.items() if hasattr(owner, "_modules")}
+            )
+        added = self._add_values(parts, [None] * len(parts))
+        self._owner_ids, self._owner_packages = outer
+        return added

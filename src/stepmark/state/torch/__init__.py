@@ -1,0 +1,1 @@
+"""The state of PyTorch objects. Importing this package does not import torch."""

@@ -1,0 +1,117 @@
+"""What PyTorch modules and optimizers leave out of `state_dict`. This module imports torch."""
+
+import copy
+from typing import Any
+
+import torch
+
+from stepmark.state.torch import sharding
+
+
+def split_object(value: Any) -> tuple[str, list[Any]] | None:
+    """Return the kind, and the state_dict and runtime fields, of a module or optimizer."""
+    if isinstance(value, torch.nn.Module):
+        return "module", _split_module(value)
+    if isinstance(value, torch.optim.Optimizer):
+        parameters = [list(group["params"]) for group in value.param_groups]
+        if sharding.is_zero_optimizer(value):
+            return "optimizer", [sharding.get_zero_state_dict(value), parameters]
+        return "optimizer", [value.state_dict(), parameters]
+    return None
+
+
+def _split_module(module: torch.nn.Module) -> list[Any]:
+    # An override of state_dict may not accept keep_vars. Its tensors become views of the same data.
+    is_standard = type(module).state_dict is torch.nn.Module.state_dict
+    # It comes first, because FSDP's hook replaces gathered parameters by their shards.
+    state_dict = module.state_dict(keep_vars=True) if is_standard else module.state_dict()
+    runtime: dict[str, dict[str, Any]] = {
+        "training": {},
+        "parameters": {},
+        "buffers": {},
+        "non_persistent_buffers": {},
+    }
+    for name, submodule in module.named_modules():
+        prefix = f"{name}." if name else ""
+        runtime["training"][name] = submodule.training
+        for key, parameter in submodule._parameters.items():
+            runtime["parameters"][prefix + key] = parameter
+        for key, buffer in submodule._buffers.items():
+            runtime["buffers"][prefix + key] = buffer
+        if submodule._non_persistent_buffers_set:
+            runtime["non_persistent_buffers"][name] = set(submodule._non_persistent_buffers_set)
+        if groups := sharding.split_fsdp_module(submodule):
+            runtime.setdefault("fsdp", {})[name] = groups
+    return [state_dict, runtime]
+
+
+def load_module(module: torch.nn.Module, state_dict: Any, runtime: dict[str, Any]) -> None:
+    submodules = dict(module.named_modules())
+    if differences := submodules.keys() ^ runtime["training"].keys():
+        raise ValueError(f"submodules {sorted(differences)} exist on one side only")
+    for name, submodule in submodules.items():
+        if submodule.training != runtime["training"][name]:
+            submodule.training = runtime["training"][name]
+        submodule._non_persistent_buffers_set.clear()
+        submodule._non_persistent_buffers_set.update(
+            runtime["non_persistent_buffers"].get(name, ())
+        )
+        if not isinstance(submodule, torch.jit.ScriptModule):  # Its set of tensors is fixed.
+            submodule._parameters.clear()
+            submodule._buffers.clear()
+    for field in ("parameters", "buffers"):
+        for qualified_name, tensor in runtime[field].items():
+            name, _, key = qualified_name.rpartition(".")
+            getattr(submodules[name], f"_{field}")[key] = tensor
+    for name, groups in runtime.get("fsdp", {}).items():
+        sharding.load_fsdp_module(submodules[name], groups)
+    # Snapshots without an attribute table have the public scalar attributes here.
+    for qualified_name, value in runtime.get("attributes", {}).items():
+        name, _, key = qualified_name.rpartition(".")
+        vars(submodules[name])[key] = value
+    # The tensors are already restored, and load_state_dict takes quadratic time in the number of
+    # children. It is needed only to deliver extra state and to run the user's load code.
+    tensors = runtime["parameters"] | runtime["buffers"]
+    if any(
+        value is None or tensors.get(key) is not value for key, value in state_dict.items()
+    ) or any(map(_has_custom_load, submodules.values())):
+        # Extra state may be an attribute's own container, which set_extra_state may clear first.
+        shared = {id(value): value for value in state_dict.values() if torch.is_tensor(value)}
+        module.load_state_dict(copy.deepcopy(state_dict, shared))
+
+
+def _has_custom_load(module: torch.nn.Module) -> bool:
+    methods = (module.load_state_dict, module._load_from_state_dict)
+    return bool(module._load_state_dict_pre_hooks or module._load_state_dict_post_hooks) or any(
+        not getattr(method, "__module__", "").startswith("torch.nn.modules.") for method in methods
+    )
+
+
+def load_optimizer(
+    optimizer: torch.optim.Optimizer, state_dict: Any, parameters: list[list[torch.Tensor]]
+) -> None:
+    if sharding.is_zero_optimizer(optimizer):
+        return sharding.load_zero_optimizer(optimizer, state_dict, parameters)
+    groups = optimizer.param_groups
+    del groups[len(parameters) :]
+    groups.extend({} for _ in range(len(parameters) - len(groups)))
+    for group, group_parameters in zip(groups, parameters, strict=True):
+        # LBFGS keeps a second reference to this list.
+        group.setdefault("params", [])[:] = group_parameters
+    optimizer.load_state_dict(state_dict)
+    # load_state_dict replaces the group dicts, copies tensor learning rates and casts the state to
+    # each parameter's dtype. Undo all three.
+    for group, loaded, saved in zip(
+        groups, list(map(dict, optimizer.param_groups)), state_dict["param_groups"], strict=True
+    ):
+        group.clear()
+        group.update(loaded)
+        group.update({key: value for key, value in saved.items() if torch.is_tensor(value)})
+        for index, parameter in zip(saved["params"], group["params"], strict=True):
+            if index in state_dict["state"]:
+                optimizer.state[parameter] = state_dict["state"][index]
+    # A wrapper, such as Lookahead, has just passed the replaced list to its inner optimizer.
+    loaded_groups = optimizer.param_groups
+    for holder in (optimizer, *vars(optimizer).values()):
+        if issubclass(type(holder), torch.optim.Optimizer) and holder.param_groups is loaded_groups:
+            holder.param_groups = groups

@@ -1,0 +1,1 @@
+"""The job's variables outside the state."""
