@@ -50,8 +50,6 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 
 | File | Reference material |
 |---|---|
-| [protocol-reference.md](protocol-reference.md) | The protocol's detailed rules, the handshake and the import layers |
-| [simulator-reference.md](simulator-reference.md) | The simulator's commands, faults, checks and planted bugs |
 | [earlier-measurements.md](earlier-measurements.md) | Figures of earlier code, with the runs on 512 workers |
 
 `experiments/` holds the scripts and the rejected designs. Run one from the repository root with

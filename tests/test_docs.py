@@ -10,7 +10,7 @@ import pytest
 
 ROOT_DIRECTORY = Path(__file__).parents[1]
 JOURNAL_INDEX = ROOT_DIRECTORY / "journal/README.md"
-PAGES = [*sorted(ROOT_DIRECTORY.glob("*.md")), *sorted(ROOT_DIRECTORY.glob("docs/*.md"))]
+PAGES = [*sorted(ROOT_DIRECTORY.glob("*.md")), *sorted(ROOT_DIRECTORY.glob("docs/**/*.md"))]
 
 
 def read_without_code_blocks(page):
