@@ -9,6 +9,7 @@ from stepmark.data.batch import Batch
 from stepmark.data.source import InputContext
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.batch_reader import BatchReader, get_length
+from stepmark.integrations.torch.epoch_reader import list_components, list_generators
 from stepmark.integrations.torch.loader_resume import resume_reader
 
 
@@ -75,6 +76,11 @@ class TorchLoader:
 
     def get_cursor(self) -> object:
         return self._reader and self._reader.save_cursor()
+
+    def list_verified_objects(self) -> list[object]:
+        """Return the objects whose changes a resume reproduces, or refuses by name."""
+        loader = self._loader
+        return [*list_components(loader), *list_generators(loader), loader.dataset]
 
     def close(self) -> None:
         self._invalidate_batch()
