@@ -10,6 +10,7 @@ import msgspec
 
 from stepmark.data import tables
 from stepmark.data.compression import SeekableStream
+from stepmark.data.directories import match_saved_directory
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.index import Block, Shard, describe_block, pack_blocks
@@ -52,8 +53,7 @@ class ArrowDataset(FileDataset[tables.TableWindow]):
     ) -> None:
         self._columns = tables.check_columns("ArrowDataset", columns)
         format_name = f"arrow(columns={self._columns})"
-        # Dataset.map adds cache-*.arrow files to a directory that was loaded.
-        super().__init__(paths, storage_options, format_name, "data-*-of-*.arrow")
+        super().__init__(paths, storage_options, format_name, match_saved_directory)
 
     def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
         details = _ShardDetails(reader.read_range(0, len(_FILE_MAGIC)) != _FILE_MAGIC, [], [0], [0])

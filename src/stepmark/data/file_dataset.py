@@ -15,7 +15,7 @@ from stepmark.data.file_systems import create_shard_files
 from stepmark.data.index import Shard
 from stepmark.data.indexing import Indexer
 from stepmark.data.layout import IntArray, Layout
-from stepmark.data.shard_files import Paths, Ranges, ShardFile
+from stepmark.data.shard_files import DirectoryMatcher, Paths, Ranges, ShardFile
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
@@ -39,9 +39,9 @@ class FileDataset(ABC, Generic[WindowT]):
         paths: Paths,
         storage_options: Mapping[str, Any] | None,
         format_name: str,
-        directory_pattern: str = "",
+        match_directory: DirectoryMatcher | None = None,
     ) -> None:
-        self._files = create_shard_files(paths, storage_options, directory_pattern)
+        self._files = create_shard_files(paths, storage_options, match_directory)
         self._format_name = format_name
         self._opened: tuple[Layout, RandomAccessReader] | None = None
 

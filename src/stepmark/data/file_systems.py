@@ -11,7 +11,15 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from stepmark.data.shard_files import InputT, Paths, Ranges, ResultT, ShardFile, ShardFiles
+from stepmark.data.shard_files import (
+    DirectoryMatcher,
+    InputT,
+    Paths,
+    Ranges,
+    ResultT,
+    ShardFile,
+    ShardFiles,
+)
 from stepmark.errors import DataError, UsageError
 from stepmark.retries import call_with_retries
 
@@ -107,7 +115,10 @@ class _RemoteFiles(ShardFiles):
     stream_buffer_bytes = 8 * 2**20
 
     def __init__(
-        self, urls: list[str], directory_pattern: str, storage_options: Mapping[str, Any]
+        self,
+        urls: list[str],
+        match_directory: DirectoryMatcher | None,
+        storage_options: Mapping[str, Any],
     ) -> None:
         import fsspec
 
@@ -118,7 +129,7 @@ class _RemoteFiles(ShardFiles):
         self._listed_entries: dict[str, Any] = {}
         paths = [fsspec.core.strip_protocol(url) for url in urls]
         url_prefix = "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://"
-        super().__init__(paths, directory_pattern, url_prefix)
+        super().__init__(paths, match_directory, url_prefix)
 
     def map_calls(
         self, function: Callable[[InputT], ResultT], items: Iterable[InputT]
@@ -197,7 +208,9 @@ def _make_absolute(pattern: str) -> str:
 
 
 def create_shard_files(
-    paths: Paths, storage_options: Mapping[str, Any] | None, directory_pattern: str
+    paths: Paths,
+    storage_options: Mapping[str, Any] | None,
+    match_directory: DirectoryMatcher | None,
 ) -> ShardFiles:
     """Return the files for one or more paths, glob patterns or URLs. Nothing is listed yet."""
     items = paths if isinstance(paths, Iterable) and not isinstance(paths, str) else [paths]
@@ -212,6 +225,6 @@ def create_shard_files(
     if len(schemes) > 1:
         raise UsageError(f"paths must share one URL scheme, got {schemes}")
     if schemes[0] not in ("", "file"):
-        return _RemoteFiles(patterns, directory_pattern, storage_options or {})
+        return _RemoteFiles(patterns, match_directory, storage_options or {})
     patterns = [_make_absolute(pattern.removeprefix("file://")) for pattern in patterns]
-    return _LocalFiles(patterns, directory_pattern)
+    return _LocalFiles(patterns, match_directory)

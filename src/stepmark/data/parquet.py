@@ -14,6 +14,7 @@ import numpy as np
 import xxhash
 
 from stepmark.data import tables
+from stepmark.data.directories import match_parquet_directory
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.index import Shard, describe_block, pack_blocks
@@ -62,7 +63,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         self._has_partition_columns = True
         options = "".join(f", {name!r}: {value}" for name, value in self._partition_types.items())
         format_name = f"parquet(columns={self._columns}{options})"
-        super().__init__(paths, storage_options, format_name, "**/*.parquet")
+        super().__init__(paths, storage_options, format_name, match_parquet_directory)
 
     def open(self, context: InputContext) -> Layout:
         layout = super().open(context)

@@ -19,6 +19,8 @@ InputT = TypeVar("InputT")
 ResultT = TypeVar("ResultT")
 Paths = str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 Ranges = list[tuple[int, int]]  # (offset, length)
+# Returns the shards of the directories that match a pattern.
+DirectoryMatcher = Callable[["ShardFiles", str], list["ShardFile"]]
 
 _WILDCARD = re.compile(r"[*?\[]")
 
@@ -38,14 +40,16 @@ class ShardFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
 class ShardFiles(ABC):
     """The files that match some glob patterns, named relative to the patterns' common root.
 
-    A pattern that names a directory stands for `directory_pattern` below it, unless that is empty.
+    A pattern that matches no file is passed to `match_directory`.
     """
 
     stream_buffer_bytes: int
     """The size of one request when a file is read sequentially."""
 
-    def __init__(self, patterns: list[str], directory_pattern: str, url_prefix: str = "") -> None:
-        self._directory_pattern = directory_pattern
+    def __init__(
+        self, patterns: list[str], match_directory: DirectoryMatcher | None, url_prefix: str = ""
+    ) -> None:
+        self._match_directory = match_directory
         literal_prefixes = [_WILDCARD.split(pattern)[0] for pattern in patterns]
         # commonpath would collapse the "//" of a URL.
         common_prefix = os.path.commonprefix(literal_prefixes)  # noqa: RUF071
@@ -87,23 +91,17 @@ class ShardFiles(ABC):
             description = f"{self.get_path(file.name)!r}, bytes {ranges[0][0]} to {sum(ranges[-1])}"
             _raise_read_error(error, description)
 
-    def _match_pattern(self, pattern: str) -> list[ShardFile]:
+    def match_files(self, pattern: str) -> list[ShardFile]:
         try:
-            files = list(self._match_components("", pattern.split("/")))
-            if files or not self._directory_pattern:
-                return files
-            components = f"{pattern}/{self._directory_pattern}".split("/")
-            # Spark keeps logs and unfinished files in directories such as _temporary.
-            return [
-                file
-                for file in self._match_components("", components)
-                if not any(
-                    name.startswith("_") and "=" not in name
-                    for name in file.name.split("/")[pattern.count("/") + 1 : -1]
-                )
-            ]
+            return list(self._match_components("", pattern.split("/")))
         except OSError as error:
             _raise_read_error(error, repr(self.get_path(pattern)))
+
+    def _match_pattern(self, pattern: str) -> list[ShardFile]:
+        files = self.match_files(pattern)
+        if files or self._match_directory is None:
+            return files
+        return self._match_directory(self, pattern)
 
     def _match_components(self, directory: str, components: list[str]) -> Iterator[ShardFile]:
         """Expand a glob pattern below `directory`, which is empty or ends with a slash.
