@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 IntArray = NDArray[np.int64]
 
-# These limits determine the record order. Changing one requires a new SAMPLER_VERSION.
+# These limits determine the record order. Changing one requires a new sampler version.
 MAX_BLOCK_COUNT = 2**19  # Rounding at shard ends adds up to one block per shard.
 MIN_WINDOW_BLOCKS = 4
 MAX_WINDOW_BLOCKS = 64

@@ -10,7 +10,6 @@ from stepmark.data.batch import Batch
 from stepmark.data.batch_reader import BatchReader, Schedule
 from stepmark.data.compositions import AnyDataset, check_dataset
 from stepmark.data.opening import check_packing_options, open_source
-from stepmark.data.order import SAMPLER_VERSION
 from stepmark.data.source import UNKNOWN_STEP_COUNT, InputContext
 from stepmark.data.streams import ReadSettings
 from stepmark.data.transforms import Transform
@@ -105,7 +104,7 @@ class Loader:
             "shuffle": str(self._shuffle),
             "shuffle_blocks": str(self._shuffle_blocks),
             "skip_steps": str(self._skip_steps),
-            "sampler_version": str(SAMPLER_VERSION),
+            "sampler_version": str(self._get_schedule().settings.context.sampler_version),
         }
 
     def get_step_count(self) -> int:

@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from stepmark.data.layout import IntArray, Layout, compute_starts, divide_up
-from stepmark.data.mix_schedule import MixSchedule
+from stepmark.data.layout import IntArray, compute_starts, divide_up
+from stepmark.data.mix_schedule import AccumulatorSchedule, TableSchedule
 from stepmark.data.records import interleave_records
 from stepmark.data.streams import (
     Chunk,
@@ -25,10 +25,12 @@ class MixedSource(RecordSource):
     ) -> None:
         self.sources = sources
         self.settings = settings
-        self.schedule = MixSchedule(shares, settings.context.rank, settings.context.world_size)
+        context = settings.context
+        create_schedule = TableSchedule if context.sampler_version == 1 else AccumulatorSchedule
+        self.schedule = create_schedule(shares, context.rank, context.world_size)
         self.has_user_code = any(source.has_user_code for source in sources)
         self.fingerprint = " + ".join(
-            f"{weight} x ({source.fingerprint})"
+            f"{weight:.12g} x ({source.fingerprint})"
             for weight, source in zip(self.schedule.weights, sources, strict=True)
         )
         self._record_counts = {
@@ -64,7 +66,7 @@ class MixedSource(RecordSource):
             counts = self.schedule.count_records(index, position * context.world_size)
             start = int(counts[context.rank])
             if isinstance(source, EpochSource):
-                streams.append(_RepeatingStream(self, index, source.layout, start, cancelled))
+                streams.append(_RepeatingStream(self, index, source, start, cancelled))
             else:
                 inner_cursor = cursors[index] if index < len(cursors) else None
                 streams.append(source.create_stream(start, inner_cursor, cancelled))
@@ -105,16 +107,16 @@ class _RepeatingStream(RecordStream):
         self,
         mix: MixedSource,
         index: int,
-        layout: Layout,
+        source: EpochSource,
         position: int,
         cancelled: threading.Event,
     ) -> None:
         self._schedule = mix.schedule
         self._rank = mix.settings.context.rank
         self._index = index
-        self._record_count = layout.record_count
+        self._record_count = source.layout.record_count
         self._position = position
-        self._reader = EpochReader(layout, mix.settings, cancelled)
+        self._reader = EpochReader(source.layout, source.settings, cancelled)
         self._reader_epoch = 0
 
     def get_epoch(self) -> int:

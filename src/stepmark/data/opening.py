@@ -11,6 +11,8 @@ from stepmark.data.generated import Dataset, compute_layout
 from stepmark.data.layout import Layout
 from stepmark.data.mixing import MixedSource
 from stepmark.data.packing import PackedSource
+from stepmark.data.permutation import derive_key
+from stepmark.data.sampler_version import mix_versions
 from stepmark.data.source import InputContext
 from stepmark.data.streams import EpochSource, ReadSettings, RecordSource
 from stepmark.errors import DataError, UsageError
@@ -49,7 +51,15 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
 
 
 def _open_mix(mix: MixedDataset, settings: ReadSettings) -> MixedSource:
-    sources = [open_source(dataset, settings) for dataset in mix.datasets]
+    seeds = [settings.seed] * len(mix.datasets)
+    if len(seeds) > 1:
+        mix_versions.add(settings.context.sampler_version)
+        if settings.context.sampler_version > 1 and settings.seed is not None:
+            seeds = [derive_key("dataset", settings.seed, index) for index in range(len(seeds))]
+    sources = [
+        open_source(dataset, replace(settings, seed=seed))
+        for dataset, seed in zip(mix.datasets, seeds, strict=True)
+    ]
     return MixedSource(sources, mix.shares, settings)
 
 

@@ -5,9 +5,6 @@ import numpy as np
 from stepmark.data.layout import IntArray, Layout, Segment, compute_starts, divide_up
 from stepmark.data.permutation import compute_permutation, derive_key
 
-# Increment for any change that gives some dataset another order, block boundaries included.
-SAMPLER_VERSION = 1
-
 
 def compute_rank_range(record_count: int, rank: int, world_size: int) -> range:
     """Return the positions that `rank` reads in each epoch. Lengths differ by at most 1."""

@@ -1,9 +1,11 @@
 """The interface between a worker and its input."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol, TypeVar
+
+from stepmark.data.sampler_version import get_sampler_version
 
 BatchT = TypeVar("BatchT", covariant=True)
 
@@ -25,6 +27,7 @@ class InputContext:
         saved_dataset: The "dataset" fingerprint of the checkpoint. Empty for a new job.
         is_recovery: This machine has run an earlier generation since it was started.
         is_local: The input is opened outside worker.steps, so indexing uses no collective.
+        sampler_version: The version of the record order with which the job started.
     """
 
     rank: int
@@ -37,6 +40,7 @@ class InputContext:
     saved_dataset: str = ""
     is_recovery: bool = False
     is_local: bool = False
+    sampler_version: int = field(default_factory=get_sampler_version)
 
 
 class BatchSource(Protocol[BatchT]):

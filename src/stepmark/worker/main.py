@@ -16,6 +16,7 @@ from contextlib import contextmanager
 
 import msgspec
 
+from stepmark.data.sampler_version import select_sampler_version
 from stepmark.errors import StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Failure
@@ -88,6 +89,8 @@ def _run_generation(session: Session) -> None:
     with session.cleanup:
         session.set_activity("starting")
         try:
+            is_resume = session.assignment.start_step is not None
+            select_sampler_version(session.assignment.input_fingerprint if is_resume else None)
             run_function(session.program.function, session)
         except BaseException as error:
             if not session.is_fenced():

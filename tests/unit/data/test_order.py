@@ -72,10 +72,12 @@ def test_permutation_equals_its_definition_in_python_integers(size):
     assert compute_permutation(size, key).tolist() == sorted(range(size), key=compute_sort_key)
 
 
-def test_order_of_sampler_version_1_is_unchanged():
+@pytest.mark.parametrize("version", ["1", "2"])
+def test_order_of_each_sampler_version_is_unchanged(monkeypatch, version):
+    monkeypatch.setenv("STEPMARK_SAMPLER_VERSION", version)
     dataset = GeneratedDataset(np.copy, shard_sizes=[70_000, 0, 1, 90_000])
     ids = read_ids(dataset, seed=7, epochs=2)
-    assert open_loader(dataset, "unused").get_fingerprint()["sampler_version"] == "1"
+    assert open_loader(dataset, "unused").get_fingerprint()["sampler_version"] == version
     assert hashlib.sha256(ids.astype("<i8").tobytes()).hexdigest()[:16] == "88c81537940f97f1"
 
 

@@ -1,0 +1,38 @@
+"""The version of the record order. A job keeps the one it started with, for all of its loaders."""
+
+import os
+from collections.abc import Mapping
+
+from stepmark.errors import MismatchError
+
+# Increment for any change that gives some dataset another order, block boundaries included.
+LATEST_SAMPLER_VERSION = 2
+SAMPLER_VERSION_VARIABLE = "STEPMARK_SAMPLER_VERSION"
+"""An environment variable, so that a worker's child processes inherit the version."""
+
+mix_versions: set[int] = set()
+"""The versions with which this process has opened a mix."""
+
+
+def get_sampler_version() -> int:
+    version = os.environ.get(SAMPLER_VERSION_VARIABLE, str(LATEST_SAMPLER_VERSION))
+    if version not in map(str, range(1, LATEST_SAMPLER_VERSION + 1)):
+        raise MismatchError(
+            f"the checkpoint or {SAMPLER_VERSION_VARIABLE} has sampler_version {version!r}; this "
+            f"release supports 1 to {LATEST_SAMPLER_VERSION}"
+        )
+    return int(version)
+
+
+def select_sampler_version(saved_fingerprint: Mapping[str, str] | None) -> None:
+    """Call it before the job's function, with the checkpoint's input fingerprint or None."""
+    version = str(LATEST_SAMPLER_VERSION)
+    if saved_fingerprint is not None:
+        version = saved_fingerprint.get("sampler_version", "1")
+    os.environ[SAMPLER_VERSION_VARIABLE] = version
+    if mix_versions - {get_sampler_version()}:
+        raise MismatchError(
+            f"this job has sampler_version {version}, but its module-level code has read a "
+            f"MixedDataset in another order; set {SAMPLER_VERSION_VARIABLE}={version} in the "
+            "environment of every machine"
+        )
