@@ -2,19 +2,22 @@
 
 import itertools
 import sys
-from collections.abc import Callable, Collection, Iterator
-from typing import TypeVar
+import weakref
+from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import Any, TypeVar
 
 from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.origins import Origins, Target
 from stepmark.state.snapshot.restore import Restore
+from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
-from stepmark.state.variables.baselines import Variables, describe_refusal
-from stepmark.state.variables.changes import ChangeFinder, LibraryChangeError, omit_setup_flags
+from stepmark.state.variables.check import VariableCheck
+from stepmark.state.variables.declarations import Declarations, format_declaration
 
 BatchT = TypeVar("BatchT")
+NO_DECLARATIONS = Declarations()
 
 
 class LoopState:
@@ -23,7 +26,12 @@ class LoopState:
     Args:
         program: Identifies the job's arguments and code.
         is_job_module: Whether the module of that name is the job's code, and not a library.
-        save_variables: If False, only the variables that refer to objects of the state are saved.
+        list_verified_objects: Returns the objects that the loader's resume verifies.
+
+    Attributes:
+        changed_names: The undeclared variables that had changed at the last `capture`.
+        lost_names: The undeclared variables that lack their values after the restore. It is
+            complete once the loop has asked for its first batch.
     """
 
     @suspend_garbage_collection()
@@ -32,61 +40,80 @@ class LoopState:
         state: object,
         program: str,
         is_job_module: Callable[[str], bool],
-        save_variables: bool = True,
+        declarations: Declarations = NO_DECLARATIONS,
+        list_verified_objects: Callable[[], Iterable[object]] = tuple,
     ) -> None:
+        self.declarations = declarations
+        self.changed_names: list[str] = []
+        self.lost_names: list[str] = []
         self._state = state
-        self._origins = Origins(state, program)
-        self._variables = Variables(state, self._origins, is_job_module, save_variables)
-        self.restored_paths: list[str] = []
-        self._restore: Restore | None = None
-        self._reported_paths: set[str] = set()
+        self._origins = origins = Origins(state, program)
+        self._check = VariableCheck(
+            state, origins, is_job_module, declarations, list_verified_objects
+        )
+        self._check.record_digests(origins.target.graph)
+        origins.add_code(self._check.job_code.values())
+        self._saved_digests: dict[str, int | None] | None = None
+        self._saved_callables: dict[str, str] = {}
+        self._reported_names: set[str] = set()
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
 
+    @suspend_garbage_collection()
     def restore(self, buffer: memoryview, thread_count: int) -> object:
         """Return the saved cursor. Called inside Worker.steps; buffer is invalid afterwards."""
-        self._restore = Restore(self._state, buffer, thread_count, self._origins)
-        return self._restore.cursor
+        values = {key[1]: value for key, _, value in self._check.scopes.list_variables()}
+        saved_variables = SavedVariables(values, self.declarations)
+        restore = Restore(self._state, buffer, thread_count, self._origins, saved_variables)
+        structure = restore.structure
+        self._check.record_digests(self._read_state().graph)
+        self._saved_callables = structure.callables
+        if structure.program == self._origins.program:
+            self._saved_digests = structure.derived_digests
+        self.lost_names = [n for n in structure.changed_names if not self.declarations.covers(n)]
+        return restore.cursor
 
     def wrap_batches(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:
-        """Return the iterator that Worker.steps hands to the loop.
+        """Return the iterator that Worker.steps hands to the loop."""
 
-        It restores the variables at the request for the first batch, when all of them exist.
-        """
-        callables = self._restore.structure.callables if self._restore else {}
-        self._start_loop()
-        if callables:  # The first step may install them again.
-            yield from itertools.islice(batches, 1)
-            self._check_callables(callables)
-        yield from batches
+        def iterate_batches() -> Iterator[BatchT]:
+            self._start_loop(get_iterator())
+            if self._saved_callables:  # The first step may install them again.
+                yield from itertools.islice(batches, 1)
+                owners = self._origins.list_owners(self._read_state().graph)
+                check_callables(self._saved_callables, describe_callables(owners))
+            yield from batches
+
+        iterator = iterate_batches()
+        get_iterator = weakref.ref(iterator)  # A loop that is left must free it at once.
+        return iterator
 
     @suspend_garbage_collection()
     def capture(self, cursor: object) -> Capture:
         """Called between two steps, and once inside Worker.steps for a new job."""
         graph, structure = describe_state(self._state, cursor, self._origins)
-        if (initial := self._initial_callables) is None:
-            structure.origins = self._origins.label_nodes(graph)
-            return Capture(graph, structure)
-        owners = self._origins.list_owners(graph)
-        try:
-            structure.changes = ChangeFinder(self._variables, graph).find_changes(owners)
-        except LibraryChangeError as error:
-            self._variables.ignore_library_object(path := error.args[0])
-            self._report_refusal(path, f"the changes inside {path} cannot be saved")
-            return self.capture(cursor)
         structure.origins = self._origins.label_nodes(graph)
-        self._origins.forget_unreachable(graph, self._variables.baselines)
-        owners |= self._variables.list_owners()
+        if (initial := self._initial_callables) is None:
+            return Capture(graph, structure)
+        self._check.compare_variables(graph)
+        structure.changed_names = self.changed_names = sorted(self._check.changed_names)
+        structure.derived_digests = self._check.derived_digests
+        owners = self._origins.list_owners(graph)
+        self._origins.forget_unreachable(graph)
         # A tensor whose last hook was removed has no description.
         current = {path: "" for path in (*structure.origins.values(), *owners) if path in initial}
         current |= describe_callables(owners)
         structure.callables = {path: d for path, d in current.items() if d != initial.get(path)}
-        code = list(structure.callables.values())
-        structure.changes = omit_setup_flags(structure.changes, self._variables, code)
         for path, description in structure.callables.items():
-            self._report_refusal(path, describe_change(path, description, initial.get(path)))
-        for change in (change for change in structure.changes if change.action == "refuse"):
-            self._report_refusal(change.path, describe_refusal(change.path, str(change.value)))
+            reason = describe_change(path, description, initial.get(path))
+            self._print_warning(path, f"this checkpoint may not resume exactly: {reason}")
+        for name, seconds in self._check.expensive_seconds.items():
+            declaration = format_declaration([name], self.declarations.names)
+            self._print_warning(
+                name,
+                f"each snapshot takes {seconds:.2f} s to check that {name} is unchanged. If the "
+                f"loop never changes it, list it: {declaration}",
+            )
         return Capture(graph, structure)
 
     def compute_digests(self, thread_count: int, excluded_paths: Collection[str]) -> dict[str, int]:
@@ -99,38 +126,25 @@ class LoopState:
         return start_state_digests(self._state, thread_count, excluded_paths, defer)
 
     def list_unsaved_variables(self) -> list[str]:
-        """Describe what the loop may carry and no snapshot holds, as "name (type)"."""
-        return self._variables.list_unsaved()
+        """Name the variables that may have had other values when a repeated step first ran."""
+        return [*self.lost_names, *self.declarations.names]
 
-    def _report_refusal(self, path: str, reason: str) -> None:
-        """It is no error yet: the job may never resume, or may repeat the change itself."""
-        if path not in self._reported_paths:
-            self._reported_paths.add(path)
-            print(f"warning: this checkpoint may not resume exactly: {reason}", file=sys.stderr)
+    def _print_warning(self, name: str, message: str) -> None:
+        if name not in self._reported_names:
+            self._reported_names.add(name)
+            print(f"warning: {message}", file=sys.stderr)
 
-    def _check_callables(self, saved: dict[str, str]) -> None:
-        owners = self._list_owners(Target(self._state)) | self._variables.list_owners()
-        check_callables(saved, describe_callables(owners))
-
-    def _list_owners(self, target: Target) -> dict[str, object]:
+    def _read_state(self) -> Target:
+        target = Target(self._state)
         self._origins.match_replacements(target.graph, target.root)
-        return self._origins.list_owners(target.graph)
+        return target
 
     @suspend_garbage_collection()
-    def _start_loop(self) -> None:
-        owners = self._list_owners(target := Target(self._state))
-        self._variables.record_baseline(target.graph, owners)
-        owners |= self._variables.list_owners()
-        self._initial_callables = describe_callables(owners)
-        if restore := self._restore:
-            self._variables.resolve_members(restore.structure.origins.values())
-            is_enabled = self._variables.is_enabled
-            self._variables.apply_changes(restore.build_changes(only_aliases=not is_enabled))
-            self.restored_paths = [
-                change.get_name()
-                for change in restore.structure.changes
-                if is_enabled and change.action in ("assign", "follow")
-                if change.value != restore.structure.state
-            ]
-        self._restore = None
+    def _start_loop(self, iterator: Any) -> None:
+        graph = self._read_state().graph
+        self._check.start_loop(graph, iterator)
+        self._initial_callables = describe_callables(self._origins.list_owners(graph))
+        if self._saved_digests is not None:
+            differing_names = self._check.list_differing_names(self._saved_digests)
+            self.lost_names = sorted({*self.lost_names, *differing_names})
         self._origins.release_objects()

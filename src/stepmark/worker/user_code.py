@@ -116,7 +116,7 @@ def install_import_hook() -> None:
     def execute_and_notify(self: SourceFileLoader, module: ModuleType) -> None:
         exec_module(self, module)
         for observer in list(import_observers) if self.name in _job_files else ():
-            observer.record_import(module, _compute_file_digest(Path(self.path)))
+            observer.record_import(module)
 
     SourceFileLoader.exec_module = execute_and_notify  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]

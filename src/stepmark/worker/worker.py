@@ -9,9 +9,9 @@ from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
-from stepmark.protocol.text import join_names
 from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
+from stepmark.state.variables.declarations import Declarations
 from stepmark.worker.machine import FINISH, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
@@ -20,7 +20,6 @@ from stepmark.worker.user_code import is_job_module
 
 BatchT = TypeVar("BatchT")
 ValueT = TypeVar("ValueT")
-_RESUME_NOTE_STEPS = 30
 _LEFT_LOOP = (
     "the loop over worker.steps() was left before its end, by break, return or a caught "
     "exception; to stop early, call worker.finish() on every rank"
@@ -46,7 +45,6 @@ class Worker:
         self.args = list(session.config.job.args)
         self._session = session
         self._loop: StepLoop[Any] | None = None
-        self._loop_state: LoopState | None = None
         set_cache_directory(session.cache_directory)
 
     @overload
@@ -56,6 +54,7 @@ class Worker:
         loader: range,
         *,
         unverified_keys: Collection[str] = (),
+        process_local: Collection[str] = (),
         save_variables: bool = True,
     ) -> Iterator[int]: ...
 
@@ -66,6 +65,7 @@ class Worker:
         loader: BatchSource[BatchT],
         *,
         unverified_keys: Collection[str] = (),
+        process_local: Collection[str] = (),
         save_variables: bool = True,
     ) -> Iterator[BatchT]: ...
 
@@ -75,6 +75,7 @@ class Worker:
         loader: Any,
         *,
         unverified_keys: Collection[str] = (),
+        process_local: Collection[str] = (),
         save_variables: bool = True,
     ) -> Iterator[Any]:
         """Restore state in place from the newest checkpoint, and iterate over the batches.
@@ -87,8 +88,9 @@ class Worker:
             loader: A Loader, a TorchLoader, or a range for a job without a dataset.
             unverified_keys: Key paths that may differ when a step runs again, such as a
                 wall-clock time. They are saved and restored, but not compared.
-            save_variables: If False, a variable outside state keeps the new process's value
-                after a resume, unless it refers to an object of the state.
+            process_local: The variables outside state that a new process may start afresh. A
+                resume is refused if the loop has changed any other variable.
+            save_variables: If False, no variable is checked.
         """
         session = self._session
         session.check_fence()
@@ -96,8 +98,8 @@ class Worker:
             raise UsageError("worker.steps() was called twice; use Loader(epochs=N) for epochs")
         if not isinstance(state, dict | list):
             raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
-        if isinstance(unverified_keys, str) or not all(type(k) is str for k in unverified_keys):
-            raise UsageError(f"unverified_keys must be a list of strings, got {unverified_keys!r}")
+        _check_strings("unverified_keys", unverified_keys)
+        _check_strings("process_local", process_local)
         source = RangeSource(loader) if isinstance(loader, range) else loader
         if not hasattr(source, "fetch_batch"):
             raise UsageError(
@@ -107,7 +109,9 @@ class Worker:
         if session.assignment.start_step is not None:
             prefault_state(state)  # Before the wait for the other ranks.
         program = "{args} {code}".format_map(session.assignment.environment)
-        self._loop_state = loop_state = LoopState(state, program, is_job_module, save_variables)
+        declarations = Declarations(tuple(process_local), covers_all=not save_variables)
+        list_verified = getattr(source, "list_verified_objects", tuple)
+        loop_state = LoopState(state, program, is_job_module, declarations, list_verified)
         self._loop = StepLoop(session, loop_state, source, unverified_keys)
         return loop_state.wrap_batches(self._loop.iterate())
 
@@ -191,6 +195,11 @@ class Worker:
         return result
 
 
+def _check_strings(parameter: str, value: object) -> None:
+    if isinstance(value, str) or not isinstance(value, Collection) or {*map(type, value)} - {str}:
+        raise UsageError(f"{parameter} must be a list of strings, got {value!r}")
+
+
 def get_session(worker: Worker) -> Session:
     """For Stepmark's own integrations and tools. It is not part of the user's interface."""
     return worker._session
@@ -208,11 +217,10 @@ def run_function(function: Callable[[Worker], object], session: Session) -> None
         raise
     except Exception as error:
         check_placeholder_error(error)
-        state, start_step = worker._loop_state, session.assignment.start_step or 0
-        if state and state.restored_paths and session.step < start_step + _RESUME_NOTE_STEPS:
+        if isinstance(error, NameError) and worker._loop and session.assignment.start_step:
             error.add_note(
-                f"The resume restored these variables: {join_names(state.restored_paths)}. If one "
-                "describes the earlier process, pass save_variables=False to worker.steps()."
+                f"This process resumed at step {session.assignment.start_step}, so a variable that "
+                "only an earlier step binds does not exist. Keep such a value in `state`."
             )
         raise
     session.check_fence()

@@ -1,13 +1,17 @@
 """Snapshot helpers shared by the state tests."""
 
+import os
 import random
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
+import pytest
 
 from stepmark.state import capture_state
 from stepmark.state.loop_state import LoopState
+from stepmark.state.variables.declarations import Declarations
 from tests.unit.state.step_function_job import run_step_function
 
 
@@ -18,10 +22,15 @@ def take_snapshot(state, cursor=None, origins=None, *, fill=0xAA, thread_count=1
     return buffer
 
 
-def create_loop_state(state, program="", **options):
-    return LoopState(
-        state, program, lambda name: name.startswith("tests.") and name != __name__, **options
-    )
+def create_loop_state(state, program="", process_local=(), save_variables=True, exempt=()):
+    declarations = Declarations(process_local, covers_all=not save_variables)
+    return LoopState(state, program, is_job_module, declarations, lambda: exempt)
+
+
+def is_job_module(name):
+    """The running test's file is the job's code, with the files whose names end in `_job.py`."""
+    test_file = os.environ["PYTEST_CURRENT_TEST"].partition(".py")[0]
+    return name.startswith("tests.") and name.endswith((Path(test_file).name, "_job"))
 
 
 def write_snapshot(loop_state, cursor=None):
@@ -44,15 +53,21 @@ class ProcessKilledError(Exception):
     pass
 
 
+class LostVariablesError(Exception):
+    """A refused resume. The arguments are the names."""
+
+
 class LocalWorker:
     """Drives LoopState as Worker.steps does. Each call of a job stands for a new process."""
 
     def __init__(self, step_count, kill_steps=(), program=""):
         self.step_count, self.kill_steps, self.program = step_count, kill_steps, program
         self.generation, self.snapshot, self.loop_state = 0, None, None
+        self.results = {}
 
     def steps(self, state, **options):
-        self.loop_state, start_step = create_loop_state(state, self.program, **options), 0
+        self.loop_state = create_loop_state(state, self.program, exempt=[self], **options)
+        start_step = 0
         if self.snapshot is None:
             self.loop_state.capture(None)
         else:
@@ -71,10 +86,9 @@ class LocalWorker:
             except ProcessKilledError:
                 continue
 
-    def fetch_batch(self):
-        """Marks this object as an input source, whose fields are not variables of the job."""
-
     def _iterate_steps(self, step):
+        if self.loop_state.lost_names:
+            raise LostVariablesError(*self.loop_state.lost_names)
         while step < self.step_count:
             yield step
             step += 1
@@ -99,21 +113,23 @@ def check_job(job, *arguments, step_count=6):
         assert LocalWorker(step_count, kill_steps).run_job(job, *arguments) == expected, kill_steps
 
 
-def check_resume(create_job, *, snapshot_step=3, step_count=6):
+def list_lost_names(job, *arguments, kill_step=5, step_count=6):
+    """Return the names with which a resume is refused."""
+    with pytest.raises(LostVariablesError) as refusal:
+        LocalWorker(step_count, [kill_step]).run_job(job, *arguments)
+    return list(refusal.value.args)
+
+
+def check_resume(create_job, *, snapshot_step=3, step_count=6, process_local=()):
     """Check that a job continues like an uninterrupted one, through two resumes in a row.
 
     `create_job` returns the state and a function that runs one step and returns a comparable value.
     """
-    expected, actual = {}, {}
-    LocalWorker(step_count).run_job(run_step_function, create_job, create_recorder(expected))
+    uninterrupted = LocalWorker(step_count)
+    uninterrupted.run_job(run_step_function, create_job, process_local)
     worker = LocalWorker(step_count, [snapshot_step, snapshot_step + 1])
     if snapshot_step == 0:
         seed_global_generators()
         worker.snapshot = write_snapshot(create_loop_state(create_job()[0]), 0)
-    worker.run_job(run_step_function, create_job, create_recorder(actual))
-    assert actual == expected
-
-
-def create_recorder(results):
-    """The function is not the job's code, so `results` is not among the job's variables."""
-    return lambda step, value: results.update({step: value})
+    worker.run_job(run_step_function, create_job, process_local)
+    assert worker.results == uninterrupted.results

@@ -72,6 +72,15 @@ def _check_position(state: dict[str, Any]) -> dict[str, Any]:
     return state
 
 
+def list_global_generators() -> list[Any]:
+    """Return the objects whose state `get_global_states` reads."""
+    numpy_generator = vars(np.random.mtrand)["_rand"]
+    generators = [vars(random)["_inst"], numpy_generator, numpy_generator._bit_generator]
+    if torch := sys.modules.get("torch"):
+        generators.append(torch.default_generator)
+    return generators
+
+
 def get_global_states() -> dict[str, Any]:
     states = {"random": random.getstate(), "numpy": np.random.get_state(legacy=False)}
     if torch := sys.modules.get("torch"):

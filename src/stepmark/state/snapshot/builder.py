@@ -113,13 +113,8 @@ class Builder:
     @functools.cached_property
     def _paths(self) -> dict[int, str]:
         """Where each node is, for error messages."""
-        structure, paths = self._structure, {}
-        for change in structure.changes:
-            if type(change.value) is tuple and change.value[0] < len(structure.nodes):
-                found = index_paths(structure.nodes, change.value).values()
-                paths.update(dict.fromkeys(found, f"variable {change.get_name()}"))
-        state_paths = get_first_paths(index_paths(structure.nodes, structure.state))
-        return paths | {index: f"state key {path!r}" for index, path in state_paths.items()}
+        paths = get_first_paths(index_paths(self._structure.nodes, self._structure.state))
+        return {index: f"state key {path!r}" for index, path in paths.items()}
 
     def _allocate_ancestor(self, index: Any, targets: dict[int, Any]) -> Any:
         """Return the object that the later node `index` will fill. Plain data gets None."""

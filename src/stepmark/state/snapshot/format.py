@@ -13,7 +13,7 @@ import xxhash
 from stepmark.errors import CorruptionError
 
 MAGIC = b"STEPMARK"
-VERSION = 2
+VERSION = 3
 # Magic, version, structure offset, structure size, checksum of the structure.
 HEADER = struct.Struct("<8sQQQQ")
 STATE_DICT_KINDS = ("object", "module", "optimizer")
@@ -64,7 +64,7 @@ Node = Scalar | Composite | Array
 
 
 class Change(msgspec.Struct, array_like=True, gc=False):
-    """What the loop did to the frame or object at `path`, outside the state.
+    """In version 2, what the loop did to the frame or object at `path`, outside the state.
 
     assign    It assigned `value` to the variable, attribute or item `key`.
     follow    `key` still refers to `value`, which a restore may have to replace by a new object.
@@ -80,10 +80,6 @@ class Change(msgspec.Struct, array_like=True, gc=False):
     path: str
     key: Value
     value: Value
-
-    def get_name(self) -> str:
-        name = self.path.removesuffix("<binding>")
-        return f"{name}.{self.key}" if name == self.path else name
 
 
 class _CommonFields(msgspec.Struct, array_like=True):
@@ -107,6 +103,10 @@ class Structure(_CommonFields):
     changes: list[Change] = []
     # By key path, the classes, hooks and functions that differ from the initial ones.
     callables: dict[str, str] = {}
+    # The undeclared variables that the loop has changed. Their values are not stored.
+    changed_names: list[str] = []
+    # Digests of the variables that were bound between Worker.steps and the first batch.
+    derived_digests: dict[str, int | None] | None = None
 
 
 class StructureV1(_CommonFields):
@@ -115,7 +115,11 @@ class StructureV1(_CommonFields):
     changed_fields: dict[Index, list[Value]] = {}
 
 
-_STRUCTURE_TYPES: dict[int, type[Structure | StructureV1]] = {1: StructureV1, VERSION: Structure}
+_STRUCTURE_TYPES: dict[int, type[Structure | StructureV1]] = {
+    1: StructureV1,
+    2: Structure,
+    VERSION: Structure,
+}
 
 
 def encode_header(structure_offset: int, encoded_structure: bytes) -> bytes:

@@ -14,7 +14,6 @@ from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.codec.scalars import encode_scalar
 from stepmark.state.memory.ranges import describe_ndarray, get_address
 from stepmark.state.snapshot.format import Array, Composite, Node, Value
-from stepmark.state.variables.iterators import SEQUENCE_ITERATORS
 
 _IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
 _IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
@@ -50,8 +49,6 @@ class Graph:
         self.opaque_indexes: list[int] = []
         # Each state_dict object, with its submodules and parameters by the prefix of their names.
         self.owners: list[tuple[Any, dict[str, Any]]] = []
-        # A ChangeFinder, while the job's variables are added.
-        self.variables: Any = None
         mode = "target" if is_target else "snapshot" if include_attributes else "digest"
         self._packing_mode = mode if may_pack else None
         self._attribute_table: object = None
@@ -88,13 +85,6 @@ class Graph:
         except RecursionError:
             raise UsageError(f"cannot save {name}: it is nested too deeply") from None
 
-    def list_saved_ids(self) -> set[int]:
-        """Return the ids of the objects that are saved completely. A state_dict may omit fields."""
-        ids = {id(owner) for _, members in self.owners for owner in members.values()}
-        roots = (id(root) for root, _ in self.owners)
-        partial = {i for i in roots if self.nodes[self.references[i][0]].kind == "object"}
-        return ids.union(self.references) - partial
-
     def _add_values(self, values: Iterable[Any], keys: Iterable[Any]) -> list[Value]:
         added: list[Value] = []
         for value, key in zip(values, keys, strict=False):
@@ -111,7 +101,7 @@ class Graph:
             try:
                 added.append(self._add_object(value))
             except UnsupportedValueError as error:
-                if (self._owner_ids or self.variables) and not self._is_reducing:
+                if self._owner_ids and not self._is_reducing:
                     added.append(self._add_instance(value))
                     continue
                 if self._is_in_instance and not self._is_reducing and instances.is_function(value):
@@ -132,8 +122,6 @@ class Graph:
         identity = id(value)
         if reference := self.references.get(identity):
             return self._add_cycle(value) if reference is _IN_PROGRESS else reference
-        if self.variables and self.variables.is_kept(value):
-            return self._add_instance(value, is_kept=True)
         self.references[identity] = _IN_PROGRESS
         value_type = type(value)
         node: Node | None = None
@@ -149,7 +137,7 @@ class Graph:
                         node.grad = self._add_value(grad)
             if node is None:
                 node = self._describe_object(value)
-                if node.kind == "defaultdict" and not self.variables:
+                if node.kind == "defaultdict":
                     self._mark_nested_factories(value)
         except UnsupportedValueError:
             del self.references[identity]
@@ -184,29 +172,26 @@ class Graph:
         is_instance = (
             instances.classify_value(ancestor, ())[0] == "instance"
             and cls.__hash__ in (None, object.__hash__)
-            and (self.variables or not hasattr(cls, "state_dict"))
+            and not hasattr(cls, "state_dict")
         )
         if self._owner_ids or not (is_instance or cls in (list, *containers.MAPPINGS.values())):
             raise UnsupportedValueError("the value contains itself")
         self._cycles.setdefault(id(ancestor), []).append(node := Composite("cycle", []))
         return self._append_node(node, None)
 
-    def _add_instance(self, value: Any, *, is_kept: bool = False) -> Value:
-        """Add an attribute or variable of another type, or one that closes a cycle."""
-        identity, cls = id(value), type(value)
-        may_detach = self._attributes and not is_kept
-        if may_detach and (detached := self._attributes.detach_activation(value)) is not None:
+    def _add_instance(self, value: Any) -> Value:
+        """Add an attribute of another type, or one that closes a cycle."""
+        identity = id(value)
+        if self._attributes and (detached := self._attributes.detach_activation(value)) is not None:
             return self._add_value(detached)
         if reference := self.opaque_references.get(identity):
             self.opaque_indexes += reference
             return reference
         kind, type_name = instances.classify_value(value, self._owner_packages)
         is_cycle = identity in self.references or identity in self._owner_ids
-        if kind != "enum" and (is_kept or is_cycle):
+        if kind != "enum" and is_cycle:
             kind = "reference"
-        elif self.variables and cls in SEQUENCE_ITERATORS:
-            kind = "iterator"
-        elif self.variables.has_fields(value) if self.variables else is_pure_data(value):
+        elif is_pure_data(value):
             kind = "instance"
         if kind == "instance":
             self.references[identity] = _IN_PROGRESS
@@ -233,9 +218,7 @@ class Graph:
 
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
-        may_hold_objects = dtype.kind == "O" and (
-            self._owner_ids or self.variables or self._is_reducing
-        )
+        may_hold_objects = dtype.kind == "O" and (self._owner_ids or self._is_reducing)
         if may_hold_objects or (dtype.kind == "T" and dtype == np.dtypes.StringDType()):
             return self._describe_object(array)
         if (base := array.base) is not None:
@@ -254,8 +237,6 @@ class Graph:
         value_type: Any = type(value)
         if kind := containers.CONTAINERS.get(value_type):
             keys, items, detail = containers.split_container(kind, value)
-            if self.variables and detail == containers.CUSTOM_FACTORY:
-                detail = value.default_factory
             mode = None if value is self._attribute_table else self._packing_mode
             if not (packed := mode and packing.pack_entries(kind, keys, items, mode)):
                 return self._describe_container(kind, keys, items, detail)
@@ -275,14 +256,12 @@ class Graph:
         if scalar := encode_scalar(value):
             return scalar
         if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
-            if self.variables:
-                raise UnsupportedValueError("it is saved by its fields")
             return self._describe_state_dict_object(value)
         if isinstance(value, tuple) and hasattr(value_type, "_fields"):
             self.classes[name := containers.get_namedtuple_name(value)] = value_type
             return self._describe_container("namedtuple", value_type._fields, value, name)
         kind, type_name = instances.classify_value(value, ())
-        is_in_state = not (self._owner_ids or self.variables)
+        is_in_state = not self._owner_ids
         package = instances.get_package(value_type)
         is_data = package in ("pandas", "datetime", "zoneinfo") and kind != "value"
         is_data &= is_in_state or value_type.__hash__ not in (None, object.__hash__)

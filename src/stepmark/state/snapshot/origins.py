@@ -6,13 +6,14 @@ A resumed job runs the same code up to there, so it finds its own object under e
 import functools
 import sys
 import weakref
-from collections.abc import Container
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.state.codec.containers import CUSTOM_FACTORY
+from stepmark.state.codec.instances import get_class_name
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_address
 from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Node, Value
@@ -82,6 +83,17 @@ class Origins:
             address = find_address(value)
             holder = value if address is None else type(value) is np.ndarray or weakref.ref(value)
             self._entries[id(value)] = origin, address, holder
+
+    def add_code(self, job_code: Iterable[Any]) -> None:
+        """Let the state come to refer to these classes and functions, which may be local ones."""
+        for code in job_code:
+            origin = f"<code>{get_class_name(code)}"
+            while origin in self.objects:
+                origin += "'"
+            self.add_object(origin, code)
+            if isinstance(code, type):
+                # The methods of a dataclass with slots refer to a discarded class of the same name.
+                self.classes.setdefault(get_class_name(code), code)
 
     def release_objects(self) -> None:
         """Call after the restore, so that the loop frees the arrays that it rebinds."""
@@ -167,13 +179,12 @@ class Origins:
                 node.kind = "unsaved"
         return paths
 
-    def forget_unreachable(self, graph: Graph, retained_ids: Container[int]) -> None:
+    def forget_unreachable(self, graph: Graph) -> None:
         """Free the initial containers that the loop has dropped, and the arrays in them."""
         self._entries = {
             identity: entry
             for identity, entry in self._entries.items()
             if identity in graph.references
-            or identity in retained_ids
             or callable(entry[2])
             or identity in graph.opaque_references
         }

@@ -1,18 +1,16 @@
 """Restores a snapshot into the objects of a new process, or reads it as plain data."""
 
 import contextlib
-import importlib
 import struct
 from collections.abc import Iterator
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from stepmark.errors import CorruptionError, MismatchError
-from stepmark.state.codec.generators import get_global_states, set_global_states
+from stepmark.state.codec.generators import set_global_states
 from stepmark.state.garbage_collection import suspend_garbage_collection
-from stepmark.state.memory.ranges import get_address, get_buffer_address
+from stepmark.state.memory.ranges import get_buffer_address
 from stepmark.state.snapshot.builder import Builder, match_targets
 from stepmark.state.snapshot.capture import group_regions
 from stepmark.state.snapshot.format import (
@@ -31,57 +29,40 @@ from stepmark.state.snapshot.origins import (
     requires_target,
 )
 from stepmark.state.snapshot.paths import index_paths
+from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import find_new_settings, list_settings
+from stepmark.state.variables.declarations import Declarations
 
 
 class Restore:
-    """Restores `state` in place and then the global generators. `build_changes` does the rest."""
+    """Restores `state` in place, and then the global generators."""
 
     @suspend_garbage_collection()
     def __init__(
-        self, state: object, buffer: memoryview, thread_count: int, origins: Origins
+        self,
+        state: object,
+        buffer: memoryview,
+        thread_count: int,
+        origins: Origins,
+        saved_variables: SavedVariables,
     ) -> None:
         self._origins = origins
         with _report_corruption():
             self.structure = structure = _read_structure(buffer, origins.objects)
-            self._builder = Builder(structure, origins.classes)
-            # The nodes of the variables follow those of the global generators.
+            self._builder = builder = Builder(structure, origins.classes)
+            # In version 2, the nodes of the variables follow those of the global generators.
             self._node_count = _get_index(structure.global_generators) + 1
             self._sources = _locate_regions(structure, buffer, self._node_count)
-            # Variables are restored later, when `buffer` is no longer valid.
-            self._variable_regions = {
-                region: np.frombuffer(buffer, np.uint8, size, offset).copy()
-                for region, (offset, size) in enumerate(structure.regions)
-                if region not in self._sources
-            }
+            saved_variables.locate_objects(structure, state, origins)
             self._restore_state(state, thread_count)
-            set_global_states(self._builder.get_object(structure.global_generators))
-            self.cursor = self._builder.get_object(structure.cursor)
-
-    def build_changes(self, *, only_aliases: bool) -> list[tuple[str, str, Any, Any]]:
-        """Refill the variables' objects, and return the changes that remain to be applied."""
-        builder, structure = self._builder, self.structure
-        if only_aliases:
-            return [
-                (c.action, c.path, builder.get_object(c.key), builder.get_object(c.value))
-                for c in structure.changes
-                if c.action not in ("import", "define") and type(c.value) is tuple
-                if max(_get_index(c.key), c.value[0]) < self._node_count
-            ]
-        for name in dict.fromkeys(c.path for c in structure.changes if c.action == "import"):
-            generator_states = get_global_states()
-            importlib.import_module(name)
-            set_global_states(generator_states)
-        sources = {region: get_address(data) for region, data in self._variable_regions.items()}
-        targets = match_targets(structure, self._origins.objects)
-        with _report_corruption():
-            builder.build_nodes(len(structure.nodes), sources, targets, 1)
-            return [
-                (change.action, change.path, builder.get_object(change.key), value)
-                for change in structure.changes
-                for value in [builder.get_object(change.value)]
-                if change.action != "follow" or value is not targets.get(_get_index(change.value))
-            ]
+            if structure.changes:
+                sources = _locate_regions(structure, buffer, len(structure.nodes))
+                sources = dict(sources.items() - self._sources.items())
+                targets = match_targets(structure, origins.objects)
+                builder.build_nodes(len(structure.nodes), sources, targets, thread_count)
+                saved_variables.apply_changes(builder.get_object)
+            set_global_states(builder.get_object(structure.global_generators))
+            self.cursor = builder.get_object(structure.cursor)
 
     def _restore_state(self, state: object, thread_count: int) -> None:
         structure, origins, nodes = self.structure, self._origins, self.structure.nodes
@@ -133,8 +114,9 @@ class Restore:
 def restore_state(
     state: object, buffer: memoryview, thread_count: int, origins: Origins | None = None
 ) -> object:
-    """Restore a state that no loop runs on, so without variables, and return the saved cursor."""
-    return Restore(state, buffer, thread_count, origins or Origins(state)).cursor
+    """Restore a state that no loop runs on, and return the saved cursor."""
+    saved_variables = SavedVariables({}, Declarations(covers_all=True))
+    return Restore(state, buffer, thread_count, origins or Origins(state), saved_variables).cursor
 
 
 @suspend_garbage_collection()

@@ -1,1 +1,1 @@
-"""The job's variables outside the state."""
+"""The check of the variables outside the state. It names those that change, and saves none."""

@@ -1,0 +1,164 @@
+"""Compares the job's variables with their digests from the start of the loop."""
+
+import functools
+import time
+from collections.abc import Callable, Iterable, Iterator
+from itertools import filterfalse
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from stepmark.errors import UsageError
+from stepmark.state.codec.generators import list_global_generators
+from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.origins import Origins
+from stepmark.state.sources import import_observers
+from stepmark.state.variables.declarations import Declarations
+from stepmark.state.variables.exemptions import is_clock_reading
+from stepmark.state.variables.reader import VariableReader
+from stepmark.state.variables.scopes import Scopes, Variable
+from stepmark.state.variables.state_objects import StateObjects
+from stepmark.state.variables.wrappers import find_wrappers, list_names
+
+EXPENSIVE_SECONDS = 0.02
+
+
+class Baseline(NamedTuple):
+    digests: tuple[int | None, ...]
+    """Each value that counts as unchanged."""
+    is_clock_reading: bool
+
+
+class VariableCheck:
+    """Created inside Worker.steps, before any restore. Each `graph` is that of the state.
+
+    Attributes:
+        changed_names: The undeclared variables that a snapshot has found changed, and the types of
+            the undeclared iterators that wrap the batches.
+        derived_digests: By name, the variables that were bound or changed between Worker.steps and
+            the first batch, and so may depend on the restored state.
+        expensive_seconds: By name, the CPU time of each unchanged variable that takes long.
+        job_code: The job's classes and functions, by id.
+    """
+
+    def __init__(
+        self,
+        state: object,
+        origins: Origins,
+        is_job_module: Callable[[str], bool],
+        declarations: Declarations,
+        list_verified_objects: Callable[[], Iterable[object]],
+    ) -> None:
+        self.changed_names: set[str] = set()
+        self.derived_digests: dict[str, int | None] = {}
+        self.expensive_seconds: dict[str, float] = {}
+        self.job_code: dict[int, Any] = {}
+        self._state, self._origins, self._declarations = state, origins, declarations
+        self._is_job_module = functools.cache(is_job_module)
+        self._list_verified_objects = list_verified_objects
+        self.scopes = Scopes(self._is_job_module)
+        self._wrapper_ids: set[int] = set()
+        self._latest_digests: dict[str, int | None] = {}
+        self._baselines: dict[object, Baseline] = {}
+        self._state_keys: set[object] = set()
+        import_observers.add(self)
+
+    def record_digests(self, graph: Graph) -> None:
+        """Call inside Worker.steps, and again after a restore."""
+        reader = self._create_reader(graph)
+        self._latest_digests = {
+            name: reader.compute_digest(value) for _, name, value in self._find_variables(reader)
+        }
+
+    def start_loop(self, graph: Graph, batches: Iterator[Any]) -> None:
+        """Call at the request for the first of `batches`."""
+        wrappers = [] if self._declarations.covers_all else find_wrappers(batches)
+        self._wrapper_ids = set(map(id, wrappers))
+        self.changed_names.update(filterfalse(self._declarations.covers, list_names(wrappers)))
+        self._state_keys = {v.key for v in self.scopes.list_variables() if v.value is self._state}
+        reader, early_digests = self._create_reader(graph), self._latest_digests
+        self._latest_digests = {}
+        for variable in self._find_variables(reader):
+            self._record_baseline(reader, variable)
+        self.derived_digests = dict(sorted(self._latest_digests.items() - early_digests.items()))
+
+    def list_differing_names(self, derived_digests: dict[str, int | None]) -> list[str]:
+        """Call after `start_loop`, with the `derived_digests` of the restored snapshot."""
+        return [
+            name
+            for name in self._latest_digests.keys() & {*derived_digests, *self.derived_digests}
+            if self._latest_digests[name] != derived_digests.get(name)
+        ]
+
+    def record_import(self, module: ModuleType) -> None:
+        reader = self._create_reader(Graph())
+        for variable in self._follow_code(reader, self.scopes.add_and_list_module(vars(module))):
+            self._record_baseline(reader, variable)
+
+    def compare_variables(self, graph: Graph) -> None:
+        """Call at a snapshot. It extends `changed_names`."""
+        reader = self._create_reader(graph)
+        for key, name, value in self._list_variables(reader):
+            if key in self._state_keys and _is_new_state(value, self._state):
+                raise UsageError(
+                    f"{name} was the state and has been rebound inside the loop, so checkpoints "
+                    "would hold the initial object; change it in place, as in state.update(...)"
+                )
+            if name in self.changed_names or self._declarations.covers(name):
+                continue
+            if (baseline := self._baselines.get(key)) is None:
+                # A resumed job that reads a new local before it binds it gets a NameError.
+                if type(key[0]) is int and type(value) is not ModuleType:
+                    self.changed_names.add(name)
+            elif not (baseline.is_clock_reading and is_clock_reading(value)):
+                start_time = time.thread_time()
+                digest = reader.compute_digest(value)
+                if digest is None or digest not in baseline.digests:
+                    self.changed_names.add(name)
+                elif (seconds := time.thread_time() - start_time) > EXPENSIVE_SECONDS:
+                    self.expensive_seconds[name] = seconds
+
+    def _record_baseline(self, reader: VariableReader, variable: Variable) -> None:
+        key, name, value = variable
+        digests = reader.compute_unchanged_digests(value)
+        self._baselines[key] = baseline = Baseline(digests, is_clock_reading(value))
+        if not baseline.is_clock_reading:
+            self._latest_digests[name] = digests[0]
+
+    def _create_reader(self, graph: Graph) -> VariableReader:
+        exempt_objects = [*list_global_generators(), *self._list_verified_objects()]
+        exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
+        state_objects = StateObjects(graph, self._origins)
+        return VariableReader(self._is_job_module, self.scopes, state_objects, exempt_ids)
+
+    def _list_variables(self, reader: VariableReader) -> Iterator[Variable]:
+        for origin, value in reader.state_objects.list_unsaved_objects():
+            yield Variable(("<state>", origin), f"state/{origin}", value)
+        yield from self.scopes.list_variables()
+
+    def _find_variables(self, reader: VariableReader) -> Iterator[Variable]:
+        reader.compute_digest(reader.state_objects.list_classes())
+        for variable in self._list_variables(reader):
+            if not self._declarations.covers(variable.name) and reader.is_read(variable.value):
+                self.scopes.add_instance(variable)
+        return self._follow_code(reader, self._list_variables(reader))
+
+    def _follow_code(
+        self, reader: VariableReader, variables: Iterator[Variable]
+    ) -> Iterator[Variable]:
+        """Yield the undeclared ones, and add the scopes that the caller's digests of them reach."""
+        for variable in variables:
+            if not self._declarations.covers(variable.name):
+                yield variable
+            elif issubclass(type(variable.value), type | FunctionType):
+                reader.digester.split_code(variable.value)
+            while reader.digester.job_code:
+                identity, code = reader.digester.job_code.popitem()
+                self.job_code[identity] = code
+                self.scopes.add_code(code)
+
+
+def _is_new_state(value: Any, state: Any) -> bool:
+    """The name may also be reused for something else, as in `state = optimizer.state[p]`."""
+    if value is state or type(value) is not type(state):
+        return False
+    return not isinstance(state, dict) or value.keys() >= state.keys()

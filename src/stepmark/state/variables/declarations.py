@@ -1,0 +1,29 @@
+"""The argument `process_local` of Worker.steps, and the advice that refers to it."""
+
+import json
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+
+class Declarations(NamedTuple):
+    names: Collection[str] = ()
+    covers_all: bool = False
+
+    def covers(self, name: str) -> bool:
+        """Whether a new process may start the variable afresh. "self" covers "self.total"."""
+        return self.covers_all or any(f"{name}.".startswith(f"{own}.") for own in self.names)
+
+
+def format_declaration(names: Iterable[str], declared: Iterable[str] = ()) -> str:
+    listed = json.dumps(list(dict.fromkeys([*declared, *names])), ensure_ascii=False)
+    return f"worker.steps(..., process_local={listed})"
+
+
+def describe_remedy(names: Iterable[str], declared: Iterable[str] = ()) -> str:
+    """`declared` has the names that the job lists already, which the new list must keep."""
+    names = list(names)
+    advice = "Use batch.step in place of enumerate. " if "enumerate" in names else ""
+    return (
+        f"{advice}Move each variable into `state`, or list it if a new process may start it "
+        f"afresh: {format_declaration(names, declared)}"
+    )

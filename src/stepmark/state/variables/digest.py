@@ -1,0 +1,178 @@
+"""One digest for any value, of any size and depth. Nothing that it reads is stored."""
+
+import bisect
+import functools
+import gc
+import marshal
+import pickle
+import re
+import sys
+import types
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from stepmark.state.digests import hash_block
+from stepmark.state.garbage_collection import suspend_garbage_collection
+from stepmark.state.variables.exemptions import is_exempt_class, is_output_file
+
+Parts = tuple[object, Sequence[Any]]
+"""What `marshal` can encode of an object, and the objects that make up the rest of it."""
+_SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
+_FILE_MAPPING = re.compile(rb"^(\w+)-(\w+) (?:r-..|...s) [^/\n]*/(?!dev/|memfd:)", re.MULTILINE)
+
+
+class Digester:
+    """Equal values have equal digests, also in two processes.
+
+    It reads the process's file mappings once, so create a new one for each pass over the values.
+
+    Args:
+        is_job_module: Whether the module of that name is the job's code, and not a library.
+
+    Attributes:
+        job_code: By id, the job's classes and functions that the values reach. A digest covers
+            neither the attributes of a class nor the globals of a function.
+        has_unreadable_iterator: Whether a value reaches an iterator that cannot be pickled, so
+            that its digest may miss a change.
+    """
+
+    def __init__(self, is_job_module: Callable[[str], bool]) -> None:
+        self.job_code: dict[int, Any] = {}
+        self.has_unreadable_iterator = False
+        self._is_job_module = functools.cache(is_job_module)
+
+    @suspend_garbage_collection()
+    def compute_digest(self, root: object, identify: Callable[[Any], object] | None = None) -> int:
+        """`identify` may return scalars that stand for an object, which is then not traversed."""
+        choose_splitter = functools.cache(self._choose_splitter)
+        # It also keeps temporary objects alive, so that their ids stay unique.
+        queue: list[Any] = [root]
+        indexes: dict[int, int] = {}
+        tokens: list[Any] = []
+        for value in queue:
+            cls: Any = type(value)
+            if cls in _SCALAR_TYPES:
+                tokens.append(value)
+            elif (identity := id(value)) in indexes:
+                tokens.append([indexes[identity]])
+            elif identify and (token := identify(value)) is not None:
+                tokens.append((token,))
+            else:
+                indexes[identity] = len(indexes)
+                token, children = choose_splitter(cls)(value)
+                if _SCALAR_TYPES.issuperset(map(type, children)):
+                    tokens.append((token, children))
+                else:
+                    tokens.append((token, len(children)))
+                    queue += children
+        # From version 3 on, the encoding depends on reference counts and on interning.
+        return xxhash.xxh3_64_intdigest(marshal.dumps(tokens, 2))
+
+    def _choose_splitter(self, cls: type) -> Callable[[Any], Parts]:
+        """Containers are copied first, in one call, because another thread may change them."""
+        name, torch = cls.__name__, sys.modules.get("torch")
+        is_job_class = self._is_job_module(str(cls.__module__))
+        if cls is dict:
+            return lambda value: (name, [*(copy := value.copy()), *copy.values()])
+        if cls in (list, tuple, set, frozenset):
+            return lambda value: (name, list(value))
+        if is_exempt_class(cls) or cls is types.FrameType:
+            return lambda _: ("exempt", ())
+        if issubclass(cls, types.ModuleType):
+            return lambda module: (name, [object.__getattribute__(module, "__name__")])
+        if issubclass(cls, type | types.FunctionType):
+            return self.split_code
+        if cls is types.CodeType:
+            return lambda code: ((code.co_code, code.co_names), code.co_consts)
+        if cls is types.MethodType:
+            return lambda method: (name, [method.__func__, method.__self__])
+        if issubclass(cls, np.ndarray):
+            return self._split_array
+        if cls in (pickle.PickleBuffer, memoryview):
+            return self._split_buffer
+        if torch and cls is torch.UntypedStorage:
+            return self._split_storage
+        if torch and cls is torch.TypedStorage:
+            return lambda storage: (str(storage.dtype), [storage._untyped_storage])
+        if torch and issubclass(cls, torch.Tensor):
+            return self._split_tensor
+        return self._split_job_object if is_job_class else self._split_object
+
+    def _split_object(self, value: Any) -> Parts:
+        """Use the pickle protocol, which leaves out caches, or else the object's references."""
+        cls: Any = type(value)
+        try:
+            if is_output_file(value):
+                return "exempt", ()
+            if cls.__module__ == "itertools":  # Python 3.14 has removed their pickle support.
+                raise TypeError
+            parts = cls.__reduce_ex__(value, 5)
+            if type(parts) is not str:
+                return None, [*parts[:3], *(list(items or ()) for items in parts[3:5])]
+            if not self._is_job_module(str(getattr(value, "__module__", ""))):
+                return parts, ()
+        except Exception:
+            is_finished = cls is types.GeneratorType and value.gi_frame is None
+            self.has_unreadable_iterator |= issubclass(cls, Iterator) and not is_finished
+        if cls.__dictoffset__:  # Creating this dict changes the references.
+            object.__getattribute__(value, "__dict__")
+        return cls.__name__, gc.get_referents(value)
+
+    def _split_job_object(self, value: Any) -> Parts:
+        """Its own `__getstate__` may omit what the loop changes."""
+        return None, [object.__getstate__(value), *self._split_object(value)[1]]
+
+    def split_code(self, value: Any) -> Parts:
+        """A wrapper has the `__module__` of the function that it wraps, but its own globals."""
+        is_function = type(value) is types.FunctionType
+        module_name = str(value.__globals__.get("__name__") if is_function else value.__module__)
+        if is_job_code := self._is_job_module(module_name):
+            self.job_code[id(value)] = value
+        token = module_name, value.__qualname__
+        if not is_function:
+            return token, ()
+        if is_job_code:
+            defaults = value.__defaults__, value.__kwdefaults__
+            return token, [value.__code__, vars(value), *defaults, *(value.__closure__ or ())]
+        wrapped = vars(value).get("__wrapped__")
+        return token, (value.__closure__ or ()) if wrapped is None else [wrapped]
+
+    def _split_array(self, value: Any) -> Parts:
+        array, attributes = np.asarray(value), getattr(value, "__dict__", None)
+        layout = array.dtype.str, array.shape, array.strides
+        if array.dtype.hasobject:
+            return layout, [attributes, *array.ravel().tolist()]
+        start, end = np.lib.array_utils.byte_bounds(array)
+        return (layout, self._hash_memory(start, end - start, array.base is None)), [attributes]
+
+    def _split_buffer(self, buffer: Any) -> Parts:
+        try:
+            return self._split_array(np.asarray(memoryview(buffer)))
+        except ValueError:  # It is released, or NumPy lacks its format.
+            return self._split_object(buffer)
+
+    def _split_tensor(self, tensor: Any) -> Parts:
+        hooks = tensor._backward_hooks, tensor._post_accumulate_grad_hooks
+        fields = [tensor.grad if tensor.is_leaf else None, tensor.requires_grad, vars(tensor)]
+        return None, [*fields, *hooks, *self._split_object(tensor.data)[1]]
+
+    def _split_storage(self, storage: Any) -> Parts:
+        """The storage of a parameter that FSDP has freed has size 0."""
+        size = storage.nbytes() if storage.device.type == "cpu" else 0
+        return size and self._hash_memory(storage.data_ptr(), size, storage.resizable()), ()
+
+    def _hash_memory(self, address: int, size: int, is_allocated: bool) -> int | None:
+        """A mapped file is not read, like any other file."""
+        if not is_allocated and bisect.bisect_right(self._file_bounds, address) % 2:
+            return None
+        return hash_block((address, size))
+
+    @functools.cached_property
+    def _file_bounds(self) -> list[int]:
+        """The start and the end of each read-only or shared mapping of a file, ascending."""
+        mappings = _FILE_MAPPING.findall(Path("/proc/self/maps").read_bytes())
+        return [int(bound, 16) for bounds in mappings for bound in bounds]

@@ -1,0 +1,60 @@
+"""The values that belong to one process. docs/state.md has the same table."""
+
+import codecs
+import datetime
+import functools
+import io
+import time
+from typing import Any
+
+_EXEMPT_NAMES = {
+    "loggers": (
+        *("logging", "loguru", "structlog", "mlflow", "wandb"),
+        *("tensorboard", "tensorboardX", "torch.utils.tensorboard"),
+    ),
+    "locks": (
+        *("_thread.lock", "_thread.RLock", "threading.Condition", "threading.Semaphore"),
+        *("multiprocessing.synchronize", "filelock"),
+    ),
+    "executors": (
+        *("concurrent.futures._base.Executor", "multiprocessing.pool.Pool"),
+        *("threading.Thread", "multiprocessing.process.BaseProcess"),
+        "asyncio.events.AbstractEventLoop",
+    ),
+    "progress bars": ("tqdm", "rich"),
+}
+"""Packages, modules and classes. Subclasses are exempt too."""
+_EXEMPT_PREFIXES = tuple(f"{name}." for names in _EXEMPT_NAMES.values() for name in names)
+_FILE_CLASSES = (io.IOBase, codecs.StreamReaderWriter)
+_CLOCKS = {float: (time.time, time.monotonic), int: (time.time_ns, time.monotonic_ns)}
+"""On Linux, perf_counter reads the same clock as monotonic."""
+_FIRST_READINGS = {clock: clock() for clocks in _CLOCKS.values() for clock in clocks}
+
+
+def is_exempt_module(name: str) -> bool:
+    return f"{name}.".startswith(("stepmark.", *_EXEMPT_PREFIXES))
+
+
+@functools.lru_cache(maxsize=4096)
+def is_exempt_class(cls: type) -> bool:
+    """A subclass of one of Stepmark's classes, such as a dataset, is the job's."""
+    names = (f"{base.__module__}.{base.__name__}." for base in cls.__mro__)
+    is_own = is_exempt_module(str(cls.__module__))
+    return is_own or any(name.startswith(_EXEMPT_PREFIXES) for name in names)
+
+
+def is_output_file(value: Any) -> bool:
+    """A closed file counts, because nothing can be read from it."""
+    return issubclass(type(value), _FILE_CLASSES) and (value.closed or not value.readable())
+
+
+def is_clock_reading(value: Any) -> bool:
+    """Whether a clock has shown `value` since this process started."""
+    if type(value) is datetime.datetime:
+        value = time.time() + (value - datetime.datetime.now(value.tzinfo)).total_seconds()
+    return any(
+        # Shortly after a boot, the monotonic clock passes ordinary settings such as 300.0.
+        _FIRST_READINGS[clock] <= value <= clock()
+        and (clock is not time.monotonic or value != round(value, 1))
+        for clock in _CLOCKS.get(type(value), ())
+    )

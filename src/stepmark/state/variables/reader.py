@@ -1,0 +1,63 @@
+"""The digests of the job's variables at one moment."""
+
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any
+
+from stepmark.state.variables.digest import Digester
+from stepmark.state.variables.scopes import Scopes
+from stepmark.state.variables.state_objects import StateObjects
+
+
+class VariableReader:
+    """Objects of the state, and objects that are scopes themselves, count by identity."""
+
+    def __init__(
+        self,
+        is_job_module: Callable[[str], bool],
+        scopes: Scopes,
+        state_objects: StateObjects,
+        exempt_ids: set[int],
+    ) -> None:
+        self.state_objects = state_objects
+        self.digester = Digester(is_job_module)
+        self._scopes, self._exempt_ids = scopes, exempt_ids
+        self._has_state_data = False
+
+    def is_read(self, value: object) -> bool:
+        return id(value) not in self._exempt_ids and value not in self.state_objects
+
+    def compute_digest(self, value: object) -> int | None:
+        """Return None if a change cannot be ruled out."""
+        return self._compute_digest(value, self._identify_with_data)
+
+    def compute_unchanged_digests(self, value: object) -> tuple[int | None, ...]:
+        """Return its digest, and the one that it has once the state has dropped its data.
+
+        After `state["w"] = state["w"] + 1`, a variable for the initial array holds a constant.
+        """
+        self._has_state_data = False
+        digest = self.compute_digest(value)
+        if self._has_state_data:
+            return digest, self._compute_digest(value, self._identify)
+        return (digest,)
+
+    def _compute_digest(self, value: object, identify: Callable[[Any], object]) -> int | None:
+        self.digester.has_unreadable_iterator, self.state_objects.lost_alias_count = False, 0
+        digest = self.digester.compute_digest(value, identify) ^ self.state_objects.lost_alias_count
+        return None if self.digester.has_unreadable_iterator else digest
+
+    def _identify(self, value: object) -> object:
+        if id(value) in self._exempt_ids:
+            return "exempt"
+        if value in self.state_objects:
+            return self.state_objects.identify_owner(value)
+        if type(value) is FunctionType:
+            self._exempt_ids.update(map(id, self._scopes.list_local_cells(value)))
+        return self._scopes.get_prefix(value)
+
+    def _identify_with_data(self, value: object) -> object:
+        if (token := self._identify(value)) is None:
+            token = self.state_objects.identify(value)
+            self._has_state_data |= token is not None
+        return token

@@ -1,0 +1,87 @@
+"""Recognizes the objects of the state, and views of their memory, in the job's variables."""
+
+import bisect
+import functools
+from collections.abc import Iterator
+from typing import Any
+
+from stepmark.state.memory.ranges import describe_array, get_layout
+from stepmark.state.snapshot.capture import Region, group_regions
+from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.origins import Origins
+from stepmark.state.torch.callables import list_hooks
+
+_CONSTANT_KINDS = ("enum", "global")
+
+
+class StateObjects:
+    """A restore refills the state's initial objects, so a variable may refer to those.
+
+    Attributes:
+        lost_alias_count: Counts the other objects of the state that `identify` has met. A restore
+            creates them anew, which separates them from the variable.
+    """
+
+    def __init__(self, graph: Graph, origins: Origins) -> None:
+        self.lost_alias_count = 0
+        self._graph, self._origins = graph, origins
+        self._owner_ids = {id(owner) for _, members in graph.owners for owner in members.values()}
+        self._ids = self._owner_ids.union(
+            identity
+            for identity, (index,) in graph.references.items()
+            if graph.nodes[index].kind not in _CONSTANT_KINDS
+        )
+
+    def __contains__(self, value: object) -> bool:
+        return id(value) in self._ids
+
+    def list_classes(self) -> list[type]:
+        owners = (owner for _, members in self._graph.owners for owner in members.values())
+        return [*self._graph.classes.values(), *map(type, owners)]
+
+    def list_unsaved_objects(self) -> Iterator[tuple[str, Any]]:
+        """Yield the origin and the value of each hook, function or other object that only stays."""
+        for (index,) in self._graph.opaque_references.values():
+            if (origin := self._origins.find_path(value := self._graph.objects[index])) is not None:
+                yield origin, value
+        for origin, owner in self._origins.list_owners(self._graph).items():
+            for index, hook in enumerate(list_hooks(owner)):
+                if not str(getattr(hook, "__module__", "")).startswith("torch."):
+                    yield f"{origin}<hook {index}>", hook
+
+    def identify_owner(self, value: object) -> str | None:
+        """Return the origin of the state itself, or of an object with `state_dict`."""
+        origin = self._origins.find_path(value)
+        return origin if origin == "" or id(value) in self._owner_ids else None
+
+    def identify(self, value: Any) -> object:
+        """Return what stands for `value` in a digest, or None if its contents count."""
+        if id(value) in self._ids:
+            if (origin := self._origins.find_path(value)) is not None:
+                return origin
+            self.lost_alias_count += 1
+        elif found := describe_array(value):
+            node, address = found
+            low, high, _ = get_layout(node)
+            if low < high and (location := self._locate_memory(address + low, address + high)):
+                return *location, node.dtype, node.shape, node.strides
+        return None
+
+    def _locate_memory(self, start: int, end: int) -> tuple[str, int] | None:
+        """Return the origin of an array that contains the range, and the offset in it."""
+        position = bisect.bisect_right(self._regions, start, key=lambda region: region.end)
+        if position == len(self._regions) or self._regions[position].start >= end:
+            return None
+        graph = self._graph
+        for index in self._regions[position].members:
+            node: Any = graph.nodes[index]
+            low, high, is_dense = get_layout(node)
+            address, origin = graph.addresses[index], self._origins.find_path(graph.objects[index])
+            if origin is not None and is_dense and address + low <= start and end <= address + high:
+                return origin, start - address
+        self.lost_alias_count += 1
+        return None
+
+    @functools.cached_property
+    def _regions(self) -> list[Region]:
+        return [region for region in group_regions(self._graph) if region.start < region.end]
