@@ -2,13 +2,14 @@
 
 import enum
 import math
+import statistics
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.intervals import Intervals, choose_intervals
+from stepmark.coordinator.intervals import CheckpointCosts, Intervals, choose_intervals
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.slow_machines import choose_slow_machines
 from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
@@ -61,7 +62,7 @@ class Checkpoints:
         config = self._context.config
         if record.running_generation != self._generation:  # No local snapshot would be eligible.
             config = replace(config, local_snapshots=False, snapshot_seconds=None)
-        return choose_intervals(config, record, self._context.gauges)
+        return choose_intervals(config, record, self._context.costs)
 
     def find_due_levels(self, now: float, record: ControlRecord) -> tuple[bool, bool]:
         """Return whether a checkpoint is due, and whether a local snapshot is."""
@@ -152,6 +153,7 @@ class Checkpoints:
             return
         metrics = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
         self._context.gauges.update(metrics)
+        self._update_costs(attempt.uploads, now - attempt.snapshot_time)
         self.committed = attempt.uploads[0].snapshot
         self.boundary_time = self.local_time = attempt.snapshot_time
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
@@ -172,13 +174,20 @@ class Checkpoints:
         self.local_attempt, self.local_time = attempt.number, attempt.snapshot_time
         metrics, step = attempt.compute_snapshot_metrics(), attempt.uploads[0].snapshot.step
         self._context.gauges.update(metrics)
+        self._update_costs(attempt.uploads, self._context.costs.latency_seconds)
         self._context.log_event("snapshot", step=step, attempt=attempt.number, **metrics)
         self._close_attempt()
 
+    def _update_costs(self, uploads: list[Upload], latency_seconds: float) -> None:
+        self._context.costs = CheckpointCosts(
+            statistics.median(upload.snapshot.cost_seconds for upload in uploads),
+            statistics.median(upload.snapshot.local_cost_seconds for upload in uploads),
+            latency_seconds,
+        )
+
     def _update_slow_machines(self, reports: list[AgentReport], uploads: list[Upload]) -> None:
-        gauges = self._context.gauges
-        latency = gauges.get("commit_latency_seconds")
-        slowdown = gauges["checkpoint_cost_seconds"] / latency if latency else 0.0
+        cost, _, latency = self._context.costs
+        slowdown = cost / latency if latency else 0.0
         work_seconds = (
             (report.info.machine, upload.snapshot.work_seconds)
             for report, upload in zip(reports, uploads, strict=True)

@@ -3,6 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
+from stepmark.coordinator.intervals import CheckpointCosts
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.actions import Send
 from stepmark.protocol.config import JobConfig
@@ -32,6 +33,9 @@ class CoordinatorContext:
     actions: list[CoordinatorAction] = field(default_factory=list)
     event_counts: Counter[str] = field(default_factory=Counter)
     gauges: dict[str, float] = field(default_factory=dict)
+    """For the status and the metrics. No decision reads them."""
+    costs: CheckpointCosts = field(default_factory=CheckpointCosts)
+    """Only Checkpoints writes them."""
     leases: dict[int, float] = field(default_factory=dict)
     """Until when a reader retains the checkpoint of each step."""
 

@@ -68,7 +68,7 @@ class RankGroup:
             return None
         reports = self.stopped_agents.discount_pauses(now, self.reports)
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
-        latency = self._context.gauges.get("commit_latency_seconds", 0.0)
+        latency = self._context.costs.latency_seconds
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
         diagnosis = self.detector.check(now, reports, now - rollback_time)
         return diagnosis and self._limit_restarts(diagnosis)

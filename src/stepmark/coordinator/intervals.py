@@ -1,6 +1,5 @@
 """The intervals between checkpoints and between local snapshots that lose the least time."""
 
-from collections.abc import Mapping
 from typing import NamedTuple
 
 from stepmark.protocol.config import JobConfig
@@ -14,6 +13,15 @@ MINIMUM_COST_RATIO = 3
 """Below this ratio of the two costs, the commit after a failure outweighs the gain."""
 
 
+class CheckpointCosts(NamedTuple):
+    """The last measurements; 0 until there is one."""
+
+    checkpoint_seconds: float = 0.0
+    snapshot_seconds: float = 0.0
+    latency_seconds: float = 0.0
+    """From a snapshot to its commit."""
+
+
 class Intervals(NamedTuple):
     checkpoint_seconds: float | None
     snapshot_seconds: float | None
@@ -24,17 +32,12 @@ def estimate_machine_loss_share(record: ControlRecord) -> float:
     return (record.machine_loss_count + 1) / (record.failure_count + 2)
 
 
-def choose_intervals(
-    config: JobConfig, record: ControlRecord, gauges: Mapping[str, float]
-) -> Intervals:
+def choose_intervals(config: JobConfig, record: ControlRecord, costs: CheckpointCosts) -> Intervals:
     if config.checkpoint_steps or config.checkpoint_seconds:
         return Intervals(config.checkpoint_seconds, config.snapshot_seconds)
     if not record.checkpoints:
         return Intervals(0.0, None)  # The first checkpoint measures the cost.
-    cost, local_cost, latency = (
-        gauges.get(f"{name}_seconds", 0.0)
-        for name in ("checkpoint_cost", "snapshot_cost", "commit_latency")
-    )
+    cost, local_cost, latency = costs
     share, local_seconds = estimate_machine_loss_share(record), config.snapshot_seconds
 
     def compute_checkpoint_seconds(share: float) -> float:

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from stepmark.coordinator.intervals import choose_intervals
+from stepmark.coordinator.intervals import CheckpointCosts, choose_intervals
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import Checkpoint, ControlRecord, Version
 
@@ -23,11 +23,10 @@ RECORD = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1
 )
 def test_intervals(options, cost, failures, expected):
     record = replace(RECORD, failure_count=failures[0], machine_loss_count=failures[1])
-    gauges = {"checkpoint_cost_seconds": cost, "snapshot_cost_seconds": 0.04}
-    intervals = choose_intervals(JobConfig(**options), record, gauges)
+    intervals = choose_intervals(JobConfig(**options), record, CheckpointCosts(cost, 0.04))
     assert tuple(seconds and round(seconds, 1) for seconds in intervals) == expected
 
 
 def test_commit_that_waited_for_a_long_step_keeps_the_interval_within_its_limit():
-    gauges = {"checkpoint_cost_seconds": 1.0, "commit_latency_seconds": 500.0}
-    assert choose_intervals(JobConfig(), RECORD, gauges).checkpoint_seconds == 600.0
+    costs = CheckpointCosts(1.0, latency_seconds=500.0)
+    assert choose_intervals(JobConfig(), RECORD, costs).checkpoint_seconds == 600.0
