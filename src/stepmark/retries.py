@@ -2,8 +2,11 @@
 
 import errno
 import logging
+import math
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import NoReturn, TypeVar
 
 from stepmark.errors import StepmarkError
@@ -11,6 +14,8 @@ from stepmark.errors import StepmarkError
 ResultT = TypeVar("ResultT")
 
 RETRY_DELAYS_SECONDS = (0.1, 0.2, 0.5, 1.0, 2.0, 4.0, 8.0, 15.0, 30.0)
+OUTAGE_DELAY_SECONDS = 4.0
+"""The longest delay between the retries of a call that waits for the end of an outage."""
 _PERMANENT_ERRORS = (
     FileNotFoundError,
     PermissionError,
@@ -20,6 +25,49 @@ _PERMANENT_ERRORS = (
 )
 
 logger = logging.getLogger(__name__)
+
+
+class StoreMonitor:
+    """Follows the remote calls of this process."""
+
+    def __init__(self) -> None:
+        self._waits_for_outages = self._has_reached_store = False
+        self._success_time = -math.inf
+        self._pending_calls: dict[int, tuple[float, str]] = {}
+        """The start time and the last error, by thread."""
+
+    def enable_waiting(self, has_reached_store: bool) -> None:
+        """Retry without a limit from now on. The caller must show describe_outage to the user."""
+        self._waits_for_outages = True
+        self._has_reached_store |= has_reached_store
+
+    def should_wait(self, error: BaseException | None) -> bool:
+        """Until a call has succeeded, any other error is more likely to be a wrong setting."""
+        return self._waits_for_outages and (self._has_reached_store or isinstance(error, OSError))
+
+    def describe_outage(self, minimum_seconds: float) -> str:
+        """Return the error of the oldest call, if none has succeeded for minimum_seconds."""
+        start_time, text = min(self._pending_calls.copy().values(), default=(math.inf, ""))
+        seconds = time.monotonic() - max(start_time, self._success_time)
+        return text if seconds >= minimum_seconds else ""
+
+    @contextmanager
+    def track_call(self, description: str) -> Iterator[Callable[[str], None]]:
+        """Yield a function that takes the call's last error."""
+        thread_id, start_time = threading.get_ident(), time.monotonic()
+
+        def set_error(text: str) -> None:
+            self._pending_calls[thread_id] = (start_time, f"{description}: {text}")
+
+        set_error("no reply")
+        try:
+            yield set_error
+            self._has_reached_store, self._success_time = True, time.monotonic()
+        finally:
+            self._pending_calls.pop(thread_id, None)
+
+
+store_monitor = StoreMonitor()
 
 
 def is_permanent(error: Exception) -> bool:
@@ -36,28 +84,40 @@ def call_with_retries(
 
     cancelled = cancelled or threading.Event()
 
+    def get_error(state: tenacity.RetryCallState) -> BaseException | None:
+        return state.outcome.exception() if state.outcome else None
+
+    def get_delay(state: tenacity.RetryCallState) -> float:
+        delay = RETRY_DELAYS_SECONDS[: state.attempt_number][-1]
+        is_outage = store_monitor.should_wait(get_error(state))
+        return min(delay, OUTAGE_DELAY_SECONDS) if is_outage else delay
+
+    def should_stop(state: tenacity.RetryCallState) -> bool:
+        is_last = state.attempt_number > len(RETRY_DELAYS_SECONDS)
+        return cancelled.is_set() or (is_last and not store_monitor.should_wait(get_error(state)))
+
     def raise_connection_error(state: tenacity.RetryCallState) -> NoReturn:
         # Not a StepmarkError: a restart of the worker can outlast the outage.
-        error = state.outcome.exception() if state.outcome else None
-        raise ConnectionError(f"{description}: {error!r}") from error
+        raise ConnectionError(f"{description}: {get_error(state)!r}") from get_error(state)
 
     def log_retry(state: tenacity.RetryCallState) -> None:
-        error = state.outcome and state.outcome.exception()
-        logger.warning("%s: %r; retrying in %s s", description, error, state.upcoming_sleep)
+        set_error(error := repr(get_error(state)))
+        logger.warning("%s: %s; retrying in %s s", description, error, state.upcoming_sleep)
 
     def sleep_unless_cancelled(seconds: float) -> None:
         if cancelled.wait(seconds):
             raise ConnectionError(f"{description}: the retry was cancelled")
 
-    return tenacity.Retrying(
+    retry = tenacity.Retrying(
         # fsspec backends share no base class for network errors.
         retry=tenacity.retry_if_exception(
             lambda error: isinstance(error, Exception) and not is_permanent(error)
         ),
-        stop=tenacity.stop_after_attempt(len(RETRY_DELAYS_SECONDS) + 1)
-        | tenacity.stop_when_event_set(cancelled),
-        wait=tenacity.wait_chain(*map(tenacity.wait_fixed, RETRY_DELAYS_SECONDS)),
+        stop=should_stop,
+        wait=get_delay,
         before_sleep=log_retry,
         sleep=sleep_unless_cancelled,
         retry_error_callback=raise_connection_error,
-    )(function)
+    )
+    with store_monitor.track_call(description) as set_error:
+        return retry(function)
