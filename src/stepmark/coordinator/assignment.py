@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -17,6 +18,19 @@ DOWNLOAD_BYTES_PER_SECOND = 200e6
 """What a restore achieves on small machines. See journal/recovery.md."""
 Link = frozenset[int]
 """The process ids of two agents."""
+
+
+@dataclass(frozen=True)
+class MachineHealth:
+    """What the recent failures require of an assignment."""
+
+    quarantined: Collection[str] = ()
+    failure_counts: Counter[str] = field(default_factory=Counter)
+    displaced_ranks: Mapping[int, str] = field(default_factory=dict)
+    """The machine that each rank must leave, in order of priority."""
+    similar_counts: Counter[str] = field(default_factory=Counter)
+    """Of the failures with the cause that displaces these ranks."""
+    can_swap_ranks: bool = False
 
 
 def choose_environment(
@@ -57,16 +71,24 @@ def assign_ranks(
     broken_links: Collection[Link],
     busy_machines: Sequence[str] = (),
     get_slowness: Callable[[str], float] = lambda _machine: 1.0,
+    health: MachineHealth | None = None,
 ) -> list[int]:
     """Return the process id for each rank. Needs at least world_size agents.
 
     A rank stays with the agent that holds its part, unless a spare would start sooner or the
     agent is on one of busy_machines. Of those, the first is avoided most. A vacant rank goes to
-    the spare whose machine is fastest.
+    the spare whose machine has failed least, and then to the fastest. A quarantined machine is
+    the last choice.
     """
+    health = health or MachineHealth()
     ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
 
-    def get_penalty(report: AgentReport) -> int:
+    def get_penalty(report: AgentReport) -> tuple[int, ...]:
+        machine = report.info.machine
+        failure_count = health.failure_counts[machine] if report.last_rank is None else 0
+        return machine in health.quarantined, get_delay_penalty(report), failure_count
+
+    def get_delay_penalty(report: AgentReport) -> int:
         if report.info.machine in busy_machines:
             return 2 if report.info.machine == busy_machines[0] else 1
         is_prompt = report.worker_is_ready or _restarts_before_download(report, checkpoint)
@@ -97,9 +119,10 @@ def assign_ranks(
         unassigned_ranks = [rank for rank in range(world_size) if rank not in chosen]
         chosen.update(zip(unassigned_ranks, unclaimed, strict=False))
         spares += unclaimed[len(unassigned_ranks) :]
-    return _avoid_links(
-        [chosen[rank] for rank in range(world_size)] + spares, world_size, broken_links
-    )
+    order = [chosen[rank] for rank in range(world_size)] + spares
+    _avoid_links(order, world_size, broken_links)
+    _displace_ranks(order, world_size, {r.info.process_id: r.info.machine for r in agents}, health)
+    return order[:world_size]
 
 
 def apply_moves(agents: Collection[AgentReport], moves: Collection[Move]) -> list[AgentReport]:
@@ -125,7 +148,7 @@ def _restarts_before_download(report: AgentReport, checkpoint: Checkpoint | None
     return part.digest in report.part_digests and report.load_seconds < download_seconds
 
 
-def _avoid_links(order: list[int], world_size: int, broken_links: Collection[Link]) -> list[int]:
+def _avoid_links(order: list[int], world_size: int, broken_links: Collection[Link]) -> None:
     """Swap agents, spares first, until no exchange peers share a broken link, if possible."""
 
     def count_broken(index: int) -> int:
@@ -144,4 +167,21 @@ def _avoid_links(order: list[int], world_size: int, broken_links: Collection[Lin
             order[rank], order[other] = order[other], order[rank]
             if count_broken(rank) + count_broken(other) >= before:
                 order[rank], order[other] = order[other], order[rank]
-    return order[:world_size]
+
+
+def _displace_ranks(
+    order: list[int], world_size: int, machines: Mapping[int, str], health: MachineHealth
+) -> None:
+    """Swap each displaced rank with the agent whose machine has failed least, spares first."""
+    displaced = health.displaced_ranks
+    ranks = [r for r in displaced if r < world_size and machines[order[r]] == displaced[r]]
+    failed_machines = set(displaced.values())
+    swappable_ranks = reversed(range(world_size if health.can_swap_ranks else 0))
+    targets = [
+        index
+        for index in (*range(world_size, len(order)), *swappable_ranks)
+        if index not in displaced and machines[order[index]] not in failed_machines
+    ]
+    targets.sort(key=lambda index: health.similar_counts[machines[order[index]]])
+    for rank, target in zip(ranks, targets, strict=False):
+        order[rank], order[target] = order[target], order[rank]
