@@ -91,7 +91,7 @@ CATCHING_SCENARIOS = {
     "differing_common_block": (sharing.test_common_content_is_stored_once, "complete"),
     "share_without_upload": (sharing.test_common_content_is_stored_once, "durable"),
     "collected_share": (sharing.test_common_content_is_stored_once, "collection"),
-    "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "fencing"),
+    "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "newest"),
 }
 
 

@@ -9,7 +9,7 @@ from operator import add, or_
 
 import msgspec
 
-from stepmark.protocol.agent import Assignment, Failure, Snapshot
+from stepmark.protocol.agent import Assignment, Failure, Snapshot, VariableReport
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress, StepTotals
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -111,6 +111,7 @@ class Session:
         machine.start_stepping(len(self._expected_states))
         self._set_activity("stepping")
         self._send(ProgressMessage())
+        self._send(VariableReport(self._generation, (), ()))
         while not machine.is_at_end():
             yield from self._run_step()
             yield from self._execute(machine.end_step())

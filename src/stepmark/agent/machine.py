@@ -17,6 +17,7 @@ from stepmark.protocol.agent import (
     RewriteResult,
     Snapshot,
     Upload,
+    VariableReport,
 )
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.fingerprint import describe_differences
@@ -62,6 +63,7 @@ class AgentMachine:
         self._first_generation = self._killed_import_count = 0
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
+        self._variables: VariableReport | None = None
         self._progress_text = ""
         self._progress = Progress()
         self._steps = StepWindow(sample_seconds)
@@ -108,6 +110,8 @@ class AgentMachine:
                 pass
             case Failure():
                 self._failure = self._failure or message
+            case VariableReport():
+                self._variables = message
             case ReferenceDigests() if upload and upload.snapshot.attempt == message.attempt:
                 self.buffers.set_reference(message.encoded)
             case Snapshot() if directive.assignment and is_permitted(directive, message):
@@ -214,6 +218,7 @@ class AgentMachine:
             self._first_generation,
             self._cost_seconds,
             directive.local_attempt,
+            directive.lost_variables,
         )
         return [] if worker.directive == previous else [worker.directive]
 
@@ -265,5 +270,6 @@ class AgentMachine:
             rewrite=self._rewrite_result,
             idle_seconds=self.idle_seconds,
             step_times=self._steps.times,
+            variables=self._variables,
         )
         return [Publish(report)]

@@ -1,6 +1,7 @@
 """The prepare phase of one checkpoint, and the manifest that results from it."""
 
 import statistics
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -88,7 +89,14 @@ class CheckpointAttempt:
             )
         self._check_earlier_objects(replace(record, outputs=outputs), storage)
         added = Checkpoint(
-            snapshot.step, self._generation, self.number, unix_time, tuple(parts), shared=shared
+            snapshot.step,
+            self._generation,
+            self.number,
+            unix_time,
+            tuple(parts),
+            shared=shared,
+            unsaved_variables=_merge_names(u.snapshot.unsaved_variables for u in self.uploads),
+            process_local=_merge_names(u.snapshot.process_local for u in self.uploads),
         )
         checkpoints = (*record.checkpoints, added)
         first_kept = len(checkpoints) - self._context.config.keep_checkpoints
@@ -212,6 +220,10 @@ class CheckpointAttempt:
             raise AttemptFailed(
                 f"no progress for {self._timeout:g} s; missing ranks: {join_names(missing_ranks)}"
             )
+
+
+def _merge_names(names_by_rank: Iterable[tuple[str, ...]]) -> tuple[str, ...]:
+    return tuple(sorted(set[str]().union(*names_by_rank)))
 
 
 def _check_same_boundary(rank: int, snapshot: Snapshot, first: Snapshot) -> None:

@@ -169,6 +169,7 @@ class Campaign:
             input_fingerprint=archived.input_fingerprint,
             archive_url=self._config.archive_url,
             outcome=archived.outcome,
+            lost_variables=archived.lost_variables,
         )
 
     def _find_lost_quorum(self, record: ControlRecord, nodes: LiveNodes) -> str | None:

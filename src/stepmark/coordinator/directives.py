@@ -191,4 +191,5 @@ def _build_directive(
         coordinators=inputs.coordinators,
         is_last=inputs.is_last,
         paced_placement=paced_placement,
+        lost_variables=tuple(variable.name for variable in record.lost_variables),
     )

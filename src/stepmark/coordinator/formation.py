@@ -12,7 +12,9 @@ from stepmark.coordinator.assignment import (
 )
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failures import FailureHistory
+from stepmark.coordinator.launches import is_recovery
 from stepmark.coordinator.spares import get_slowness, list_busy_machines
+from stepmark.coordinator.trial import is_trial_resume
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
@@ -58,6 +60,8 @@ class GroupFormation:
         process_ids = self._choose_ranks(now, record, eligible_agents)
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         evicted, history.evicted = history.evicted, set()
+        recovers = is_recovery(self._context, record)
+        is_test = is_trial_resume(record) or config.refuse_lost_variables
         return {
             process_id: Assignment(
                 rank,
@@ -69,6 +73,8 @@ class GroupFormation:
                 restart_worker=process_id in evicted,
                 checkpoint_generation=checkpoint.generation if checkpoint else None,
                 reference=checkpoint.parts[rank].reference if checkpoint else b"",
+                is_recovery=recovers,
+                may_lose_variables=recovers and not is_test,
             )
             for rank, process_id in enumerate(process_ids)
         }
@@ -90,7 +96,8 @@ class GroupFormation:
             for process_id, report in self._context.registry.agents.items()
             if process_id not in excluded and report.job_id in (0, record.job_id)
         ]
-        environment = choose_environment(record, agents, self._context.config.allowed_changes)
+        allowed = () if is_recovery(self._context, record) else self._context.config.allowed_changes
+        environment = choose_environment(record, agents, allowed)
         refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
         usable = [report for report in agents if not refusals[report.info.process_id]]
         return _Candidates(agents, environment, list(filter(None, refusals.values())), usable)

@@ -11,7 +11,14 @@ from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.formation import GroupFormation
 from stepmark.coordinator.group import RankGroup
+from stepmark.coordinator.launches import (
+    is_launch_recorded,
+    list_launcher_ids,
+    start_launch,
+    update_launch,
+)
 from stepmark.coordinator.local_sets import SetCommit
+from stepmark.coordinator.lost_variables import are_variables_recorded, record_lost_variables
 from stepmark.coordinator.membership import Membership, update_node_names
 from stepmark.coordinator.moves import Moves
 from stepmark.coordinator.operations import Operations
@@ -20,8 +27,9 @@ from stepmark.coordinator.rewrites import Rewrites
 from stepmark.coordinator.spares import list_spares
 from stepmark.coordinator.storage_view import StorageView
 from stepmark.coordinator.time_profile import ProfileLog
-from stepmark.coordinator.trial import TrialPhase
+from stepmark.coordinator.trial import TrialPhase, withdraw_refused_trial
 from stepmark.errors import StepmarkError
+from stepmark.protocol.lost_variables import describe_inexact_result
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.proposer import Proposer
 from stepmark.quorum.record import Outcome
@@ -121,6 +129,7 @@ class Leader:
 
     def _observe_storage(self, now: float) -> None:
         record, registry = self.record, self._context.registry
+        self._operations.discard_ended_requests(record)
         draining = self._operations.choose_draining_processes(record)
         self._must_stop, self.draining = draining is None, draining or set()
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
@@ -147,7 +156,9 @@ class Leader:
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
         is_held = committed is not None and committed.held and not committed.final
         if group.has_returned:
-            self._end_job("finished")
+            if are_variables_recorded(record, group.reports):
+                message = describe_inexact_result(record.lost_variables)
+                self._end_job("failed" if message else "finished", message)
         elif self._must_stop and (is_held or not group.is_running):
             self._end_job("stopped")
         elif is_held:
@@ -192,6 +203,8 @@ class Leader:
             return
         if record.world_size != context.config.workers or context.info.process_id in self.draining:
             return
+        if has_agents and not is_launch_recorded(context, record):
+            return
         if assignments := self.formation.assign(now, record, self.draining):
             self.group = RankGroup(
                 context, self._history, now, record, assignments, self._allocate_attempt
@@ -204,10 +217,8 @@ class Leader:
         message: str = "",
         blocking: bool = False,
     ) -> None:
-        launch_ids = {self._context.info.launch_id, *self._context.registry.launch_ids}
-        self._outcome = self._outcome or Outcome(
-            state, message, blocking, tuple(sorted(launch_ids))
-        )
+        launch_ids = list_launcher_ids(self._context)
+        self._outcome = self._outcome or Outcome(state, message, blocking, launch_ids)
 
     def _list_spares(self) -> list[int]:
         busy = self.draining.union(self.group.assignments if self.group else ())
@@ -234,9 +245,15 @@ class Leader:
         if outcome != record.outcome:
             finished = record.finished or (outcome is not None and outcome.state == "finished")
             record = replace(record, outcome=outcome, finished=finished, running_generation=0)
+            record = (
+                withdraw_refused_trial(record) if outcome else start_launch(self._context, record)
+            )
         if not record.checkpoints and self._context.config.workers not in (0, record.world_size):
             record = replace(record, world_size=self._context.config.workers)
+        if outcome is None:
+            record = update_launch(self._context, record)
         if group and outcome is None:
+            record = record_lost_variables(record, group.reports)
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
             if updated is not record:
                 record = replace(

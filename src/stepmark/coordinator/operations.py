@@ -1,4 +1,9 @@
-"""Operator requests. Every coordinator keeps them, so that they survive a failover."""
+"""Operator requests. Every coordinator keeps them, so that they survive a failover.
+
+A request ends with its launch, also in a coordinator that outlives the launch.
+"""
+
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -9,34 +14,58 @@ from stepmark.protocol.control import Command
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Outcome, truncate_output
 
+EDIT_ACTIONS = ("pin", "unpin", "rollback")
+
+
+class _Request(NamedTuple):
+    command: Command
+    """With a generation of 0."""
+    launch_id: int = 0
+    """drain: of the machine's launcher. Its successor is not drained."""
+
 
 class Operations:
     def __init__(self, info: NodeInfo, registry: Registry) -> None:
-        self.stop_requested = False
-        self.required_step = 0
-        """A checkpoint is due until one at or after this step has committed."""
         self._info = info
         self._registry = registry
-        self._draining: dict[tuple[int, str], bool] = {}
-        """Whether the drain is forced, by launch id and machine."""
-        self._edits: list[Command] = []
+        self._requests: dict[_Request, int] = {}
+        """The last generation in which each was sent."""
+
+    @property
+    def stop_requested(self) -> bool:
+        return bool(self._list_requests("stop"))
+
+    @property
+    def required_step(self) -> int:
+        """A checkpoint is due until one at or after this step has committed."""
+        return max((command.step for command, _ in self._list_requests("checkpoint")), default=0)
 
     def handle_command(self, command: Command, is_leader: bool) -> None:
-        match command.action:
-            case "stop":
-                self.stop_requested = True
-            case "checkpoint":
-                self.required_step = max(self.required_step, command.step)
-            case "drain":
-                for info in self._list_processes():
-                    if info.machine == command.machine:
-                        key = (info.launch_id, info.machine)
-                        self._draining[key] = self._draining.get(key, False) or command.is_forced
-            case _ if is_leader and command not in self._edits:
-                self._edits.append(command)
+        if not is_leader and command.action in EDIT_ACTIONS:
+            return
+        accepted = (report.accepted.generation for report in self._registry.storage.values())
+        # A client's first message precedes its first reply, so it has no generation.
+        generation = command.generation or max(accepted, default=0)
+        launch_ids = {0}
+        if command.action == "drain":
+            processes = self._list_processes()
+            launch_ids = {info.launch_id for info in processes if info.machine == command.machine}
+        for launch_id in launch_ids:
+            request = _Request(replace(command, generation=0), launch_id)
+            self._requests[request] = max(generation, self._requests.get(request, 0))
+
+    def discard_ended_requests(self, record: ControlRecord) -> None:
+        first = record.launch_generation
+        self._requests = {
+            request: last for request, last in self._requests.items() if last >= first
+        }
 
     def list_draining_processes(self, only_forced: bool = False) -> set[int]:
-        keys = {key for key, is_forced in self._draining.items() if is_forced or not only_forced}
+        keys = {
+            (launch_id, command.machine)
+            for command, launch_id in self._list_requests("drain")
+            if command.is_forced or not only_forced
+        }
         processes = self._list_processes() if keys else ()
         return {info.process_id for info in processes if (info.launch_id, info.machine) in keys}
 
@@ -65,8 +94,9 @@ class Operations:
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Apply the queued edits of checkpoints. The caller must propose the result."""
-        edits, self._edits = self._edits, []
-        for edit in edits:
+        for request in self._list_requests(*EDIT_ACTIONS):
+            del self._requests[request]
+            edit = request.command
             steps = [checkpoint.step for checkpoint in record.checkpoints]
             if edit.step not in steps:
                 continue
@@ -78,6 +108,9 @@ class Operations:
             elif record.outcome and steps[-1] == edit.newest_step:
                 record = _roll_back(record, index, record.outcome)
         return record
+
+    def _list_requests(self, *actions: str) -> list[_Request]:
+        return [request for request in self._requests if request.command.action in actions]
 
     def _list_processes(self) -> list[NodeInfo]:
         return [self._info, *self._registry.list_processes()]

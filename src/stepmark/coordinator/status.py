@@ -24,7 +24,7 @@ def add_leader_status(
     busy_machines = {info.machine for info in draining if info.process_id in busy}
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
     return replace(
-        status,
+        status.add_variables(leader.record),
         state=state,
         message=message,
         is_leader=True,

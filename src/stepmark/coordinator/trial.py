@@ -22,6 +22,18 @@ class TrialPhase(enum.Enum):
     COMPLETE = "The control record notes the trial, and then a generation starts."
 
 
+def is_trial_resume(record: ControlRecord) -> bool:
+    """Whether the newest checkpoint is the one from which the trial restore resumes."""
+    return bool(record.checkpoints) and record.checkpoints[-1].step == record.trial_step
+
+
+def withdraw_refused_trial(record: ControlRecord) -> ControlRecord:
+    """A trial that failed the job before it found a difference is repeated by the next launch."""
+    outcome = record.outcome
+    is_refused = outcome is not None and outcome.state == "failed" and not outcome.blocking
+    return replace(record, trial_step=None) if is_refused and is_trial_resume(record) else record
+
+
 class TrialRestore:
     def __init__(self, config: JobConfig, record: ControlRecord) -> None:
         self.phase = TrialPhase.WAITING

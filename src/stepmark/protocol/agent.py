@@ -52,6 +52,13 @@ class Assignment(Struct, frozen=True, array_like=True):
     checkpoint_generation: int | None = None
     reference: bytes = b""
     """The reference digests of this rank's part."""
+    is_recovery: bool = False
+    """This launch has committed the checkpoint, so --allow-change has expired."""
+    may_lose_variables: bool = False
+    """Without it, a resume that cannot give a variable its value is refused."""
+
+    def list_accepted_changes(self, allowed_changes: tuple[str, ...]) -> tuple[str, ...]:
+        return () if self.is_recovery else allowed_changes
 
 
 class Restore(Struct, frozen=True, array_like=True):
@@ -144,6 +151,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """Replaces placement for an upload that the ranks do not wait for."""
     sharing: SharingPlan | None = None
     """For the permit's attempt. The upload of a part whose seal has a sample waits for it."""
+    lost_variables: tuple[str, ...] = ()
+    """The names in the committed record."""
 
     @property
     def read_generation(self) -> int:
@@ -185,6 +194,8 @@ class Snapshot(Struct, frozen=True, tag=True):
     has_reference_step: bool = True
     environment: dict[str, str] = {}
     """Set only when a later generation uploads the snapshot."""
+    unsaved_variables: tuple[str, ...] = ()
+    process_local: tuple[str, ...] = ()
 
 
 class Seal(Struct, frozen=True, array_like=True):
@@ -240,6 +251,16 @@ class Failure(Struct, frozen=True, tag=True):
     peer_rank: int = NOT_WAITING
 
 
+class VariableReport(Struct, frozen=True, tag=True):
+    """Each worker sends one before its first step."""
+
+    generation: int
+    lost: tuple[str, ...]
+    """The undeclared variables that this resume cannot give their values."""
+    declared: tuple[str, ...]
+    """Those of the record's lost variables that the rank declares."""
+
+
 class AgentReport(Struct, frozen=True, tag=True):
     info: NodeInfo
     counter: int
@@ -271,3 +292,4 @@ class AgentReport(Struct, frozen=True, tag=True):
     idle_seconds: float = math.inf
     """The time since the worker or its descendants last used a CPU."""
     step_times: StepTimes | None = None
+    variables: VariableReport | None = None

@@ -3,10 +3,12 @@
 from typing import Literal
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from stepmark.protocol.agent import Holder
 from stepmark.protocol.config import Role
 from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ControlRecord, LostVariable
 from stepmark.transport.sockets import Address
 
 JobState = Literal[
@@ -97,6 +99,19 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     counters: dict[str, float] = field(default_factory=dict)
     nodes: tuple[NodeStatus, ...] = ()
     profile: TimeProfile | None = None
+    unsaved_variables: tuple[str, ...] = ()
+    process_local: tuple[str, ...] = ()
+    lost_variables: tuple[LostVariable, ...] = ()
+
+    def add_variables(self, record: ControlRecord) -> "JobStatus":
+        """The unsaved variables of an earlier launch are left out: they may be declared now."""
+        checkpoint = record.get_launch_checkpoint()
+        return replace(
+            self,
+            unsaved_variables=checkpoint.unsaved_variables if checkpoint else (),
+            process_local=checkpoint.process_local if checkpoint else (),
+            lost_variables=record.lost_variables,
+        )
 
 
 class StatusRequest(Struct, frozen=True, tag=True):
@@ -119,6 +134,8 @@ class Command(Struct, frozen=True, tag=True):
     machine: str = ""
     is_forced: bool = False
     """drain: the machine is being terminated, so the job stops if it cannot go on without it."""
+    generation: int = 0
+    """The newest that the sender knows. The request ends with the launch of that generation."""
 
 
 class RecordRequest(Struct, frozen=True, tag=True):

@@ -4,7 +4,7 @@ import math
 
 from msgspec import Struct
 
-from stepmark.protocol.agent import Assignment, Failure, Permit, Snapshot
+from stepmark.protocol.agent import Assignment, Failure, Permit, Snapshot, VariableReport
 from stepmark.protocol.config import AgentMemory, NodeConfig
 
 
@@ -44,6 +44,7 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     cost_seconds: tuple[float, float] = (0.0, 0.0)
     """The last estimates on this machine of a checkpoint's cost and a local snapshot's."""
     local_attempt: int = 0
+    lost_variables: tuple[str, ...] = ()
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):
@@ -68,4 +69,6 @@ class ProgressMessage(Struct, frozen=True, tag=True):
     text: str = ""
 
 
-WorkerMessage = WorkerLoaded | Snapshot | ReferenceDigests | Failure | ProgressMessage
+WorkerMessage = (
+    WorkerLoaded | Snapshot | ReferenceDigests | Failure | ProgressMessage | VariableReport
+)

@@ -120,6 +120,10 @@ class Checkpoint(Struct, frozen=True):
     parts: tuple[Part, ...]
     pinned: bool = False
     shared: tuple[SharedContent, ...] = ()
+    unsaved_variables: tuple[str, ...] = ()
+    """The undeclared variables outside the state that the loop of any rank has changed."""
+    process_local: tuple[str, ...] = ()
+    """The job's declarations. Empty unless there are unsaved_variables."""
 
     @property
     def is_verified(self) -> bool:
@@ -142,6 +146,15 @@ class Outcome(Struct, frozen=True):
     message: str = ""
     blocking: bool = False
     launch_ids: tuple[int, ...] = ()
+
+
+class LostVariable(Struct, frozen=True):
+    """A recovery went on without the variable's value, first from the checkpoint of `step`."""
+
+    name: str
+    step: int
+    is_declared: bool = False
+    """The job's newest code lists it in process_local."""
 
 
 class ControlRecord(Struct, frozen=True):
@@ -173,6 +186,11 @@ class ControlRecord(Struct, frozen=True):
     witnesses: tuple[int, ...] = ()
     next_witnesses: tuple[int, ...] = ()
     speeds: Speeds = field(default_factory=Speeds)
+    launch_generation: int = 0
+    """The first generation of the newest launch."""
+    launch_ids: tuple[int, ...] = ()
+    """Of the launchers that take part in it."""
+    lost_variables: tuple[LostVariable, ...] = ()
 
     def list_electorates(self) -> list[Electorate]:
         current = Electorate(self.voters, self.witnesses)
@@ -185,6 +203,11 @@ class ControlRecord(Struct, frozen=True):
 
     def get_newest_checkpoint(self) -> Checkpoint | None:
         return self.checkpoints[-1] if self.checkpoints else None
+
+    def get_launch_checkpoint(self) -> Checkpoint | None:
+        """Return the newest checkpoint if the newest launch has committed it."""
+        newest = self.get_newest_checkpoint()
+        return newest if newest and newest.generation >= self.launch_generation > 0 else None
 
     def iterate_objects(self) -> Iterator[StoredObject]:
         """Yield every live object. A base that several checkpoints share is yielded for each."""

@@ -40,6 +40,7 @@ class ControlClient:
         self._timeout_seconds = timeout_seconds
         self._leader_wait_seconds = leader_wait_seconds
         self._pool = ConnectionPool(credentials)
+        self._generation = 0
         self._busy: set[Address] = set()
         self._is_refusing: dict[Address, bool] = {}
 
@@ -47,9 +48,11 @@ class ControlClient:
         self, include_nodes: bool = True, commands: Sequence[Command] = ()
     ) -> JobStatus | None:
         """Send commands to every coordinator. Return the leader's status, else any, else None."""
-        messages = [*commands, StatusRequest(include_nodes)]
+        commands = [msgspec.structs.replace(c, generation=self._generation) for c in commands]
+        replies = self._find_leader([*commands, StatusRequest(include_nodes)], JobStatus)
+        self._generation = max([self._generation, *(reply.generation for reply in replies)])
         return max(
-            self._find_leader(messages, JobStatus),
+            replies,
             key=lambda s: (s.is_leader, s.generation, s.state == "failed", len(s.nodes)),
             default=None,
         )

@@ -38,7 +38,7 @@ class Program:
             self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
         self.has_changed = False
         """Whether an import differs from the checkpoint's, and --allow-change accepted that."""
-        self._allowed_changes = allowed_changes
+        self.allowed_changes = allowed_changes
         self._imports: dict[str, Import] = {}
         """Of this process and its children."""
         self._saved_imports: dict[str, Import] = {}
@@ -77,7 +77,7 @@ class Program:
             name, text = "code", f"{actual.get_path()} has changed"
             if key in LIBRARIES:
                 name, text = key, f"{key} is {actual.fingerprint}, expected {expected.fingerprint}"
-            if name in self._allowed_changes:
+            if name in self.allowed_changes:
                 self.has_changed = True
                 self._saved_imports[key] = actual
             else:

@@ -62,7 +62,7 @@ class ReplayCheck:
         if (committing := assignment.checkpoint_generation) is not None:
             # An archive's reference has a generation of the job that the archive was made from.
             self._snapshot_generation = min(committing, reference.generation)
-        accepted = set(session.list_accepted_changes(self._snapshot_generation))
+        accepted = set(session.accepted_changes)
         input_settings = {"dataset", *assignment.input_fingerprint}
         self.is_input_changed = bool(accepted & input_settings) or reference.input != own.input
         self._is_program_changed = "code" in accepted or reference.program != own.program

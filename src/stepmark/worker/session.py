@@ -45,6 +45,8 @@ class Session:
         self.buffers = buffers
         self.generation = directive.generation
         self.assignment = assignment = directive.assignment
+        self.accepted_changes = assignment.list_accepted_changes(config.job.allowed_changes)
+        program.allowed_changes = self.accepted_changes
         self.digest_descriptor = setup.memory.digests
         self.page = ProgressPage(setup.progress_descriptor)
         self.hashers = StepHashers(config.job.replay_check)
@@ -76,11 +78,6 @@ class Session:
     @property
     def step(self) -> int:
         return self.machine.step
-
-    def list_accepted_changes(self, snapshot_generation: int | None) -> tuple[str, ...]:
-        """--allow-change does not apply to a snapshot that this launch has taken."""
-        is_own = snapshot_generation in range(self.link.directive.first_generation, self.generation)
-        return () if is_own else self.config.job.allowed_changes
 
     def is_fenced(self) -> bool:
         return self.link.directive.generation != self.generation

@@ -13,6 +13,7 @@ from stepmark.data.batch import Batch
 from stepmark.data.index import load_changes
 from stepmark.data.source import BatchSource, InputContext
 from stepmark.errors import MismatchError, UsageError
+from stepmark.protocol.agent import VariableReport
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
@@ -60,7 +61,7 @@ class StepLoop(Generic[BatchT]):
             tuple(entry.batch for entry in replay.reference_steps.values()),
             replay.is_input_changed or not session.config.job.replay_check,
             assignment.input_fingerprint.get("dataset", ""),
-            session.generation > session.link.directive.first_generation,
+            assignment.is_recovery or session.generation > session.link.directive.first_generation,
         )
         session.cleanup.callback(source.close)
         fingerprint = self._open_source(context)
@@ -81,6 +82,7 @@ class StepLoop(Generic[BatchT]):
 
     def iterate(self) -> Iterator[BatchT]:
         session, machine = self._session, self._session.machine
+        session.link.send(VariableReport(session.generation, (), ()))
         start_time, overlaps_checkpoint = time.perf_counter(), False
         while not machine.is_at_end():
             session.timer.begin_step()
@@ -141,14 +143,14 @@ class StepLoop(Generic[BatchT]):
             print(f"the resume from step {step} is unverified: {reason}", file=sys.stderr)
 
     def _open_source(self, context: InputContext) -> dict[str, str]:
-        session, config, assignment = self._session, self._session.config, self._session.assignment
+        session, assignment = self._session, self._session.assignment
         self._source.open(context)
         fingerprint = self._source.get_fingerprint()
         session.machine.step_count = step_count = self._source.get_step_count()
         self._compare_with_first_rank({**fingerprint, "step count": str(step_count)})
         if assignment.start_step is not None and (
             differences := describe_differences(
-                assignment.input_fingerprint, fingerprint, config.job.allowed_changes
+                assignment.input_fingerprint, fingerprint, session.accepted_changes
             )
         ):
             is_same_dataset = assignment.input_fingerprint.get("dataset") == fingerprint.get(

@@ -46,11 +46,12 @@ def test_unreadable_file_gives_a_new_identity(tmp_path, monkeypatch):
 
 
 def test_file_of_a_newer_release_is_refused_and_kept(tmp_path, monkeypatch):
+    version = envelope.FORMAT_VERSION + 1
     with monkeypatch.context() as patch:
-        patch.setattr(envelope, "FORMAT_VERSION", 3)
+        patch.setattr(envelope, "FORMAT_VERSION", version)
         write_state(tmp_path, STATE)
     content = (tmp_path / STATE_FILE).read_bytes()
-    with pytest.raises(StepmarkError, match="format version 3"):
+    with pytest.raises(StepmarkError, match=f"format version {version}"):
         load_or_create_state(tmp_path)
     assert (tmp_path / STATE_FILE).read_bytes() == content
 

@@ -95,6 +95,8 @@ def decrypt_with_stream(records, size):
 
 def test_messages_equal_those_of_another_noise_implementation(use_fixed_keys, monkeypatch):
     """The expected values were computed with the noiseprotocol package, version 0.3.1."""
+    monkeypatch.setattr(noise, "PROLOGUE", b"STEPMRK\x03N")
+    monkeypatch.setattr(noise, "_stretch_token", noise._stretch_token.__wrapped__)
     sent, (client, _) = run_key_agreement(CREDENTIALS, CREDENTIALS)
     assert [hashlib.sha256(data).hexdigest() for data in sent] == [
         "cba8930c28c807d6c9ef2e4bcd8f5c9076f0ab854ab875879962d20e630c885c",

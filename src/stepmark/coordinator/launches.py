@@ -1,0 +1,42 @@
+"""Tells a new launch of the job from a recovery. See journal/launches.md.
+
+A launch lasts until the job has an outcome, or until none of its launchers is left. A launcher
+that starts meanwhile joins it. No rank is assigned before the record names the launch.
+"""
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.quorum.record import ControlRecord
+
+
+def list_launcher_ids(context: CoordinatorContext) -> tuple[int, ...]:
+    """Return the launch_id of every launcher that this coordinator has heard from."""
+    return tuple(sorted({context.info.launch_id, *context.registry.launch_ids}))
+
+
+def is_launch_recorded(context: CoordinatorContext, record: ControlRecord) -> bool:
+    is_member = context.info.launch_id in record.launch_ids
+    return is_member or not context.registry.launch_ids.isdisjoint(record.launch_ids)
+
+
+def is_recovery(context: CoordinatorContext, record: ControlRecord) -> bool:
+    """Whether the next generation resumes from a checkpoint that its own launch has committed."""
+    return record.get_launch_checkpoint() is not None and is_launch_recorded(context, record)
+
+
+def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
+    return replace(
+        record, launch_generation=record.version.generation, launch_ids=list_launcher_ids(context)
+    )
+
+
+def update_launch(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
+    """Add new launchers to the recorded launch, or start another."""
+    if not is_launch_recorded(context, record):
+        # Until there is an agent for each rank, a survivor of the recorded launch may report.
+        has_agents = len(context.registry.agents) >= record.world_size
+        return start_launch(context, record) if has_agents else record
+    launcher_ids = list_launcher_ids(context)
+    is_complete = set(launcher_ids).issubset(record.launch_ids)
+    return record if is_complete else replace(record, launch_ids=launcher_ids)
