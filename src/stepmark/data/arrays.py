@@ -13,7 +13,7 @@ from numpy.typing import DTypeLike, NDArray
 from stepmark.data.arguments import check_integer
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
-from stepmark.data.index import Shard, describe_block, pack_blocks
+from stepmark.data.index import BlockRule, Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray
 from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError, UsageError
@@ -97,7 +97,7 @@ class BinaryDataset(_ArrayDataset):
         options = " with drop_remainder" if drop_remainder else ""
         super().__init__(paths, storage_options, f"binary{self._record_type}{options}")
 
-    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
+    def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
         size = reader.file.size
         if (remainder := size % self._record_size) and not self._drop_remainder:
             raise DataError(
@@ -106,7 +106,7 @@ class BinaryDataset(_ArrayDataset):
                 f"drop_remainder=True to omit the last {remainder} bytes."
             )
         offsets = range(0, size - remainder, self._record_size)
-        return _scan_records(reader, offsets, self._record_type, block_bytes)
+        return _scan_records(reader, offsets, self._record_type, rule.block_bytes)
 
 
 class NpyDataset(_ArrayDataset):
@@ -134,7 +134,7 @@ class NpyDataset(_ArrayDataset):
         )
         super().__init__(paths, storage_options, format_name)
 
-    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
+    def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
         shape, dtype, data_offset = _read_npy_header(reader)
         record_count, record_shape = shape[0], shape[1:]
         if self._sequence_length is not None:
@@ -154,7 +154,7 @@ class NpyDataset(_ArrayDataset):
             )
         offsets = range(data_offset, data_offset + record_count * record_size, record_size)
         record_type = _describe_record_type(dtype, record_shape)
-        return _scan_records(reader, offsets, record_type, block_bytes)
+        return _scan_records(reader, offsets, record_type, rule.block_bytes)
 
 
 def _read_npy_header(reader: FileReader) -> tuple[tuple[int, ...], np.dtype[Any], int]:

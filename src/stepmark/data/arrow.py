@@ -13,8 +13,9 @@ from stepmark.data.compression import SeekableStream
 from stepmark.data.directories import match_saved_directory
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.file_reader import FileReader, LoadedBlock
-from stepmark.data.index import Block, Shard, describe_block, pack_blocks
+from stepmark.data.index import Block, BlockRule, Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray
+from stepmark.data.scan_stream import ScanStream
 from stepmark.data.shard_files import Paths, Ranges
 from stepmark.errors import DataError
 
@@ -55,31 +56,29 @@ class ArrowDataset(FileDataset[tables.TableWindow]):
         format_name = f"arrow(columns={self._columns})"
         super().__init__(paths, storage_options, format_name, match_saved_directory)
 
-    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
-        details = _ShardDetails(reader.read_range(0, len(_FILE_MAGIC)) != _FILE_MAGIC, [], [0], [0])
-        blocks: list[Block] = []
-        start = row_count = payload_bytes = 0
-        with tables.report_arrow_errors(reader.path, "Arrow"):
-            batches = (_scan_stream if details.is_stream else _scan_file)(reader, details)
-            record_type = ""
-            for index, (batch, offset, end) in enumerate(batches):
+    def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
+        record_type, payload_bytes = "", 0
+        with ScanStream(reader) as stream, tables.report_arrow_errors(reader.path, "Arrow"):
+            details = _ShardDetails(stream.read(len(_FILE_MAGIC)) != _FILE_MAGIC, [], [0], [0])
+            batches = (_scan_stream if details.is_stream else _scan_file)(reader, stream, details)
+            for index, (batch, start, end) in enumerate(batches):
                 record_type = record_type or tables.describe_fields(
                     self._select_fields(reader, batch.schema)
                 )
-                start = start or offset
-                row_count += len(batch)
                 payload_bytes += batch.get_total_buffer_size()
-                if end - start > tables.MAX_BLOCK_BYTES:
-                    raise _create_size_error(reader, offset)
-                if row_count and end - start >= block_bytes:
-                    blocks.append(_read_block(reader, start, end, row_count))
+                if (block_bytes := end - (stream.block_start or start)) > tables.MAX_BLOCK_BYTES:
+                    raise _create_size_error(reader, start)
+                stream.add_records(start, end, len(batch))
+                if stream.record_count and block_bytes >= rule.block_bytes:
+                    stream.end_block()
                     details.first_batches.append(index + 1)
-                    start = row_count = 0
-            if row_count:
-                blocks.append(_read_block(reader, start, end, row_count))
+            if stream.record_count:
+                stream.end_block()
                 details.first_batches.append(index + 1)
-        encoded = msgspec.msgpack.encode(details)
-        return Shard(reader.file, pack_blocks(blocks), payload_bytes, record_type, details=encoded)
+        if details.is_stream:
+            _remove_unused_headers(details, stream.blocks)
+        blocks, encoded = pack_blocks(stream.blocks), msgspec.msgpack.encode(details)
+        return Shard(reader.file, blocks, payload_bytes, record_type, details=encoded)
 
     def merge_schemas(self, shards: list[Shard]) -> bytes:
         files = {}
@@ -100,9 +99,11 @@ class ArrowDataset(FileDataset[tables.TableWindow]):
         return tables.select_fields(reader.path, schema, self._columns or schema.names)
 
 
-def _scan_file(reader: FileReader, details: _ShardDetails) -> Iterator[tuple[Any, int, int]]:
+def _scan_file(
+    reader: FileReader, pages: ScanStream, details: _ShardDetails
+) -> Iterator[tuple[Any, int, int]]:
     """Yield each record batch with its start and end offset, and fill in the headers."""
-    source = _RecordingStream(reader)
+    source = _RecordingStream(reader, pages)
     file = _open_ipc(source, details)
     if file.num_record_batches:
         file.get_batch(0)  # The first call also reads all dictionaries.
@@ -113,18 +114,21 @@ def _scan_file(reader: FileReader, details: _ShardDetails) -> Iterator[tuple[Any
         header_ranges.difference_update(source.ranges)
         yield batch, min(source.ranges)[0], max(map(sum, source.ranges))
     details.headers = [
-        _read_block(reader, start, start + size) for start, size in sorted(header_ranges)
+        describe_block(start, reader.read_range(start, size), 0)
+        for start, size in sorted(header_ranges)
     ]
 
 
-def _scan_stream(reader: FileReader, details: _ShardDetails) -> Iterator[tuple[Any, int, int]]:
+def _scan_stream(
+    reader: FileReader, pages: ScanStream, details: _ShardDetails
+) -> Iterator[tuple[Any, int, int]]:
     """Like _scan_file. A batch's offsets include the dictionaries that directly precede it."""
     import pyarrow
 
-    source = _RecordingStream(reader)
+    source = _RecordingStream(reader, pages)
     stream = _open_ipc(source, details)
     start, previous, dictionary_count = source.position, stream.stats, 0
-    details.headers.append(_read_block(reader, 0, start))
+    details.headers.append(_describe_header(pages, 0, start))
     for batch in stream:
         end, stats = source.position, stream.stats
         if count := stats.num_dictionary_batches - previous.num_dictionary_batches:
@@ -137,7 +141,7 @@ def _scan_stream(reader: FileReader, details: _ShardDetails) -> Iterator[tuple[A
             source.seek(start)
             for _ in range(count):
                 pyarrow.ipc.read_message(source)
-            details.headers.append(_read_block(reader, start, source.position))
+            details.headers.append(_describe_header(pages, start, source.position))
             source.seek(end)
         yield batch, start, end
         start, previous = end, stats
@@ -145,17 +149,33 @@ def _scan_stream(reader: FileReader, details: _ShardDetails) -> Iterator[tuple[A
         raise ValueError(f"expected only the end-of-stream marker after byte {start}")
 
 
+def _find_reset_offset(details: _ShardDetails, offset: int) -> int:
+    return details.reset_offsets[bisect_right(details.reset_offsets, offset) - 1]
+
+
+def _select_headers(details: _ShardDetails, offset: int) -> list[Block]:
+    """Return the schema and the dictionaries that precede a stream's block at `offset`."""
+    headers, reset_offset = details.headers, _find_reset_offset(details, offset)
+    first, stop = (bisect_right(headers, (bound,), 1) for bound in (reset_offset, offset))
+    return headers[:1] + headers[first:stop]
+
+
+def _remove_unused_headers(details: _ShardDetails, blocks: list[Block]) -> None:
+    """Otherwise a stream with a dictionary in each batch has an index entry for each batch."""
+    last_offsets = {_find_reset_offset(details, offset): offset for offset, _, _, _ in blocks}
+    details.headers[1:] = [
+        header
+        for offset in last_offsets.values()
+        for header in _select_headers(details, offset)[1:]
+    ]
+    details.reset_offsets = sorted({0, *last_offsets})
+
+
 def _decode_block(block: LoadedBlock) -> Any:
     import pyarrow
 
     details, schema = _load_details(block.shard.details), tables.load_schema(block.schema)
-    headers = details.headers
-    if details.is_stream:
-        reset_offset = details.reset_offsets[bisect_right(details.reset_offsets, block.offset) - 1]
-        first, stop = (
-            bisect_right(headers, (offset,), 1) for offset in (reset_offset, block.offset)
-        )
-        headers = headers[:1] + headers[first:stop]
+    headers = _select_headers(details, block.offset) if details.is_stream else details.headers
     parts = {header[0]: block.reader.read_block(header) for header in headers}
     # Arrow's pool reuses the pages of earlier windows, which malloc would return to the system.
     parts[block.offset] = pyarrow.allocate_buffer(len(block.data))
@@ -183,8 +203,8 @@ def _load_details(encoded: bytes) -> _ShardDetails:
     return msgspec.msgpack.decode(encoded, type=_ShardDetails)
 
 
-def _read_block(reader: FileReader, start: int, end: int, row_count: int = 0) -> Block:
-    return describe_block(start, reader.read_range(start, end - start), row_count)
+def _describe_header(pages: ScanStream, start: int, end: int) -> Block:
+    return describe_block(start, pages.read_range(start, end - start), 0)
 
 
 def _create_size_error(reader: FileReader, offset: int) -> DataError:
@@ -197,15 +217,16 @@ def _create_size_error(reader: FileReader, offset: int) -> DataError:
 class _RecordingStream(SeekableStream):
     """Notes the ranges that pyarrow reads, since it has no API for the offsets of messages."""
 
-    def __init__(self, reader: FileReader) -> None:
+    def __init__(self, reader: FileReader, pages: ScanStream | None = None) -> None:
         super().__init__(reader.file.size)
         self._reader = reader
+        self._read_range = (pages or reader).read_range
         self.ranges: Ranges = []
 
     def read(self, size: int = -1) -> bytes:
         if min(size, self._reader.file.size) > tables.MAX_BLOCK_BYTES:
             raise _create_size_error(self._reader, self.position)
-        data = self._reader.read_range(self.position, size)
+        data = self._read_range(self.position, size)
         self.ranges.append((self.position, len(data)))
         self.position += len(data)
         return data

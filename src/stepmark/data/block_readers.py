@@ -72,15 +72,16 @@ class WindowReader:
         shard, index = location
         offset, _, record_count, _ = block = shard.get_block(index)
         reader = FileReader(self._files, shard.file, self._cancelled)
-        if shard.footer and shard.file not in self._verified_footers:
+        if shard.footer and not shard.footer_slices and shard.file not in self._verified_footers:
             reader.read_block(shard.footer)
             self._verified_footers.add(shard.file)
+        ranges, details = self._dataset.locate_block(reader, shard, index)
         if shard.is_compressed:
             data = reader.verify_block(block, self._decompress_block(reader, block))
         else:
-            data = reader.read_block(block, self._dataset.get_block_ranges(shard, index))
+            data = reader.read_block(block, ranges)
         schema = self._index.data.schema
-        return LoadedBlock(reader, schema, shard, index, offset, record_count, data)
+        return LoadedBlock(reader, schema, shard, index, offset, record_count, data, details)
 
     def _decompress_block(self, reader: FileReader, block: Block) -> bytes:
         """Continue the file's previous stream if that is possible."""

@@ -3,7 +3,7 @@
 import io
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from os.path import splitext
 from typing import IO, Any, cast
 
@@ -27,6 +27,7 @@ _DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
         lambda file: zstd.open(file, options={zstd.DecompressionParameter.window_log_max: 31}),
     ),
 }
+_SAMPLE_BYTES = 2**20
 _STREAM_ERRORS: tuple[Any, ...] = EOFError, igzip.BadGzipFile, isal_zlib.error, zstd.ZstdError
 
 
@@ -38,14 +39,27 @@ def _get_suffix(reader: FileReader) -> str:
     return splitext(reader.file.name)[1].lower()
 
 
-def create_stream(reader: FileReader, has_small_reads: bool = False) -> IO[bytes]:
+def estimate_expansion(reader: FileReader) -> float:
+    """Return the decompressed bytes for each byte at the start of the file."""
+    if not is_compressed(reader):
+        return 1
+    sample, size = reader.read_range(0, _SAMPLE_BYTES), 0
+    with (
+        suppress(*_STREAM_ERRORS),  # The sample is truncated. The scan reports other errors.
+        _DECOMPRESSORS[_get_suffix(reader)](io.BytesIO(sample)) as stream,
+    ):
+        while data := stream.read1():
+            size += len(data)
+    return max(size / len(sample), 1)
+
+
+def create_stream(reader: FileReader) -> IO[bytes]:
     """Return a stream that holds no descriptor. Read it within report_stream_errors."""
     stream: Any = _RawStream(reader)
-    if is_compressed(reader) or has_small_reads:
-        stream = io.BufferedReader(stream, reader.files.stream_buffer_bytes)
     if is_compressed(reader):
         if not reader.file.size:
             raise DataError(f"cannot decompress {reader.path!r}: the file has 0 bytes")
+        stream = io.BufferedReader(stream, reader.files.stream_buffer_bytes)
         stream = _DECOMPRESSORS[_get_suffix(reader)](stream)
     return cast(IO[bytes], stream)
 
@@ -59,10 +73,10 @@ def report_stream_errors(message: str) -> Iterator[None]:
 
 
 @contextmanager
-def open_stream(reader: FileReader, has_small_reads: bool = False) -> Iterator[IO[bytes]]:
+def open_stream(reader: FileReader) -> Iterator[IO[bytes]]:
     with (
         report_stream_errors(f"cannot decompress {reader.path!r}"),
-        create_stream(reader, has_small_reads) as stream,
+        create_stream(reader) as stream,
     ):
         yield stream
 

@@ -1,6 +1,5 @@
 """The base class of datasets that are stored in shard files."""
 
-import threading
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from typing import Any, Generic, TypeVar
@@ -9,13 +8,14 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from stepmark.data.block_readers import RandomAccessReader, WindowReader
+from stepmark.data.compression import estimate_expansion
 from stepmark.data.contexts import create_local_context, wrapper_scope
 from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.file_systems import create_shard_files
-from stepmark.data.index import Shard
+from stepmark.data.index import BLOCK_DTYPE, BlockRule, Shard
 from stepmark.data.indexing import Indexer
 from stepmark.data.layout import IntArray, Layout
-from stepmark.data.shard_files import DirectoryMatcher, Paths, Ranges, ShardFile
+from stepmark.data.shard_files import DirectoryMatcher, Paths, Ranges
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
@@ -30,6 +30,7 @@ class FileDataset(ABC, Generic[WindowT]):
     `format_name` includes every option that affects the records; it enters the fingerprint.
     """
 
+    supports_compression = False
     # See Layout.
     has_rank_windows = False
     max_read_ahead_records = 1024
@@ -77,16 +78,7 @@ class FileDataset(ABC, Generic[WindowT]):
         """Obtain the shard index. This is a collective."""
         if context.is_local:
             return self._open_locally()[0]
-        scan_cancelled = threading.Event()
-
-        def scan_file(file: ShardFile, block_bytes: int) -> Shard:
-            return self.scan_shard(FileReader(self._files, file, scan_cancelled), block_bytes)
-
-        indexer = Indexer(context, self._files, self._format_name, scan_file, self.merge_schemas)
-        try:
-            index = indexer.obtain_index()
-        finally:
-            scan_cancelled.set()
+        index = self._create_indexer(context).obtain_index()
         payload_bytes = sum(shard.payload_bytes for shard in index.data.shards)
         read_ahead_records = (
             _READ_AHEAD_BYTES * int(index.block_starts[-1]) // max(payload_bytes, 1)
@@ -106,9 +98,18 @@ class FileDataset(ABC, Generic[WindowT]):
         self._opened = layout, RandomAccessReader(self, self._files, index, layout)
         return layout
 
+    def _create_indexer(self, context: InputContext) -> Indexer:
+        methods = self.scan_shard, self.estimate_ratios, self.merge_schemas
+        return Indexer(context, self._files, self._format_name, *methods)
+
     @abstractmethod
-    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
-        """Divide a file into blocks of about `block_bytes` bytes."""
+    def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
+        """Divide a file into blocks."""
+
+    def estimate_ratios(self, reader: FileReader, block_bytes: int) -> tuple[float, float]:
+        """Return the sizes of a non-empty file's blocks and of its index, relative to its own."""
+        expansion = estimate_expansion(reader) if self.supports_compression else 1
+        return expansion, expansion * BLOCK_DTYPE.itemsize / block_bytes
 
     def merge_schemas(self, shards: list[Shard]) -> bytes:
         """Check that the non-empty `shards` are compatible, and return LoadedBlock.schema."""
@@ -121,9 +122,11 @@ class FileDataset(ABC, Generic[WindowT]):
                 )
         return b""
 
-    def get_block_ranges(self, shard: Shard, index: int) -> Ranges | None:
-        """Return the byte ranges of a block that is not contiguous."""
-        return None
+    def locate_block(
+        self, reader: FileReader, shard: Shard, index: int
+    ) -> tuple[Ranges | None, Any]:
+        """Return the byte ranges of a block that is not contiguous, and LoadedBlock.details."""
+        return None, None
 
     @abstractmethod
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> WindowT:

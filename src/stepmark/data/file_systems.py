@@ -112,6 +112,7 @@ def _check_size(file: ShardFile, size: int) -> None:
 
 
 class _RemoteFiles(ShardFiles):
+    is_remote = True
     stream_buffer_bytes = 8 * 2**20
 
     def __init__(

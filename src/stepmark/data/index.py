@@ -37,6 +37,19 @@ def pack_blocks(blocks: list[Block]) -> bytes:
     return np.array(blocks, BLOCK_DTYPE).tobytes()
 
 
+class BlockRule(msgspec.Struct, array_like=True, frozen=True):
+    """How a scan divides a file into blocks.
+
+    Attributes:
+        block_bytes: The block size to aim for.
+        is_compact: The usual blocks would make the index too large. `block_bytes` then follows from
+            the decompressed size, and Parquet row groups are joined until they reach it.
+    """
+
+    block_bytes: int
+    is_compact: bool = False
+
+
 class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The result of scanning one file.
 
@@ -48,6 +61,8 @@ class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
         details: What else the file format needs to decode a block.
         partition: The column values that the file's directory names hold.
         is_compressed: The blocks describe the decompressed bytes.
+        footer_slices: A BLOCK_DTYPE array: for each block, the part of the footer that replaces
+            its `details`, with the number of row groups as the record count.
     """
 
     file: ShardFile
@@ -58,6 +73,7 @@ class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
     details: bytes = b""
     partition: dict[str, str | None] = {}
     is_compressed: bool = False
+    footer_slices: bytes = b""
 
     @property
     def blocks(self) -> NDArray[np.void]:
@@ -65,6 +81,9 @@ class Shard(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     def get_block(self, index: int) -> Block:
         return _BLOCK_FORMAT.unpack_from(self.packed_blocks, index * _BLOCK_FORMAT.size)
+
+    def get_footer_slice(self, index: int) -> Block:
+        return _BLOCK_FORMAT.unpack_from(self.footer_slices, index * _BLOCK_FORMAT.size)
 
     @property
     def block_count(self) -> int:
@@ -75,13 +94,18 @@ class IndexData(msgspec.Struct, array_like=True, frozen=True):
     """The stored form of an index.
 
     Attributes:
-        block_bytes: The block size that the scan aimed for.
+        block_bytes, is_compact: The BlockRule of the scan.
         schema: The result of FileDataset.merge_schemas.
     """
 
     block_bytes: int
     shards: list[Shard]
     schema: bytes
+    is_compact: bool = False
+
+    @property
+    def rule(self) -> BlockRule:
+        return BlockRule(self.block_bytes, self.is_compact)
 
 
 class ShardIndex:
@@ -122,7 +146,25 @@ class ShardIndex:
 
 
 def load_index(path: Path) -> ShardIndex | None:
-    """Return the cached index, or None if it is absent, damaged or of another format version."""
+    encoded = _read_cache_file(path)
+    return None if encoded is None else ShardIndex(encoded)
+
+
+def save_index(path: Path, index: ShardIndex) -> None:
+    _write_cache_file(path, index.encode())
+
+
+def load_shard(path: Path) -> Shard | None:
+    encoded = _read_cache_file(path)
+    return None if encoded is None else msgspec.msgpack.decode(encoded, type=Shard)
+
+
+def save_shard(path: Path, shard: Shard) -> None:
+    _write_cache_file(path, msgspec.msgpack.encode(shard), logging.DEBUG)
+
+
+def _read_cache_file(path: Path) -> memoryview | None:
+    """Return None if the file is absent, damaged or of another format version."""
     try:
         content = memoryview(path.read_bytes())
     except OSError:
@@ -131,11 +173,11 @@ def load_index(path: Path) -> ShardIndex | None:
     encoded = content[prefix_size:]
     if content[:prefix_size] != _CACHE_HEADER + xxhash.xxh3_128_digest(encoded):
         return None
-    return ShardIndex(encoded)
+    return encoded
 
 
-def save_index(path: Path, index: ShardIndex) -> None:
-    _replace_cache_file(path, [_CACHE_HEADER, index.checksum, index.encode()])
+def _write_cache_file(path: Path, encoded: bytes, log_level: int = logging.WARNING) -> None:
+    _replace_cache_file(path, [_CACHE_HEADER, xxhash.xxh3_128_digest(encoded), encoded], log_level)
 
 
 def save_changes(cache_directory: Path, changes: str) -> None:
@@ -150,7 +192,7 @@ def load_changes(cache_directory: Path) -> str:
         return ""
 
 
-def _replace_cache_file(path: Path, chunks: list[bytes | memoryview]) -> None:
+def _replace_cache_file(path: Path, chunks: list[bytes], log_level: int = logging.WARNING) -> None:
     """Replace path atomically. The cache is disposable, so a failure is only logged."""
     temporary_path = path.with_suffix(f".{uuid.uuid4().hex}.tmp")
     try:
@@ -159,6 +201,6 @@ def _replace_cache_file(path: Path, chunks: list[bytes | memoryview]) -> None:
             stream.writelines(chunks)
         temporary_path.replace(path)
     except OSError as error:
-        logger.warning("cannot cache the shard index in %r: %s", str(path), error)
+        logger.log(log_level, "cannot cache the shard index in %r: %s", str(path), error)
         with suppress(OSError):
             temporary_path.unlink()

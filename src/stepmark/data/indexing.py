@@ -3,28 +3,40 @@
 Each branch that contains an all_gather depends only on gathered values, so all ranks take it.
 """
 
-import heapq
-import time
+import shutil
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import zip_longest
+from itertools import compress, zip_longest
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 import xxhash
 
-from stepmark.data.index import IndexData, Shard, ShardIndex, load_index, save_changes, save_index
-from stepmark.data.layout import MAX_BLOCK_COUNT, divide_up
+from stepmark.data.file_reader import FileReader
+from stepmark.data.index import (
+    BlockRule,
+    IndexData,
+    Shard,
+    ShardIndex,
+    load_index,
+    save_changes,
+    save_index,
+)
+from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
+from stepmark.data.scanning import Scanner, assign_files
 from stepmark.data.shard_files import ShardFile, ShardFiles
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError, MismatchError
 
 ValueT = TypeVar("ValueT")
 
+# These three limits determine the record order.
 MIN_BLOCK_BYTES = 256 * 1024
-_FILE_COST_BYTES = 64 * 1024  # Opening a file costs about as much as reading this many bytes.
-_PROGRESS_INTERVAL_SECONDS = 0.1
+MAX_INDEX_BYTES = 32 * 2**20
+_SAMPLE_FILE_COUNT = 16
 _MAX_LISTED_CHANGES = 10
 
 # The indexes in use by this process, by cache path.
@@ -38,7 +50,7 @@ class _Status(msgspec.Struct, array_like=True):
 
 
 class _Plan(msgspec.Struct, array_like=True):
-    block_bytes: int
+    rule: BlockRule
     unchanged: list[Shard]
     pending: list[ShardFile]
 
@@ -50,15 +62,13 @@ class Indexer:
     context: InputContext
     files: ShardFiles
     format_name: str
-    scan_shard: Callable[[ShardFile, int], Shard]
+    scan_shard: Callable[[FileReader, BlockRule], Shard]
+    estimate_ratios: Callable[[FileReader, int], tuple[float, float]]
     merge_schemas: Callable[[list[Shard]], bytes]
 
     def obtain_index(self) -> ShardIndex:
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
-        patterns = self.files.patterns
-        definition = f"{self.format_name} {patterns[0]!r}, patterns {_hash_value(patterns)}"
-        cache_name = f"shards-{_hash_value([definition, self.files.get_path('')])}.index"
-        cache_path = self.context.cache_directory / cache_name
+        definition, cache_path = self.get_definition(), self._get_cache_path()
         known = active_indexes.get(cache_path) or load_index(cache_path)
         checksum = known.checksum if known else None
         # A recovery keeps the file list that the job started with. Block digests detect changes.
@@ -76,8 +86,21 @@ class Indexer:
         index = self._agree_on_index(known, statuses)
         if index is not known:
             save_index(cache_path, index)
+            shutil.rmtree(self._get_results_directory(), ignore_errors=True)
         active_indexes[cache_path] = index
         return index
+
+    def get_definition(self) -> str:
+        """Return what must be equal on the ranks that share an index."""
+        patterns = self.files.patterns
+        return f"{self.format_name} {patterns[0]!r}, patterns {_hash_value(patterns)}"
+
+    def _get_cache_path(self) -> Path:
+        key = _hash_value([self.get_definition(), self.files.get_path("")])
+        return self.context.cache_directory / f"shards-{key}.index"
+
+    def _get_results_directory(self) -> Path:
+        return self._get_cache_path().with_suffix(".partial")
 
     def _agree_on_index(self, known: ShardIndex | None, statuses: list[_Status]) -> ShardIndex:
         preferences = [(status.is_active, status.checksum is not None) for status in statuses]
@@ -108,22 +131,47 @@ class Indexer:
     def _plan_scan(self, cached: ShardIndex | None) -> _Plan | None:
         """List the files, and return None if `cached` describes exactly those."""
         files = self.files.list_files()
-        # A power of two, so that adding files rarely invalidates the entries of the others.
-        minimum_bytes = divide_up(sum(file.size for file in files), MAX_BLOCK_COUNT)
-        block_bytes = max(MIN_BLOCK_BYTES, 1 << (minimum_bytes - 1).bit_length())
+        rule = self._choose_rule(files)
         reusable = {}
-        if cached is not None and cached.data.block_bytes == block_bytes:
+        if cached is not None and cached.data.rule == rule:
             reusable = {shard.file: shard for shard in cached.data.shards}
         if list(reusable) == files:
             return None
         return _Plan(
-            block_bytes,
+            rule,
             [reusable[file] for file in files if file in reusable],
             [file for file in files if file not in reusable],
         )
 
+    def _choose_rule(self, files: list[ShardFile]) -> BlockRule:
+        """The result determines the record order, and depends only on the contents of `files`."""
+        starts = compute_starts([file.size for file in files])
+        total_bytes = int(starts[-1])
+        block_bytes = _choose_block_bytes(total_bytes)
+        if self.context.sampler_version == 1 or total_bytes <= MAX_INDEX_BYTES:
+            return BlockRule(block_bytes)
+        offsets = np.arange(1, 2 * _SAMPLE_FILE_COUNT, 2) * total_bytes // (2 * _SAMPLE_FILE_COUNT)
+        indexes, weights = np.unique(starts.searchsorted(offsets, "right") - 1, return_counts=True)
+        readers = [FileReader(self.files, files[index], threading.Event()) for index in indexes]
+        expansion, index_ratio = np.average(
+            [self.estimate_ratios(reader, block_bytes) for reader in readers], 0, weights
+        )
+        if index_ratio * total_bytes <= MAX_INDEX_BYTES:
+            return BlockRule(block_bytes)
+        return BlockRule(_choose_block_bytes(int(expansion * total_bytes)), is_compact=True)
+
     def _execute_plan(self, plan: _Plan) -> ShardIndex:
-        shares = self._gather_results(lambda: self._scan_share(plan), list[Shard])
+        scanner = Scanner(self.files, self.scan_shard, plan.rule, self._get_results_directory())
+        share, total = self._choose_share(plan.pending, scanner), len(plan.pending)
+
+        def report_fraction(fraction: float) -> None:
+            # The shares have equal costs, so this rank's fraction stands for all ranks.
+            label = f"Indexing shards ({int(100 * fraction)}%)"
+            self.context.report_progress(label, int(total * fraction), total)
+
+        shares = self._gather_results(
+            lambda: scanner.scan_files(share, report_fraction), list[Shard]
+        )
         shards = plan.unchanged + [shard for share in shares for shard in share]
         shards.sort(key=lambda shard: shard.file.name)
         nonempty = [shard for shard in shards if shard.packed_blocks]
@@ -131,23 +179,21 @@ class Indexer:
             lambda: self.merge_schemas(nonempty) if nonempty and self.context.rank == 0 else b"",
             bytes,
         )[0]
-        return ShardIndex(msgspec.msgpack.encode(IndexData(plan.block_bytes, shards, schema)))
+        data = IndexData(plan.rule.block_bytes, shards, schema, plan.rule.is_compact)
+        return ShardIndex(msgspec.msgpack.encode(data))
 
-    def _scan_share(self, plan: _Plan) -> list[Shard]:
-        share = _assign_files(plan.pending, self.context.world_size)[self.context.rank]
-        shards: list[Shard] = []
-        next_report_time = 0.0
-        for shard in self.files.map_calls(
-            lambda file: self.scan_shard(file, plan.block_bytes), share
-        ):
-            shards.append(shard)
-            if len(shards) == len(share) or time.monotonic() >= next_report_time:
-                # The shares have equal costs, so this rank's fraction stands for all ranks.
-                total = len(plan.pending)
-                done = total * len(shards) // len(share)
-                self.context.report_progress("Indexing shards", done, total)
-                next_report_time = time.monotonic() + _PROGRESS_INTERVAL_SECONDS
-        return shards
+    def _choose_share(self, files: list[ShardFile], scanner: Scanner) -> list[ShardFile]:
+        """A file goes to the first rank that has its result. The others are divided evenly."""
+        has_result = np.array(scanner.find_finished(files), bool)
+        bitmaps = self.context.all_gather(np.packbits(has_result).tobytes())
+        is_unscanned, finished = np.ones(len(files), bool), []
+        for rank, bitmap in enumerate(bitmaps):
+            has_result = np.unpackbits(np.frombuffer(bitmap, np.uint8), count=len(files)) == 1
+            if rank == self.context.rank:
+                finished = list(compress(files, has_result & is_unscanned))
+            is_unscanned &= ~has_result
+        shares = assign_files(list(compress(files, is_unscanned)), self.context.world_size)
+        return finished + shares[self.context.rank]
 
     def _gather_results(
         self, compute_value: Callable[[], ValueT], value_type: type[ValueT]
@@ -185,15 +231,9 @@ class Indexer:
         )
 
 
-def _assign_files(files: list[ShardFile], world_size: int) -> list[list[ShardFile]]:
-    """Give each file, largest first, to the rank with the fewest bytes so far."""
-    shares: list[list[ShardFile]] = [[] for _ in range(world_size)]
-    loads = [(0, rank) for rank in range(world_size)]
-    for file in sorted(files, key=lambda file: -file.size):
-        load, rank = loads[0]
-        shares[rank].append(file)
-        heapq.heapreplace(loads, (load + file.size + _FILE_COST_BYTES, rank))
-    return shares
+def _choose_block_bytes(total_bytes: int) -> int:
+    """Return a power of two, so that adding files rarely invalidates the entries of the others."""
+    return max(MIN_BLOCK_BYTES, 1 << (divide_up(total_bytes, MAX_BLOCK_COUNT) - 1).bit_length())
 
 
 def _hash_value(value: object) -> str:

@@ -4,7 +4,7 @@ import json
 import re
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import IO, Any
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -12,12 +12,14 @@ import numpy as np
 from stepmark.data.compression import is_compressed, open_stream
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
-from stepmark.data.index import Shard, describe_block, pack_blocks
-from stepmark.data.layout import IntArray, compute_starts
+from stepmark.data.index import BlockRule, Shard, pack_blocks
+from stepmark.data.layout import IntArray
+from stepmark.data.scan_stream import ScanStream, open_scan_stream
 from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError
 
 MAX_LINE_BYTES = 256 * 2**20
+_LINE_CHUNK_BYTES = 2**20
 
 # Concatenated files have byte order marks after the first line too.
 _PADDING = re.compile(rb"(?:[ \t\r]|\xef\xbb\xbf)++")
@@ -40,48 +42,29 @@ class JsonlDataset(FileDataset[_Window]):
     .gz or .zst are decompressed.
     """
 
+    supports_compression = True
+
     def __init__(self, paths: Paths, *, storage_options: Mapping[str, Any] | None = None) -> None:
         super().__init__(paths, storage_options, "jsonl")
 
-    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
-        with open_stream(reader) as stream:
-            return self._scan_stream(reader, stream, block_bytes)
-
-    def _scan_stream(self, reader: FileReader, stream: IO[bytes], block_bytes: int) -> Shard:
+    def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
         # Boundaries depend on record lengths alone, so line endings and blank lines do not affect
         # the shuffled order.
-        blocks = []
-        payload_bytes = 0
-        offset = 0
-        chunk_bytes = max(SCAN_CHUNK_BYTES, 4 * block_bytes)
-        data, is_last_chunk = b"", False
-        while not is_last_chunk:
-            data += stream.read(chunk_bytes - len(data))
-            is_last_chunk = len(data) < chunk_bytes
-            complete_bytes = len(data) if is_last_chunk else data.rfind(b"\n") + 1
-            if len(data) - complete_bytes > MAX_LINE_BYTES:
-                position = _describe_position(reader, offset + complete_bytes)
-                raise DataError(f"{position}: the line is longer than {MAX_LINE_BYTES} bytes")
-            starts, ends = _find_records(data, complete_bytes)
-            payload_starts = compute_starts(ends - starts)
-            first = 0
-            while first < len(starts):
-                stop = int(payload_starts.searchsorted(payload_starts[first] + block_bytes))
-                if stop > len(starts) and not is_last_chunk:
-                    break
-                stop = min(stop, len(starts))
-                block_data = memoryview(data)[starts[first] : ends[stop - 1]]
-                blocks.append(describe_block(offset + int(starts[first]), block_data, stop - first))
-                first = stop
-            payload_bytes += int(payload_starts[first])
-            consumed_bytes = int(starts[first]) if first < len(starts) else complete_bytes
-            if consumed_bytes == 0:
-                chunk_bytes *= 2
-            offset += consumed_bytes
-            data = data[consumed_bytes:]
-        return Shard(
-            reader.file, pack_blocks(blocks), payload_bytes, is_compressed=is_compressed(reader)
-        )
+        payload_bytes, block_end = 0, rule.block_bytes
+        with open_scan_stream(reader) as stream:
+            for starts, ends in _scan_lines(reader, stream):
+                payload_ends = payload_bytes + np.cumsum(ends - starts)
+                first = 0
+                while first < len(starts):
+                    last = min(int(payload_ends.searchsorted(block_end)), len(starts) - 1)
+                    stream.add_records(int(starts[first]), int(ends[last]), last + 1 - first)
+                    payload_bytes, first = int(payload_ends[last]), last + 1
+                    if payload_bytes >= block_end:
+                        stream.end_block()
+                        block_end = payload_bytes + rule.block_bytes
+            stream.end_block()
+        blocks = pack_blocks(stream.blocks)
+        return Shard(reader.file, blocks, payload_bytes, is_compressed=is_compressed(reader))
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> _Window:
         window = _Window([], np.empty((record_count, 3), np.int64))
@@ -110,6 +93,20 @@ class JsonlDataset(FileDataset[_Window]):
                 block, start = blocks[indexes[len(records)]], starts[len(records)]
                 records.append(_decode_python_json(line, block.reader, block.offset + start))
         return records
+
+
+def _scan_lines(reader: FileReader, stream: ScanStream) -> Iterator[tuple[IntArray, IntArray]]:
+    """Yield the start and end offsets of the records, one chunk at a time."""
+    offset, chunk_bytes = 0, _LINE_CHUNK_BYTES
+    while data := stream.read(chunk_bytes):
+        complete_bytes = len(data) if len(data) < chunk_bytes else data.rfind(b"\n") + 1
+        if len(data) - complete_bytes > MAX_LINE_BYTES:
+            position = _describe_position(reader, offset + complete_bytes)
+            raise DataError(f"{position}: the line is longer than {MAX_LINE_BYTES} bytes")
+        starts, ends = _find_records(data, complete_bytes)
+        yield offset + starts, offset + ends
+        offset = stream.seek(offset + complete_bytes)
+        chunk_bytes = _LINE_CHUNK_BYTES if complete_bytes else 2 * chunk_bytes
 
 
 def _find_records(data: bytes, length: int) -> tuple[IntArray, IntArray]:

@@ -1,4 +1,8 @@
-"""Parquet shards. Each row group is a block, and pyarrow decodes only verified bytes."""
+"""Parquet shards. pyarrow decodes only verified bytes.
+
+A block is a row group, whose chunks are in the index. In a compact index, a block is a run of row
+groups, whose chunks are read from their slice of the file's footer.
+"""
 
 import copy
 import math
@@ -17,14 +21,16 @@ from stepmark.data import tables
 from stepmark.data.directories import match_parquet_directory
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.file_reader import FileReader, LoadedBlock
-from stepmark.data.index import Shard, describe_block, pack_blocks
+from stepmark.data.index import BLOCK_DTYPE, BlockRule, Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray, Layout
 from stepmark.data.parquet_footer import (
     CHUNK_FORMAT,
     Chunk,
     FooterTemplate,
+    RowGroup,
     create_template,
-    describe_chunk,
+    describe_row_groups,
+    find_row_group_offsets,
     parse_footer,
     read_footer,
 )
@@ -33,10 +39,13 @@ from stepmark.data.shard_files import Paths, Ranges
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
-# Shard.details is the digest of the file's FooterTemplate, followed by its selected chunks.
+# Shard.details is the digest of the file's FooterTemplate, followed by its selected chunks unless
+# the shard has footer slices.
 _TEMPLATE_DIGEST_BYTES = 16
 _MAX_CACHED_TEMPLATES = 1024
 _MAX_GAP_BYTES = 4096  # Some writers put metadata between chunks. A shorter gap is read too.
+
+_RowGroups = list[tuple[int, list[Chunk]]]  # The row count and the chunks of each row group.
 
 
 class ParquetDataset(FileDataset[tables.TableWindow]):
@@ -82,7 +91,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
                 return replace(stored, fingerprint=saved)
         return layout
 
-    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
+    def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
         footer = read_footer(reader)
         footer_offset = reader.file.size - len(footer)
         with tables.report_arrow_errors(reader.path, "Parquet", footer_offset):
@@ -97,36 +106,50 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             and name in (self._columns or [name])
         }
         fields = self._select_fields(reader.path, schema, partition)
-        blocks, all_chunks, payload_bytes = [], [], 0
-        for row_group in map(metadata.row_group, range(metadata.num_row_groups)):
-            if not row_group.num_rows:
-                continue
-            columns = list(map(row_group.column, template.column_types))
-            chunks = list(map(describe_chunk, columns))
+        footer_offsets = find_row_group_offsets(footer) if rule.is_compact else []
+        blocks, footer_slices, payload_bytes = [], [], 0
+        details = [xxhash.xxh3_128_digest(msgspec.msgpack.encode(template))]
+        for groups in _join_row_groups(describe_row_groups(metadata, template), rule):
+            chunks = [chunk for group in groups for chunk in group.chunks]
             ranges = self._merge_ranges(chunks)
             start, end = (ranges[0][0], sum(ranges[-1])) if ranges else (footer_offset,) * 2
+            size = sum(length for _, length in ranges)
             if (
                 not 0 < start <= end <= footer_offset
-                or sum(length for _, length in ranges) > tables.MAX_BLOCK_BYTES
+                or size > tables.MAX_BLOCK_BYTES
                 or min(map(min, chunks), default=0) < 0
             ):
                 raise DataError(
                     f"{reader.path!r} has a row group at bytes {start} to {end}; expected at most "
                     f"{tables.MAX_BLOCK_BYTES} bytes that end before the footer at {footer_offset}"
                 )
-            blocks.append(describe_block(start, reader.read_ranges(ranges), row_group.num_rows))
-            all_chunks += chunks
-            payload_bytes += sum([column.total_uncompressed_size for column in columns])
+            row_count = sum(group.row_count for group in groups)
+            blocks.append((start, size, row_count, reader.compute_digest(ranges)))
+            payload_bytes += sum(group.payload_bytes for group in groups)
+            if rule.is_compact:
+                first, stop = groups[0].number, groups[-1].number + 1
+                offset = footer_offsets[first]
+                data = footer[offset : footer_offsets[stop]]
+                footer_slices.append(describe_block(footer_offset + offset, data, stop - first))
+            else:
+                details += starmap(CHUNK_FORMAT.pack, chunks)
         return Shard(
             reader.file,
             pack_blocks(blocks),
             payload_bytes,
             tables.describe_fields(fields),
             describe_block(footer_offset, footer, 0),
-            xxhash.xxh3_128_digest(msgspec.msgpack.encode(template))
-            + b"".join(starmap(CHUNK_FORMAT.pack, all_chunks)),
+            b"".join(details),
             partition,
+            footer_slices=pack_blocks(footer_slices),
         )
+
+    def estimate_ratios(self, reader: FileReader, block_bytes: int) -> tuple[float, float]:
+        footer = read_footer(reader)
+        with tables.report_arrow_errors(reader.path, "Parquet", reader.file.size - len(footer)):
+            metadata = parse_footer(footer)
+        chunk_bytes = CHUNK_FORMAT.size * len(self._select_leaf_columns(metadata.schema))
+        return 1, metadata.num_row_groups * (BLOCK_DTYPE.itemsize + chunk_bytes) / reader.file.size
 
     def merge_schemas(self, shards: list[Shard]) -> bytes:
         import pyarrow.parquet
@@ -152,8 +175,19 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             files.append((reader.path, fields))
         return tables.merge_fields(files)
 
-    def get_block_ranges(self, shard: Shard, index: int) -> Ranges | None:
-        return self._merge_ranges(_get_chunks(shard, index)) if self._columns else None
+    def locate_block(
+        self, reader: FileReader, shard: Shard, index: int
+    ) -> tuple[Ranges | None, _RowGroups]:
+        _, _, row_count, _ = shard.get_block(index)
+        if shard.footer_slices:
+            template, entry = self._load_template(reader, shard), shard.get_footer_slice(index)
+            metadata = template.parse_row_groups(reader.read_block(entry), entry[2], row_count)
+            groups = [
+                (group.row_count, group.chunks) for group in describe_row_groups(metadata, template)
+            ]
+        else:
+            groups = [(row_count, _get_chunks(shard, index))]
+        return self._merge_ranges(_list_chunks(groups)) if self._columns else None, groups
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
         parts = []
@@ -174,14 +208,15 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         """Decode blocks that have the same footer template."""
         import pyarrow.parquet
 
-        row_groups, offset = [], 0
+        row_groups, first_groups, offset = [], [0], 0
         for block in blocks:
-            chunks = _get_chunks(block.shard, block.index)
-            row_groups.append((block.record_count, self._relocate_chunks(chunks, offset)))
+            row_groups += self._relocate_chunks(block.details, offset)
+            first_groups.append(len(row_groups))
             offset += len(block.data)
+        template = self._load_template(blocks[0].reader, blocks[0].shard)
         file = pyarrow.parquet.ParquetFile(
             pyarrow.BufferReader(b"".join([block.data for block in blocks])),
-            metadata=self._load_template(blocks[0]).build_metadata(row_groups),
+            metadata=template.build_metadata(row_groups),
             pre_buffer=False,
             page_checksum_verification=True,
         )
@@ -192,7 +227,8 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             with tables.report_arrow_errors(
                 blocks[start].reader.path, "Parquet", blocks[start].offset
             ):
-                table = file.read_row_groups(range(start, stop), names, use_threads=False)
+                numbers = range(first_groups[start], first_groups[stop])
+                table = file.read_row_groups(numbers, names, use_threads=False)
                 if len(table) != (count := sum(block.record_count for block in blocks[start:stop])):
                     raise ValueError(f"expected {count} rows, got {len(table)}")
                 table.validate(full=True)
@@ -212,11 +248,11 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             columns[name] = values.cast(schema.field(name).type).take(indexes)
         return tables.cast_table(columns, schema)
 
-    def _load_template(self, block: LoadedBlock) -> FooterTemplate:
-        key = block.shard.details[:_TEMPLATE_DIGEST_BYTES]
+    def _load_template(self, reader: FileReader, shard: Shard) -> FooterTemplate:
+        key = shard.details[:_TEMPLATE_DIGEST_BYTES]
         if (template := self._templates.get(key)) is None:
-            assert block.shard.footer is not None
-            footer = block.reader.read_block(block.shard.footer)
+            assert shard.footer is not None
+            footer = reader.read_block(shard.footer)
             metadata = parse_footer(footer)
             template = create_template(footer, metadata, self._select_leaf_columns(metadata.schema))
             if len(self._templates) < _MAX_CACHED_TEMPLATES:
@@ -245,17 +281,39 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             ranges.append((start, end - start))
         return ranges
 
-    def _relocate_chunks(self, chunks: list[Chunk], position: int) -> list[Chunk]:
-        """Return `chunks` with their offsets in a buffer that has their ranges at `position`."""
+    def _relocate_chunks(self, groups: _RowGroups, position: int) -> _RowGroups:
+        """Return `groups` with their offsets in a buffer that has their ranges at `position`."""
         starts, shifts = [], []
-        for start, length in self._merge_ranges(chunks):
+        for start, length in self._merge_ranges(_list_chunks(groups)):
             starts.append(start)
             shifts.append(position - start)
             position += length
-        return [
-            (offset + shifts[bisect_right(starts, offset) - 1], length, value_count, codec)
-            for offset, length, value_count, codec in chunks
-        ]
+
+        def shift_chunks(chunks: list[Chunk]) -> list[Chunk]:
+            return [
+                (offset + shifts[bisect_right(starts, offset) - 1], length, value_count, codec)
+                for offset, length, value_count, codec in chunks
+            ]
+
+        return [(row_count, shift_chunks(chunks)) for row_count, chunks in groups]
+
+
+def _list_chunks(groups: _RowGroups) -> list[Chunk]:
+    return [chunk for _, chunks in groups for chunk in chunks]
+
+
+def _join_row_groups(groups: Iterator[RowGroup], rule: BlockRule) -> Iterator[list[RowGroup]]:
+    """Yield the row groups of each block. Its size includes the columns that are not selected."""
+    block: list[RowGroup] = []
+    for group in groups:
+        if block and (
+            not rule.is_compact or abs(group.offset - block[0].offset) >= rule.block_bytes
+        ):
+            yield block
+            block = []
+        block.append(group)
+    if block:
+        yield block
 
 
 def _get_chunks(shard: Shard, index: int) -> list[Chunk]:

@@ -8,11 +8,13 @@ are those of parquet.thrift, in Thrift's compact protocol.
 import base64
 import functools
 import struct
+from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 from stepmark.data.file_reader import FileReader
 from stepmark.data.tables import load_schema
+from stepmark.data.thrift import find_list_offsets
 from stepmark.errors import DataError
 
 Chunk = tuple[int, int, int, int]  # A column chunk's offset, length, value count and codec.
@@ -63,11 +65,16 @@ class FooterTemplate:
             ):
                 columns[index] = _encode_chunk(column_type, codec, value_count, length, offset)
             encoded_groups.append(_ROW_GROUP % (_encode_list(columns), _encode_integer(row_count)))
+        row_count = sum(row_count for row_count, _ in row_groups)
+        return self.parse_row_groups(b"".join(encoded_groups), len(row_groups), row_count)
+
+    def parse_row_groups(self, encoded_groups: bytes, group_count: int, row_count: int) -> Any:
+        """Return the FileMetaData for consecutive RowGroup structs."""
         entries = [_ARROW_SCHEMA_ENTRY % _encode_bytes(self.arrow_schema)]
         encoded = _FILE_METADATA % (
             self.prefix,
-            _encode_integer(sum(row_count for row_count, _ in row_groups)),
-            _encode_list(encoded_groups),
+            _encode_integer(row_count),
+            _encode_list_header(group_count) + encoded_groups,
             _encode_list(entries if self.arrow_schema else []),
             _encode_bytes(self.created_by),
         )
@@ -99,7 +106,36 @@ def create_template(footer: bytes, metadata: Any, column_indexes: list[int]) -> 
     )
 
 
-def describe_chunk(chunk: Any) -> Chunk:
+class RowGroup(NamedTuple):
+    """The selected columns of a row group. `number` is its position in the footer."""
+
+    number: int
+    row_count: int
+    chunks: list[Chunk]
+    payload_bytes: int
+
+    @property
+    def offset(self) -> int:
+        return self.chunks[0][0] if self.chunks else 0
+
+
+def describe_row_groups(metadata: Any, template: FooterTemplate) -> Iterator[RowGroup]:
+    """Yield the row groups that have rows."""
+    for number, group in enumerate(map(metadata.row_group, range(metadata.num_row_groups))):
+        if group.num_rows:
+            columns = list(map(group.column, template.column_types))
+            payload_bytes = sum([column.total_uncompressed_size for column in columns])
+            yield RowGroup(
+                number, group.num_rows, list(map(_describe_chunk, columns)), payload_bytes
+            )
+
+
+def find_row_group_offsets(footer: bytes) -> list[int]:
+    """Return where each RowGroup struct of a valid footer starts, followed by the end."""
+    return find_list_offsets(footer, field_number=4)
+
+
+def _describe_chunk(chunk: Any) -> Chunk:
     """Writers store an offset of 0 for an absent page."""
     data_offset = chunk.data_page_offset
     offset = min(chunk.dictionary_page_offset or data_offset, data_offset)
@@ -145,4 +181,8 @@ def _encode_bytes(value: bytes) -> bytes:
 
 
 def _encode_list(structs: list[bytes]) -> bytes:
-    return b"\xfc" + _encode_varint(len(structs)) + b"".join(structs)
+    return _encode_list_header(len(structs)) + b"".join(structs)
+
+
+def _encode_list_header(struct_count: int) -> bytes:
+    return b"\xfc" + _encode_varint(struct_count)

@@ -43,6 +43,7 @@ class ShardFiles(ABC):
     A pattern that matches no file is passed to `match_directory`.
     """
 
+    is_remote = False
     stream_buffer_bytes: int
     """The size of one request when a file is read sequentially."""
 

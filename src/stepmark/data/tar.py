@@ -2,16 +2,21 @@
 
 import io
 import tarfile
+from array import array
 from collections.abc import Iterator, Mapping
 from itertools import groupby
 from operator import itemgetter
-from typing import IO, Any
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from stepmark.data.compression import is_compressed, open_stream
 from stepmark.data.file_dataset import FileDataset
 from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
-from stepmark.data.index import Shard, describe_block, pack_blocks
+from stepmark.data.index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
+from stepmark.data.scan_stream import ScanStream, open_scan_stream
 from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError
 
@@ -27,34 +32,26 @@ class TarDataset(FileDataset[list[TarRecord]]):
     """
 
     has_rank_windows = True
+    supports_compression = True
 
     def __init__(self, paths: Paths, *, storage_options: Mapping[str, Any] | None = None) -> None:
         super().__init__(paths, storage_options, "tar")
 
-    def scan_shard(self, reader: FileReader, block_bytes: int) -> Shard:
-        spans: list[tuple[int, int, int]] = []  # Each block's start, end and record count.
+    def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
         try:
-            with (
-                open_stream(reader, has_small_reads=True) as stream,
-                _open_archive(stream) as archive,
-            ):
-                for start, end in _find_records(archive, reader.path):
-                    record_count = 0
-                    if spans and start - spans[-1][0] < block_bytes:
-                        start, _, record_count = spans.pop()
-                    spans.append((start, end, record_count + 1))
+            with open_scan_stream(reader) as stream, _open_archive(stream) as archive:
+                for start, end in _find_records(archive, reader):
+                    block_start = stream.block_start
+                    if block_start is not None and start - block_start >= rule.block_bytes:
+                        stream.end_block()
+                    stream.add_records(start, end, 1)
+                stream.end_block()
+                _check_end(stream, archive.offset, reader.path)
         except tarfile.TarError as error:
             raise DataError(f"{reader.path!r} is not a complete tar file: {error}") from error
-        blocks = []
-        with open_stream(reader) as stream:
-            for start, end, record_count in spans:
-                stream.seek(start)
-                blocks.append(describe_block(start, stream.read(end - start), record_count))
-            _check_end(stream, archive.offset, reader.path)
-        payload_bytes = sum(end - start for start, end, _ in spans)
-        return Shard(
-            reader.file, pack_blocks(blocks), payload_bytes, is_compressed=is_compressed(reader)
-        )
+        payload_bytes = sum(length for _, length, _, _ in stream.blocks)
+        blocks = pack_blocks(stream.blocks)
+        return Shard(reader.file, blocks, payload_bytes, is_compressed=is_compressed(reader))
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> list[TarRecord]:
         records = []
@@ -74,7 +71,7 @@ class TarDataset(FileDataset[list[TarRecord]]):
         return [window[offset].copy() for offset in offsets.tolist()]
 
 
-def _open_archive(stream: IO[bytes]) -> tarfile.TarFile:
+def _open_archive(stream: Any) -> tarfile.TarFile:
     return tarfile.TarFile(fileobj=stream, encoding="utf-8")
 
 
@@ -82,7 +79,8 @@ def _list_members(
     archive: tarfile.TarFile, path: str
 ) -> Iterator[tuple[str, str, tarfile.TarInfo]]:
     """Yield (key, extension, member), without the members that WebDataset treats as metadata."""
-    for member in archive:
+    while member := archive.next():
+        archive.members.clear()  # type: ignore[attr-defined]  # tarfile keeps every header.
         directory, separator, name = member.name.rpartition("/")
         stem, _, extension = name.partition(".")
         top_name = member.name.partition("/")[0]
@@ -96,25 +94,55 @@ def _list_members(
         yield directory + separator + stem, extension.lower(), member
 
 
-def _find_records(archive: tarfile.TarFile, path: str) -> Iterator[tuple[int, int]]:
+def _find_records(archive: tarfile.TarFile, reader: FileReader) -> Iterator[tuple[int, int]]:
     """Yield the start and end offset of each record."""
-    extensions_by_key: dict[str, tuple[str, ...]] = {}
+    path, rows = reader.path, array("Q")
+    extension_sets: dict[frozenset[str], int] = {}
     for key, group in groupby(_list_members(archive, path), itemgetter(0)):
-        _, extensions, members = zip(*group, strict=True)
-        if len(set(extensions)) < len(extensions):
+        start, extensions = -1, tuple[str, ...]()
+        for _, extension, member in group:
+            start, end = start if extensions else member.offset, member.offset_data + member.size
+            extensions += (extension,)
+            if end - start > MAX_RECORD_BYTES:
+                raise DataError(
+                    f"record {key!r} of {path!r} is longer than {MAX_RECORD_BYTES} bytes"
+                )
+        if len(extension_set := frozenset(extensions)) < len(extensions):
             raise DataError(f"record {key!r} of {path!r} repeats an extension: {extensions}")
-        if set(extensions_by_key.setdefault(key, extensions)).isdisjoint(extensions):
-            raise DataError(
-                f"the members of record {key!r} are not adjacent in {path!r}; "
-                "create the archive with tar --sort=name"
-            )
-        start, end = members[0].offset, members[-1].offset_data + members[-1].size
-        if end - start > MAX_RECORD_BYTES:
-            raise DataError(f"record {key!r} of {path!r} is longer than {MAX_RECORD_BYTES} bytes")
+        set_index = extension_sets.setdefault(extension_set, len(extension_sets))
+        rows.extend((hash(key) % 2**64, set_index, start))
         yield start, end + -end % tarfile.BLOCKSIZE
+    _check_adjacency(reader, np.frombuffer(rows, np.uint64).reshape(-1, 3), list(extension_sets))
 
 
-def _check_end(stream: IO[bytes], offset: int, path: str) -> None:
+def _check_adjacency(
+    reader: FileReader, rows: NDArray[np.uint64], extension_sets: list[frozenset[str]]
+) -> None:
+    """Refuse a key that recurs with none of its first extensions.
+
+    Each record has one row: the hash of its key, its index in `extension_sets` and its offset.
+    """
+    _, first_indexes, inverse = np.unique(rows[:, 0], return_index=True, return_inverse=True)
+    first_indexes = first_indexes[inverse]
+    for index in np.flatnonzero(rows[first_indexes, 1] != rows[:, 1]):
+        _, (first_set, second_set), offsets = rows[[first_indexes[index], index]].T.tolist()
+        if extension_sets[first_set].isdisjoint(extension_sets[second_set]):
+            first_key, key = (_read_key(reader, offset) for offset in offsets)
+            if key == first_key:
+                raise DataError(
+                    f"the members of record {key!r} are not adjacent in {reader.path!r}; "
+                    "create the archive with tar --sort=name"
+                )
+
+
+def _read_key(reader: FileReader, offset: int) -> str:
+    with open_stream(reader) as stream:
+        stream.seek(offset)
+        with _open_archive(stream) as archive:
+            return next(_list_members(archive, reader.path))[0]
+
+
+def _check_end(stream: ScanStream, offset: int, path: str) -> None:
     """tarfile also stops without an error at a damaged header or a truncation between members."""
     stream.seek(offset)
     is_valid = stream.read(tarfile.BLOCKSIZE) == bytes(tarfile.BLOCKSIZE)

@@ -7,10 +7,12 @@ import json
 import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 from operator import itemgetter
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pyarrow.parquet
@@ -27,6 +29,7 @@ from stepmark.data import (
     indexing,
 )
 from stepmark.data.compression import zstd
+from stepmark.data.shard_files import ShardFiles
 
 
 def create_context(cache_directory, rank=0, world_size=1):
@@ -79,6 +82,19 @@ class ThreadGroup:
 
         directory = self.cache_directories[rank]
         return InputContext(rank, self.world_size, directory, all_gather, report_progress)
+
+
+@contextmanager
+def record_read_sizes():
+    """Yield a list that receives the size of each read of a shard file."""
+    read_ranges, sizes = ShardFiles.read_ranges, []
+
+    def record_read(self, file, ranges, cancelled):
+        sizes.append(sum(length for _, length in ranges))
+        return read_ranges(self, file, ranges, cancelled)
+
+    with mock.patch.object(ShardFiles, "read_ranges", record_read):
+        yield sizes
 
 
 def simulate_process_restart():

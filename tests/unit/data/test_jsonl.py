@@ -61,7 +61,7 @@ def test_variants_give_the_records_and_order_of_a_clean_file(lines, has_final_ne
     )
     with mock.patch.object(indexing, "MIN_BLOCK_BYTES", 20):
         expected = read_content(encode_jsonl(records), shuffle_blocks=2)
-        with mock.patch.object(jsonl, "SCAN_CHUNK_BYTES", 1):
+        with mock.patch.object(jsonl, "_LINE_CHUNK_BYTES", 1):
             actual = read_content(
                 content + b"\n" if has_final_newline else content.rstrip(), shuffle_blocks=2
             )
