@@ -1,9 +1,12 @@
 """A snapshot that is copied after the pause equals the direct one, or is reported void."""
 
+import ctypes
 import mmap
 import os
+import platform
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import numpy as np
@@ -151,6 +154,48 @@ def test_absent_page_is_not_taken_for_unchanged():
         tracker.track(get_address(array), ARRAY_BYTES)
         array.base.obj.madvise(mmap.MADV_DONTNEED)  # Another process can still write the pages.
         assert not tracker.is_unchanged(get_address(array), ARRAY_BYTES)
+
+
+def migrate_pages(array):
+    """Call mbind(MPOL_LOCAL, MPOL_MF_MOVE), which moves every page even with one NUMA node."""
+    number = {"x86_64": 237, "aarch64": 235}[platform.machine()]
+    arguments = number, get_address(array), array.nbytes, 4, 0, 0, 2
+    if ctypes.CDLL(None).syscall(*map(ctypes.c_ulong, arguments)):
+        pytest.skip("needs the mbind system call")
+
+
+@pytest.mark.parametrize("written_index", [None, 0, ARRAY_BYTES // 2, -1])
+def test_page_migration_is_no_write_and_hides_none(written_index):
+    array, results = map_array(), set()
+    with closing(write_tracking.WriteTracker()) as tracker, ThreadPoolExecutor(1) as executor:
+        tracker.track(get_address(array), ARRAY_BYTES)
+        if written_index is not None:
+            array[written_index] = 0
+        for _ in range(50):
+            migration = executor.submit(migrate_pages, array)
+            while not migration.done():
+                time.sleep(0)  # Releases the GIL.
+                results.add(tracker.is_unchanged(get_address(array), ARRAY_BYTES))
+            migration.result()
+        results.add(tracker.is_unchanged(get_address(array), ARRAY_BYTES))
+    assert results == {written_index is None}
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+def test_discarded_page_counts_as_changed(tmp_path, is_file):
+    (tmp_path / "zeros").write_bytes(bytes(ARRAY_BYTES))
+    with open(tmp_path / "zeros", "rb") as file:
+        mapping = mmap.mmap(file.fileno() if is_file else -1, ARRAY_BYTES, mmap.MAP_PRIVATE)
+    array = np.frombuffer(mapping, np.uint8)
+    for is_written in (False, True):
+        array.fill(1)
+        with closing(write_tracking.WriteTracker()) as tracker:
+            tracker.track(get_address(array), ARRAY_BYTES)
+            assert tracker.is_unchanged(get_address(array), ARRAY_BYTES)
+            if is_written:
+                array[8 * mmap.PAGESIZE] = 2
+            discard_page({"array": array})
+            assert not tracker.is_unchanged(get_address(array), ARRAY_BYTES)
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")

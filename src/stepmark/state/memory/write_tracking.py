@@ -18,7 +18,7 @@ from contextlib import ExitStack, suppress
 from stepmark.state.memory.ranges import Copy
 from stepmark.system_calls import check_result
 
-# The values are from linux/userfaultfd.h, linux/fs.h and linux/io_uring.h.
+# The values are from linux/userfaultfd.h, linux/fs.h, linux/mman.h and linux/io_uring.h.
 _USERFAULTFD_NUMBERS = {"x86_64": 323, "aarch64": 282}
 _UFFD_USER_MODE_ONLY = 1
 _UFFD_API = 0xAA
@@ -32,6 +32,9 @@ _UFFDIO_WRITEPROTECT_MODE_WP = 1
 _PAGEMAP_SCAN = 0xC0606610
 _PM_SCAN_ARG_BYTES = 96
 _PAGE_IS_WPALLOWED, _PAGE_IS_WRITTEN, _PAGE_IS_FILE, _PAGE_IS_PRESENT = 1, 2, 4, 8
+_MADV_POPULATE_READ = 22
+_MAX_FAULT_COUNT = 8
+"""A page that is still absent after this many read faults counts as written."""
 _DEVICE_MAPPING = re.compile(rb"/(?<= /)(dev/(?!shm/|zero)|\[aio\])|:(?<=anon_inode:|    socket:)")
 _STATUS_FIELD = re.compile(rb"^(\w+):\s+(\d+)", re.MULTILINE)
 _IO_URING_ENTER = 426
@@ -71,17 +74,33 @@ class WriteTracker:
         """Whether every page is present, still tracked, unwritten, and neither shared nor a file's.
 
         Call it after the range was read. An absent page proves nothing: older kernels report a
-        page that was written and then discarded as unwritten, and an evicted one as private.
+        page that was written and then discarded as unwritten, and an evicted one as private. A page
+        is also absent while the kernel migrates it, so absent pages are faulted in and rescanned.
         """
-        found = (ctypes.c_uint64 * 3)()
-        required, excluded = _PAGE_IS_WPALLOWED | _PAGE_IS_PRESENT, _PAGE_IS_WRITTEN | _PAGE_IS_FILE
-        search = (_PM_SCAN_ARG_BYTES, 0, address, address + size, 0, ctypes.addressof(found), 1, 0)
-        categories = (excluded, excluded | required, 0, _PAGE_IS_WPALLOWED)
-        _run_ioctl(self._pagemap, _PAGEMAP_SCAN, *search, *categories)
-        return found[:2] == [address, address + size]
+        end, fault_count = address + size, 0
+        while address < end:
+            start, stop, is_present = self._find_unwritten_run(address, end)
+            if start != address:
+                return False
+            if is_present:
+                address, fault_count = stop, 0
+            elif fault_count < _MAX_FAULT_COUNT and _fault_in_pages(start, stop - start):
+                fault_count += 1
+            else:
+                return False
+        return True
 
     def close(self) -> None:
         self._cleanup.close()
+
+    def _find_unwritten_run(self, address: int, end: int) -> list[int]:
+        """Return the bounds and presence of the first run of tracked, unwritten private pages."""
+        found = (ctypes.c_uint64 * 3)()
+        excluded = _PAGE_IS_WRITTEN | _PAGE_IS_FILE
+        search = (_PM_SCAN_ARG_BYTES, 0, address, end, 0, ctypes.addressof(found), 1, 0)
+        categories = (excluded, excluded | _PAGE_IS_WPALLOWED, 0, _PAGE_IS_PRESENT)
+        _run_ioctl(self._pagemap, _PAGEMAP_SCAN, *search, *categories)
+        return found[:]
 
     def _untrack(self, address: int, size: int) -> None:
         with suppress(OSError):  # The memory was freed.
@@ -132,6 +151,12 @@ def _read_batch(copies: list[Copy]) -> bool:
     count, flags = ctypes.c_ulong(len(copies)), ctypes.c_ulong(0)
     size: int = _libc.process_vm_readv(os.getpid(), destinations, count, sources, count, flags)
     return size == sum(copy[2] for copy in copies)
+
+
+def _fault_in_pages(address: int, size: int) -> bool:
+    """A read fault waits for a migration to end, and keeps the page's protection bit."""
+    arguments = ctypes.c_void_p(address), ctypes.c_size_t(size), _MADV_POPULATE_READ
+    return not _libc_with_gil.madvise(*arguments)
 
 
 def _has_io_uring(descriptor_count: int, flags: int) -> bool:
