@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
+from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.snapshot.paths import join_path
 
 MIN_ITEM_COUNT = 1001
@@ -23,8 +24,8 @@ SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _INLINE, _SEPARATE = 0, 1
 _CONTAINER_CODES: dict[Any, int] = {list: 2, tuple: 3, dict: 4}
 _CODES = dict.fromkeys(SCALAR_TYPES, _INLINE) | _CONTAINER_CODES
-# The references from a parent, from a column and from the call.
-_UNSHARED_COUNT = max(map(sys.getrefcount, [object()] * 2))
+# The references from a parent, from a column and from the call. With 0, any value may be shared.
+_UNSHARED_COUNT = max(map(sys.getrefcount, [object()] * 2)) if IS_VERIFIED_INTERPRETER else 0
 
 
 class Separate(NamedTuple):

@@ -2,18 +2,26 @@
 
 The table depends on every earlier insertion and removal, so adding the members again gives another
 one. A restore therefore moves the members to their saved slots. The structure of a set is that of
-CPython's public header cpython/setobject.h.
+CPython's public header cpython/setobject.h. On an unverified interpreter no table is read or
+written, and a job's sets are refused.
 """
 
 import ctypes
+import functools
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from stepmark.state.codec.dtypes import UnsupportedValueError
+from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER, VERIFIED_INTERPRETERS
 from stepmark.state.memory.ranges import view_memory
 
+UNVERIFIED_ORDER_MESSAGE = (
+    f"the order of a set can be saved and restored only on {VERIFIED_INTERPRETERS}; "
+    "use one of those, or a dict in place of the set"
+)
 _INLINE_SLOT_COUNT = 8
 _MAX_SLOT_COUNT = 1 << 32
 _DUMMY_HASH = -1
@@ -33,6 +41,8 @@ class _SetFields(ctypes.Structure):
 
 def encode_layout(container: Any, members: list[Any]) -> bytes:
     """Encode the slot count, the position of `pop`, and the slots of members and of dummies."""
+    if not IS_VERIFIED_INTERPRETER:
+        raise UnsupportedValueError(UNVERIFIED_ORDER_MESSAGE)
     fields = _view_fields(container)[0]
     keys, hashes = _view_table(fields.table, fields.mask + 1).T
     is_dummy = hashes == _DUMMY_HASH
@@ -47,7 +57,8 @@ def encode_layout(container: Any, members: list[Any]) -> bytes:
 def apply_layout(container: Any, members: list[Any], layout: bytes) -> bool:
     """Rearrange a set that holds exactly `members`.
 
-    Return False if their hashes have changed since the snapshot. The set must then be refilled.
+    Return False if their hashes have changed since the snapshot, or if the interpreter is
+    unverified. The set must then be refilled.
     """
     words = np.frombuffer(layout, "<i8")
     (slot_count, finger), slots = words[:2].tolist(), words[2:]
@@ -59,9 +70,9 @@ def apply_layout(container: Any, members: list[Any], layout: bytes) -> bool:
         and ((slots >= 0) & (slots < slot_count)).all()
     ):
         raise ValueError(f"invalid set layout of {slot_count} slots and {len(members)} members")
-    if len(container) != len(members):
+    if not IS_VERIFIED_INTERPRETER or len(container) != len(members):
         return False
-    entries = np.full((len(slots), 2), (_DUMMY_ADDRESS, _DUMMY_HASH), np.int64)
+    entries = np.full((len(slots), 2), (_find_dummy_address(), _DUMMY_HASH), np.int64)
     entries[: len(members)].T[:] = _map_to_words(id, members), _map_to_words(hash, members)
     live_fields = _view_fields(container)
     inline_address = ctypes.addressof(live_fields[0].smalltable)
@@ -94,11 +105,9 @@ def _view_table(address: int, slot_count: int) -> NDArray[np.int64]:
     return view_memory(address, (slot_count, 2), strides, _WORD_BYTES).view(np.int64)
 
 
+@functools.cache
 def _find_dummy_address() -> int:
     """Return the address of the object that marks the slot of a removed member."""
     probe = {0}
     probe.remove(0)
     return int(_view_fields(probe)[0].smalltable[0])
-
-
-_DUMMY_ADDRESS = _find_dummy_address()

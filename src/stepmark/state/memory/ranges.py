@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from stepmark.errors import UsageError
 from stepmark.state.codec.dtypes import UnsupportedValueError, encode_dtype, find_data_ranges
+from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.snapshot.format import Array, compute_bounds
 
 # A smaller copy takes less time than handing the GIL to another thread.
@@ -137,6 +138,8 @@ def view_memory(
 
 def get_address(array: NDArray[Any]) -> int:
     """Read the `data` field like the C macro PyArray_DATA. `array.ctypes.data` is much slower."""
+    if not IS_VERIFIED_INTERPRETER:
+        return array.ctypes.data
     return ctypes.c_size_t.from_address(id(array) + _OBJECT_HEADER_BYTES).value
 
 

@@ -10,6 +10,8 @@ from stepmark.state.codec.codecs import CODECS
 from stepmark.state.codec.packing import unpack_entries
 from stepmark.state.codec.placeholders import UnsavedValue, create_placeholder
 from stepmark.state.codec.scalars import decode_scalar
+from stepmark.state.codec.set_layout import UNVERIFIED_ORDER_MESSAGE
+from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Scalar, Structure
 from stepmark.state.snapshot.paths import get_first_paths, index_paths
 from stepmark.state.snapshot.regions import ArrayRestorer
@@ -150,6 +152,9 @@ class Builder:
         if self._classes is None:
             keys = _convert_to_hashable(keys)
             items = _convert_to_hashable(items) if kind in containers.SET_KINDS else items
+        elif not IS_VERIFIED_INTERPRETER and kind in containers.SET_KINDS:
+            path = self._paths.get(index, "a set")
+            raise UsageError(f"cannot restore {path}: {UNVERIFIED_ORDER_MESSAGE}")
         try:
             if kind in containers.MAPPINGS:
                 return containers.build_mapping(kind, keys, items, detail, target)

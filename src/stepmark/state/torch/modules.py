@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 
+from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.torch import sharding
 
 
@@ -38,8 +39,10 @@ def _split_module(module: torch.nn.Module) -> list[Any]:
             runtime["parameters"][prefix + key] = parameter
         for key, buffer in submodule._buffers.items():
             runtime["buffers"][prefix + key] = buffer
-        if submodule._non_persistent_buffers_set:
-            runtime["non_persistent_buffers"][name] = set(submodule._non_persistent_buffers_set)
+        if keys := submodule._non_persistent_buffers_set:
+            # Their order has no effect, so an interpreter that refuses sets saves a list.
+            saved_keys = set(keys) if IS_VERIFIED_INTERPRETER else sorted(keys)
+            runtime["non_persistent_buffers"][name] = saved_keys
         if groups := sharding.split_fsdp_module(submodule):
             runtime.setdefault("fsdp", {})[name] = groups
     return [state_dict, runtime]
