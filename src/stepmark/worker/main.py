@@ -27,6 +27,7 @@ from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.program import Program
+from stepmark.worker.rank_variables import explain_missing_group, set_rank, withhold_rank
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import Session
 from stepmark.worker.worker import run_function
@@ -56,7 +57,7 @@ def main() -> None:
     preload_encryption(setup.config.credentials)
     assert job.target
     try:
-        with _freeze_loaded_objects():
+        with _freeze_loaded_objects(), withhold_rank(job.workers), explain_missing_group():
             program = Program(job.target, job.args, job.allowed_changes)
             for library in PRELOADED_MODULES.keys() & sys.modules.keys():
                 importlib.import_module(PRELOADED_MODULES[library])
@@ -86,12 +87,14 @@ def _freeze_loaded_objects() -> Iterator[None]:
 
 def _run_generation(session: Session) -> None:
     """Return when the job ends. If another generation starts instead, the process is killed."""
+    set_rank(session.assignment.rank, is_distributed=session.assignment.world_size > 1)
     with session.cleanup:
         session.set_activity("starting")
         try:
             is_resume = session.assignment.start_step is not None
             select_sampler_version(session.assignment.input_fingerprint if is_resume else None)
-            run_function(session.program.function, session)
+            with explain_missing_group():
+                run_function(session.program.function, session)
         except BaseException as error:
             if not session.is_fenced():
                 session.link.send(_create_failure(session, error))

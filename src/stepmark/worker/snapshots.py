@@ -14,6 +14,7 @@ from stepmark.state.loop_state import LoopState
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.output import OutputBuffer
+from stepmark.worker.rank_variables import check_accelerate_size
 from stepmark.worker.session import Session
 
 IMPORTS_KEY = "<imports>"
@@ -60,6 +61,7 @@ class Snapshots:
         session, machine = self._session, self._session.machine
         shared_buffer = session.buffers[session.link.directive.free_buffer_index]
         session.check_fence()  # The index must be of this generation.
+        check_accelerate_size(session.assignment.world_size)
         cursor = {IMPORTS_KEY: session.program.capture(), "cursor": cursor}
         capture, output = self._state.capture(cursor), machine.output
         state_size = capture.size_bytes

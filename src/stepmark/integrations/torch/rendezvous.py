@@ -10,6 +10,7 @@ from stepmark.errors import UsageError
 from stepmark.integrations.torch.collective_thread import CollectiveThread
 from stepmark.integrations.torch.process_group import BACKEND_NAME, FencedProcessGroup
 from stepmark.state.torch.attributes import register_wrapper
+from stepmark.worker.rank_variables import set_rank
 from stepmark.worker.worker import Worker, get_session
 
 
@@ -25,6 +26,7 @@ def init_process_group(worker: Worker) -> None:
             "stepmark.integrations.torch.init_process_group(worker) once, in place of "
             "torch.distributed.init_process_group"
         )
+    set_rank(worker.rank, is_distributed=True)
     # Addresses differ between generations, so they bypass the replay check.
     addresses = session.run_all_gather(tuple(session.config.address))
 
