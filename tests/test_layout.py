@@ -7,8 +7,8 @@ SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "stepmark"
 LAYERS = [
     {"errors"},
     {"retries", "files", "system_calls", "transport"},
-    {"quorum", "state", "exchange", "data"},
-    {"protocol"},
+    {"quorum", "state", "exchange"},
+    {"protocol", "data"},
     {"parts"},
     {"worker", "agent", "coordinator", "storage"},
     {"reader", "integrations", "monitoring"},

@@ -38,11 +38,13 @@ class Digester:
             neither the attributes of a class nor the globals of a function.
         has_unreadable_iterator: Whether a value reaches an iterator that cannot be pickled, so
             that its digest may miss a change.
+        opaque_classes: Those of the reached objects that expose no data at all.
     """
 
     def __init__(self, is_job_module: Callable[[str], bool]) -> None:
         self.job_code: dict[int, Any] = {}
         self.has_unreadable_iterator = False
+        self.opaque_classes: set[type] = set()
         self._is_job_module = functools.cache(is_job_module)
 
     @suspend_garbage_collection()
@@ -120,7 +122,10 @@ class Digester:
             self.has_unreadable_iterator |= issubclass(cls, Iterator) and not is_finished
         if cls.__dictoffset__:  # Creating this dict changes the references.
             object.__getattribute__(value, "__dict__")
-        return cls.__name__, gc.get_referents(value)
+        referents = gc.get_referents(value)
+        if all(referent is cls for referent in referents):
+            self.opaque_classes.add(cls)
+        return cls.__name__, referents
 
     def _split_job_object(self, value: Any) -> Parts:
         """Its own `__getstate__` may omit what the loop changes."""

@@ -47,7 +47,7 @@ def _read_globals(namespace: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in namespace.copy().items() if name[:2] != "__"}
 
 
-def _read_class_attributes(cls: type) -> dict[str, Any]:
+def read_class_attributes(cls: type) -> dict[str, Any]:
     """Leave out the caches of `abc`, `enum` and `copyreg`."""
     is_enumeration = issubclass(type(cls), enum.EnumType)
     return {
@@ -79,7 +79,7 @@ class Scopes:
         if type(value) is FunctionType:
             self._add_module(value.__globals__)
         else:
-            self._add_scope(value, value.__name__, _read_class_attributes)
+            self._add_scope(value, value.__name__, read_class_attributes)
 
     def add_instance(self, variable: Variable) -> None:
         """Name the attributes of a plain instance separately, as in `self.total`."""
