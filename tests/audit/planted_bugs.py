@@ -161,8 +161,8 @@ BUGS = {
     ),
     "mix_position_not_restored": PlantedBug(
         "data/mixing.py",
-        "start = int(counts[context.rank])",
-        "start = 0",
+        "offset=int(counts[context.rank])",
+        "offset=0",
         "exactly_once",
         create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, composition="mixed"),
     ),

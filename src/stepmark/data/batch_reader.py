@@ -8,14 +8,15 @@ from typing import Any
 import msgspec
 
 from stepmark.data.batch import Batch
+from stepmark.data.cursor import Cursor
 from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.data.layout import IntArray
 from stepmark.data.prefetch import Prefetcher
+from stepmark.data.source import UNKNOWN_STEP_COUNT
 from stepmark.data.streams import ReadSettings, RecordSource, RecordStream
 from stepmark.data.transforms import Transform, transform_chunk
-from stepmark.errors import MismatchError, UsageError
+from stepmark.errors import UsageError
 
-_SYNCHRONOUS = "synchronous"
 _NO_NAMES: Set[str] = frozenset()
 
 
@@ -25,11 +26,17 @@ class Schedule:
 
     source: RecordSource
     settings: ReadSettings
-    step_count: int
-    skip_steps: int
+    max_steps: int | None
     prefetch: int
     transform: Transform | None
     transform_seed: int
+
+    def count_steps(self, cursor: Cursor) -> int:
+        """Return the job's total number of steps if it continues at `cursor`, or an upper bound."""
+        epochs = self.settings.epochs
+        remaining = epochs and self.source.count_steps(cursor.position, epochs)
+        total = UNKNOWN_STEP_COUNT if remaining is None else cursor.step + remaining
+        return max(cursor.step, total if self.max_steps is None else min(total, self.max_steps))
 
 
 @dataclass(slots=True)
@@ -39,6 +46,7 @@ class _Item:
     epoch: int
     ids: IntArray
     records: Any
+    next_epoch: int
     stream_cursor: object
     is_last: bool
     drawn_names: Set[str]
@@ -47,23 +55,20 @@ class _Item:
 class BatchReader:
     prefetcher: Prefetcher[_Item]
 
-    def __init__(self, schedule: Schedule, step: int, cursor: object) -> None:
-        self._stream_cursor: object = None
-        if isinstance(cursor, dict) and "stream" in cursor:
-            cursor, self._stream_cursor = cursor["step"], cursor["stream"]
-        if cursor not in (None, step, [step, _SYNCHRONOUS]):
-            raise MismatchError(f"the saved input cursor {cursor!r} does not match step {step}")
-        self.step_count = schedule.step_count
+    def __init__(self, schedule: Schedule, start: Cursor) -> None:
+        self.step_count = schedule.count_steps(start)
+        self.next_step = start.step
         self._schedule = schedule
-        self.next_step = step
-        self._is_synchronous = isinstance(cursor, list)
-        """The transform or dataset draws from a global generator, so it must run between steps."""
+        self._start = start
+        self._next_epoch = start.epoch
+        self._stream_cursor = start.stream
+        self._is_synchronous = start.is_synchronous
         has_user_code = schedule.transform is not None or schedule.source.has_user_code
         self._watched_names = GENERATOR_NAMES if has_user_code else frozenset()
         """The global generators that no step is known to draw from."""
         stream, cancelled = self._create_stream()
         self._agree_on_progress(0, stream.is_exhausted())
-        self._start_prefetcher(self._generate_items(stream, step, cancelled), cancelled)
+        self._start_prefetcher(self._generate_items(stream, start.step, cancelled), cancelled)
 
     def fetch_batch(self) -> Batch:
         if self.next_step == self.step_count:
@@ -76,9 +81,19 @@ class BatchReader:
         epoch = self._agree_on_progress(item.epoch, item.is_last)
         return Batch(self.next_step - 1, epoch, item.ids, item.records)
 
-    def get_cursor(self) -> object:
-        step = [self.next_step, _SYNCHRONOUS] if self._is_synchronous else self.next_step
-        return {"step": step, "stream": self._stream_cursor} if self._stream_cursor else step
+    def get_cursor(self) -> Cursor:
+        schedule, start = self._schedule, self._start
+        position = schedule.source.advance_position(
+            start.position, self.next_step - start.step, schedule.settings.batch_size
+        )
+        return msgspec.structs.replace(
+            start,
+            step=self.next_step,
+            position=position,
+            epoch=self._next_epoch,
+            stream=self._stream_cursor,
+            is_synchronous=self._is_synchronous,
+        )
 
     def close(self) -> None:
         """Stop prefetching, and release the window and the prefetched batches."""
@@ -87,7 +102,7 @@ class BatchReader:
 
     def _advance_cursor(self, item: _Item) -> None:
         self.next_step += 1
-        self._stream_cursor = item.stream_cursor
+        self._next_epoch, self._stream_cursor = item.next_epoch, item.stream_cursor
 
     def _agree_on_progress(self, epoch: int, is_exhausted: bool) -> int:
         """Return the lowest epoch of all ranks, and end the input if they are all exhausted."""
@@ -101,9 +116,9 @@ class BatchReader:
         return int(min(epochs))
 
     def _create_stream(self) -> tuple[RecordStream, threading.Event]:
-        schedule, cancelled = self._schedule, threading.Event()
-        position = (self.next_step + schedule.skip_steps) * schedule.settings.batch_size
-        return schedule.source.create_stream(position, self._stream_cursor, cancelled), cancelled
+        cursor, cancelled = self.get_cursor(), threading.Event()
+        stream = self._schedule.source.create_stream(cursor.position, cursor.stream, cancelled)
+        return stream, cancelled
 
     def _start_prefetcher(self, items: Iterator[_Item], cancelled: threading.Event) -> None:
         depth = 0 if self._is_synchronous else self._schedule.prefetch
@@ -135,7 +150,7 @@ class BatchReader:
         self, stream: RecordStream, first_step: int, cancelled: threading.Event
     ) -> Iterator[_Item]:
         """End after a change of a watched generator."""
-        for _ in range(first_step, self._schedule.step_count):
+        for _ in range(first_step, self.step_count):
             item = self._read_item(stream, cancelled)
             yield item
             if item.drawn_names:
@@ -154,4 +169,5 @@ class BatchReader:
                         schedule.transform, chunk, schedule.transform_seed, cancelled
                     )
         ids, _, records = chunk
-        return _Item(epoch, ids, records, stream.get_cursor(), stream.is_exhausted(), drawn_names)
+        next_epoch, cursor = stream.get_epoch(), stream.get_cursor()
+        return _Item(epoch, ids, records, next_epoch, cursor, stream.is_exhausted(), drawn_names)

@@ -5,13 +5,16 @@ from contextlib import closing
 from pathlib import Path
 from typing import Protocol
 
+import msgspec
+
 from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.batch_reader import BatchReader, Schedule
 from stepmark.data.compositions import AnyDataset, check_dataset
+from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor
 from stepmark.data.opening import check_packing_options, open_source
-from stepmark.data.source import UNKNOWN_STEP_COUNT, InputContext
-from stepmark.data.streams import ReadSettings
+from stepmark.data.source import InputContext
+from stepmark.data.streams import Position, ReadSettings
 from stepmark.data.transforms import Transform
 from stepmark.errors import MismatchError, UsageError
 
@@ -108,17 +111,26 @@ class Loader:
         }
 
     def get_step_count(self) -> int:
-        return (self._reader or self._get_schedule()).step_count
+        """Until start, it is the count of a job whose input has never changed."""
+        if self._reader:
+            return self._reader.step_count
+        schedule = self._get_schedule()
+        return schedule.count_steps(self._create_first_cursor(schedule))
 
     def start(self, step: int, cursor: object) -> None:
         schedule = self._get_schedule()
-        if not 0 <= step <= schedule.step_count:
+        source, settings = schedule.source, schedule.settings
+        step_count = schedule.count_steps(self._create_first_cursor(schedule))
+        if cursor is None and not 0 <= step <= step_count:
             raise MismatchError(
-                f"cannot start at step {step}: the loader has {schedule.step_count} steps with "
+                f"cannot start at step {step}: the loader has {step_count} steps with "
                 f"epochs={self._epochs} and max_steps={self._max_steps}"
             )
         self.close()
-        self._reader = BatchReader(schedule, step, cursor)
+        saved = decode_cursor(cursor, step, source, settings, self.get_fingerprint())
+        self._reader = BatchReader(
+            schedule, adapt_cursor(saved, source, settings, self._skip_steps)
+        )
         self._is_started = True
 
     def fetch_batch(self) -> Batch:
@@ -129,7 +141,7 @@ class Loader:
         return self._batch
 
     def get_cursor(self) -> object:
-        return self._reader.get_cursor() if self._reader else None
+        return msgspec.to_builtins(self._reader.get_cursor()) if self._reader else None
 
     def close(self) -> None:
         self._invalidate_batch()
@@ -141,29 +153,25 @@ class Loader:
         seed = self._seed if self._shuffle else None
         settings = ReadSettings(context, self._batch_size, seed, self._shuffle_blocks, self._epochs)
         source = open_source(self._dataset, settings)
-        total = self._epochs and source.count_steps(self._epochs)
-        step_count = UNKNOWN_STEP_COUNT if total is None else total - self._skip_steps
-        if step_count < 0:
+        total = self._epochs and source.count_steps(Position(), self._epochs)
+        if total is not None and self._skip_steps > total:
             raise UsageError(
                 f"skip_steps={self._skip_steps} exceeds the {total} steps of epochs={self._epochs}"
             )
-        if self._max_steps is not None:
-            step_count = min(step_count, self._max_steps)
         return Schedule(
-            source,
-            settings,
-            step_count,
-            self._skip_steps,
-            self._prefetch,
-            self._transform,
-            self._seed,
+            source, settings, self._max_steps, self._prefetch, self._transform, self._seed
         )
+
+    def _create_first_cursor(self, schedule: Schedule) -> Cursor:
+        cursor = Cursor(0, Position(), 0, schedule.source.order_digest)
+        return adapt_cursor(cursor, schedule.source, schedule.settings, self._skip_steps)
 
     def _iterate_batches(
         self, rank: int, world_size: int, all_gather: Callable[[bytes], list[bytes]]
     ) -> Iterator[Batch]:
         context = InputContext(rank, world_size, Path(), all_gather, lambda *_: None, is_local=True)
-        with closing(BatchReader(self._create_schedule(context), 0, None)) as reader:
+        schedule = self._create_schedule(context)
+        with closing(BatchReader(schedule, self._create_first_cursor(schedule))) as reader:
             while reader.next_step < reader.step_count:
                 yield reader.fetch_batch()
 

@@ -5,14 +5,17 @@ from itertools import chain
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from stepmark.data.layout import IntArray, compute_starts, divide_up
 from stepmark.data.mix_schedule import AccumulatorSchedule, TableSchedule
+from stepmark.data.permutation import derive_key
 from stepmark.data.records import interleave_records
 from stepmark.data.streams import (
     Chunk,
     EpochReader,
     EpochSource,
+    Position,
     ReadSettings,
     RecordSource,
     RecordStream,
@@ -38,6 +41,11 @@ class MixedSource(RecordSource):
             for index, source in enumerate(sources)
             if isinstance(source, EpochSource)
         }
+        # A PackedDataset has its own cursor, which stays valid with other weights.
+        weights = self.schedule.weights if self._record_counts else ()
+        self.order_digest = derive_key(
+            *(source.order_digest for source in sources), *map(repr, weights)
+        )
         self._current_epoch = 0, range(0)
 
     def find_end(self, epochs: int) -> int:
@@ -55,32 +63,34 @@ class MixedSource(RecordSource):
             self._current_epoch = epoch, range(global_position, self.find_end(epoch + 1))
         return epoch
 
-    def count_steps(self, epochs: int) -> int:
-        step_size = self.settings.context.world_size * self.settings.batch_size
-        return divide_up(self.find_end(epochs), step_size)
+    def count_steps(self, start: Position, epochs: int) -> int:
+        end = divide_up(self.find_end(epochs - start.epoch), self.settings.context.world_size)
+        return divide_up(end - start.offset, self.settings.batch_size)
 
-    def create_stream(self, position: int, cursor: Any, cancelled: threading.Event) -> RecordStream:
+    def create_stream(
+        self, start: Position, cursor: Any, cancelled: threading.Event
+    ) -> RecordStream:
         context, streams = self.settings.context, list[RecordStream]()
-        cursors = cursor if isinstance(cursor, list) else []
         for index, source in enumerate(self.sources):
-            counts = self.schedule.count_records(index, position * context.world_size)
-            start = int(counts[context.rank])
+            counts = self.schedule.count_records(index, start.offset * context.world_size)
+            position = replace(start, offset=int(counts[context.rank]))
             if isinstance(source, EpochSource):
-                streams.append(_RepeatingStream(self, index, source, start, cancelled))
+                streams.append(_RepeatingStream(self, index, source, position, cancelled))
             else:
-                inner_cursor = cursors[index] if index < len(cursors) else None
-                streams.append(source.create_stream(start, inner_cursor, cancelled))
-        return _MixedStream(self, streams, position)
+                streams.append(source.create_stream(position, cursor and cursor[index], cancelled))
+        return _MixedStream(self, streams, start)
 
 
 class _MixedStream(RecordStream):
-    def __init__(self, source: MixedSource, streams: list[RecordStream], position: int) -> None:
+    def __init__(self, source: MixedSource, streams: list[RecordStream], start: Position) -> None:
         self._source = source
         self._streams = streams
-        self._position = position
+        self._first_epoch = start.epoch
+        self._position = start.offset
 
     def get_epoch(self) -> int:
-        return self._source.compute_epoch(self._position * self._source.settings.context.world_size)
+        global_position = self._position * self._source.settings.context.world_size
+        return self._first_epoch + self._source.compute_epoch(global_position)
 
     def get_cursor(self) -> object:
         cursors = [stream.get_cursor() for stream in self._streams]
@@ -108,15 +118,16 @@ class _RepeatingStream(RecordStream):
         mix: MixedSource,
         index: int,
         source: EpochSource,
-        position: int,
+        start: Position,
         cancelled: threading.Event,
     ) -> None:
         self._schedule = mix.schedule
         self._rank = mix.settings.context.rank
         self._index = index
         self._record_count = source.layout.record_count
-        self._position = position
-        self._reader = EpochReader(source.layout, source.settings, cancelled)
+        self._first_epoch = start.epoch
+        self._position = start.offset
+        self._reader = EpochReader(source, start.restart_count, cancelled)
         self._reader_epoch = 0
 
     def get_epoch(self) -> int:
@@ -142,8 +153,8 @@ class _RepeatingStream(RecordStream):
             for count in (epoch * self._record_count, (epoch + 1) * self._record_count)
         )
         share = range(*compute_starts(after - before)[rank : rank + 2].tolist())
-        self._reader.seek(epoch, share, self._position - int(before[rank]))
-        self._reader_epoch = epoch
+        self._reader_epoch = self._first_epoch + epoch
+        self._reader.seek(self._reader_epoch, share, self._position - int(before[rank]))
 
 
 def _interleave_chunks(chunks: list[Chunk], order: IntArray) -> Chunk:

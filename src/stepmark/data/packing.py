@@ -16,12 +16,14 @@ from typing import Any
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from stepmark.data.compositions import PackedDataset
 from stepmark.data.layout import divide_up
 from stepmark.data.mixing import MixedSource
+from stepmark.data.permutation import derive_key
 from stepmark.data.records import list_records
-from stepmark.data.streams import Chunk, RecordSource, RecordStream
+from stepmark.data.streams import Chunk, Position, RecordSource, RecordStream
 from stepmark.errors import DataError, MismatchError, UsageError
 
 _READ_DOCUMENTS = 64
@@ -39,12 +41,15 @@ class PackedSource(RecordSource):
             f"packed(sequence_length={dataset.sequence_length}, separator_token="
             f"{dataset.separator_token}, pad_token={dataset.pad_token}) {documents.fingerprint}"
         )
+        self.order_digest = derive_key("packed", documents.order_digest)
 
-    def count_steps(self, epochs: int) -> None:
+    def count_steps(self, start: Position, epochs: int) -> None:
         return None
 
-    def create_stream(self, position: int, cursor: Any, cancelled: threading.Event) -> RecordStream:
-        return _PackedStream(self, position, cursor if isinstance(cursor, dict) else {}, cancelled)
+    def create_stream(
+        self, start: Position, cursor: Any, cancelled: threading.Event
+    ) -> RecordStream:
+        return _PackedStream(self, start, cursor or {}, cancelled)
 
 
 @dataclass(slots=True)
@@ -67,14 +72,15 @@ class _PackedStream(RecordStream):
     def __init__(
         self,
         source: PackedSource,
-        position: int,
+        start: Position,
         cursor: dict[str, Any],
         cancelled: threading.Event,
     ) -> None:
         self._dataset = source.dataset
         self._source = source.documents
         self._context = source.documents.settings.context
-        self._sequence_position = position
+        self._start = start
+        self._sequence_position = start.offset
         self._document_position: int = cursor.get("document", 0)
         self._used_token_count: int = cursor.get("token", 0)
         self._read_token_count = 0
@@ -83,12 +89,14 @@ class _PackedStream(RecordStream):
         self._cancelled = cancelled
         self._buffer = array("q")
         self._fill_buffer(1)
-        if cursor.get("digest") and self._documents and self.get_cursor() != cursor:
+        has_read_document = self._document_position > cursor.get("document", 0)
+        if cursor.get("digest") and has_read_document and self.get_cursor() != cursor:
             if not self._context.is_input_changed:
                 raise MismatchError(
                     f"the tokens of this rank's document {cursor['document']} differ from the "
-                    "checkpoint's: tokenize has changed or is not deterministic "
-                    "(--allow-change dataset accepts this)"
+                    "checkpoint's: tokenize has changed or is not deterministic. --allow-change "
+                    f"dataset continues at token {cursor['token']} of the new tokens, which may "
+                    "skip or repeat a part of that document"
                 )
             self._used_token_count = min(self._used_token_count, len(self._buffer))
         del self._buffer[: self._used_token_count]
@@ -96,7 +104,8 @@ class _PackedStream(RecordStream):
 
     def get_epoch(self) -> int:
         position = self._documents[0].position if self._documents else self._document_position
-        return self._source.compute_epoch(position * self._context.world_size + self._context.rank)
+        global_position = position * self._context.world_size + self._context.rank
+        return self._start.epoch + self._source.compute_epoch(global_position)
 
     def get_cursor(self) -> object:
         if not self._documents:
@@ -136,10 +145,9 @@ class _PackedStream(RecordStream):
     def _generate_records(self, cancelled: threading.Event) -> Iterator[tuple[int, Any]]:
         end, position = math.inf, self._document_position
         if (epochs := self._source.settings.epochs) is not None:
-            end = divide_up(
-                self._source.find_end(epochs) - self._context.rank, self._context.world_size
-            )
-        stream = self._source.create_stream(position, None, cancelled)
+            global_end = self._source.find_end(epochs - self._start.epoch)
+            end = divide_up(global_end - self._context.rank, self._context.world_size)
+        stream = self._source.create_stream(replace(self._start, offset=position), None, cancelled)
         while position < end:
             ids, _, records = stream.read_chunk(int(min(_READ_DOCUMENTS, end - position)))
             position += len(ids)

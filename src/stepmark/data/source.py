@@ -1,6 +1,6 @@
 """The interface between a worker and its input."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -28,6 +28,8 @@ class InputContext:
         is_recovery: This machine has run an earlier generation since it was started.
         is_local: The input is opened outside worker.steps, so indexing uses no collective.
         sampler_version: The version of the record order with which the job started.
+        saved_fingerprint: The checkpoint's result of get_fingerprint. Empty for a new job.
+        accepted_changes: The arguments of --allow-change that apply to the checkpoint.
     """
 
     rank: int
@@ -41,6 +43,8 @@ class InputContext:
     is_recovery: bool = False
     is_local: bool = False
     sampler_version: int = field(default_factory=get_sampler_version)
+    saved_fingerprint: Mapping[str, str] = field(default_factory=dict)
+    accepted_changes: Collection[str] = ()
 
 
 class BatchSource(Protocol[BatchT]):

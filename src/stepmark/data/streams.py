@@ -6,10 +6,13 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
+import msgspec
 import numpy as np
+import xxhash
 
 from stepmark.data.layout import IntArray, Layout, divide_up
 from stepmark.data.order import EpochOrder, compute_rank_range
+from stepmark.data.permutation import derive_key
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
@@ -28,6 +31,20 @@ class ReadSettings:
     seed: int | None
     shuffle_blocks: int | None
     epochs: int | None
+
+
+class Position(msgspec.Struct, array_like=True, frozen=True):
+    """A point in the record order. It is the same on all ranks.
+
+    Attributes:
+        offset: A rank's positions since the start of `epoch`. Each step has batch_size of them.
+            Unless each epoch starts with a new batch, it keeps counting through later epochs.
+        restart_count: How often an epoch was started again with other input. It keys the shuffle.
+    """
+
+    epoch: int = 0
+    offset: int = 0
+    restart_count: int = 0
 
 
 class RecordStream(ABC):
@@ -54,30 +71,43 @@ class RecordSource(ABC):
     """An opened dataset.
 
     Attributes:
+        order_digest: Equal for two sources only if each position has the same id in both.
         has_user_code: Reading calls a dataset that may draw from a global generator.
         needs_agreement: Ranks advance at different rates, so they gather their epoch and end.
     """
 
     fingerprint: str
+    order_digest: int
     has_user_code: bool
     needs_agreement = False
 
-    @abstractmethod
-    def count_steps(self, epochs: int) -> int | None:
-        """Return None if only reading can tell."""
+    def advance_position(self, position: Position, step_count: int, batch_size: int) -> Position:
+        """`step_count` may be negative."""
+        return msgspec.structs.replace(position, offset=position.offset + step_count * batch_size)
 
     @abstractmethod
-    def create_stream(self, position: int, cursor: Any, cancelled: threading.Event) -> RecordStream:
-        """Each step has batch_size positions. `cursor` is None at the start of a job."""
+    def count_steps(self, start: Position, epochs: int) -> int | None:
+        """Return the steps from `start` to the end of `epochs`, or None if only reading tells."""
+
+    @abstractmethod
+    def create_stream(
+        self, start: Position, cursor: Any, cancelled: threading.Event
+    ) -> RecordStream:
+        """`cursor` is None at offset 0."""
 
 
 class EpochReader:
     """Reads consecutive positions of a rank's `share` of each epoch's order."""
 
-    def __init__(self, layout: Layout, settings: ReadSettings, cancelled: threading.Event) -> None:
-        self._layout = layout
-        self._seed = settings.seed
-        self._window_blocks = settings.shuffle_blocks or layout.choose_window_blocks()
+    def __init__(
+        self, source: "EpochSource", restart_count: int, cancelled: threading.Event
+    ) -> None:
+        self._layout = layout = source.layout
+        self._seed = source.settings.seed
+        if restart_count and self._seed is not None:
+            # With the same seed, the records that were already applied would come first.
+            self._seed = derive_key("restart", self._seed, restart_count)
+        self._window_blocks = source.window_blocks
         self._read_records = layout.create_reader(cancelled)
         self._unread = range(0)
         self._ids = NO_IDS
@@ -127,32 +157,59 @@ class EpochSource(RecordSource):
         self.settings = settings
         self.fingerprint = layout.fingerprint
         self.has_user_code = has_user_code
+        self.window_blocks = settings.shuffle_blocks or layout.choose_window_blocks()
+        self.order_digest = self._compute_order_digest()
+        self._longest_share = divide_up(layout.record_count, settings.context.world_size)
 
-    def count_steps(self, epochs: int) -> int:
-        step_size = self.settings.context.world_size * self.settings.batch_size
-        return epochs * divide_up(self.layout.record_count, step_size)
+    def advance_position(self, position: Position, step_count: int, batch_size: int) -> Position:
+        epoch, offset = position.epoch, position.offset + step_count * batch_size
+        if step_count and not 0 <= offset < self._longest_share:
+            step_count -= divide_up(self._longest_share - position.offset, batch_size)
+            epoch_count, index = divmod(step_count, divide_up(self._longest_share, batch_size))
+            epoch, offset = epoch + 1 + epoch_count, index * batch_size
+        return Position(epoch, offset, position.restart_count)
 
-    def create_stream(self, position: int, cursor: Any, cancelled: threading.Event) -> RecordStream:
-        return _EpochStream(self, position, cancelled)
+    def count_steps(self, start: Position, epochs: int) -> int:
+        batch_size = self.settings.batch_size
+        later_count = (epochs - start.epoch - 1) * divide_up(self._longest_share, batch_size)
+        return divide_up(self._longest_share - start.offset, batch_size) + later_count
+
+    def create_stream(
+        self, start: Position, cursor: Any, cancelled: threading.Event
+    ) -> RecordStream:
+        return _EpochStream(self, start, cancelled)
+
+    def _compute_order_digest(self) -> int:
+        """It covers each input of EpochOrder."""
+        layout, runs = self.layout, self.layout.sequential_runs
+        if self.settings.seed is None:
+            return derive_key(layout.record_count)
+        return derive_key(
+            self.settings.seed,
+            min(self.window_blocks, len(layout.block_starts) - 1),
+            layout.has_rank_windows,
+            xxhash.xxh3_64_intdigest(layout.block_starts.tobytes()),
+            "" if runs is None else xxhash.xxh3_64_intdigest(runs.tobytes()),
+        )
 
 
 class _EpochStream(RecordStream):
-    def __init__(self, source: EpochSource, position: int, cancelled: threading.Event) -> None:
+    def __init__(self, source: EpochSource, start: Position, cancelled: threading.Event) -> None:
         layout, context = source.layout, source.settings.context
-        self._reader = EpochReader(layout, source.settings, cancelled)
+        self._source = source
+        self._reader = EpochReader(source, start.restart_count, cancelled)
         self._share = compute_rank_range(layout.record_count, context.rank, context.world_size)
-        self._epoch_length = source.count_steps(1) * source.settings.batch_size
-        self._position = position
+        self._position = start
         self._reader_epoch: int | None = None
 
     def get_epoch(self) -> int:
-        return self._position // self._epoch_length
+        return self._position.epoch
 
     def read_chunk(self, count: int) -> Chunk:
-        epoch, offset = divmod(self._position, self._epoch_length)
+        epoch, offset = self._position.epoch, self._position.offset
         if epoch != self._reader_epoch:
             self._reader.seek(epoch, self._share, offset)
             self._reader_epoch = epoch
-        self._position += count
+        self._position = self._source.advance_position(self._position, 1, count)
         ids, records = self._reader.read_records(count)
         return ids, [epoch] * len(ids), records

@@ -73,7 +73,7 @@ def test_iteration_does_not_move_the_position_of_the_steps(tmp_path):
     loader.start(0, None)
     current = loader.fetch_batch()
     assert [batch.records for batch in loader] == [[0, 1], [2, 3]]
-    assert (current.records, loader.get_cursor()) == ([0, 1], 1)
+    assert (current.records, loader.get_cursor()["step"]) == ([0, 1], 1)
     assert loader.fetch_batch().records == [2, 3]
     loader.close()
 

@@ -61,7 +61,7 @@ def test_calls_out_of_sequence_are_rejected(tmp_path):
     with pytest.raises(UsageError, match="before start"):
         loader.fetch_batch()
     with pytest.raises(MismatchError, match="cannot start at step 2: the loader has 1 steps"):
-        loader.start(2, 2)
+        loader.start(2, None)
     loader.start(1, 1)
     with pytest.raises(UsageError, match="after all 1 steps"):
         loader.fetch_batch()
@@ -120,7 +120,7 @@ def test_transform_error_is_raised_at_its_step_and_never_skipped(tmp_path, prefe
     for _ in range(2):
         with pytest.raises(ZeroDivisionError, match="record id 15, epoch 0"):
             loader.fetch_batch()
-    assert loader.get_cursor() == 2
+    assert loader.get_cursor()["step"] == 2
 
 
 def test_close_does_not_wait_for_a_blocked_transform(tmp_path):
