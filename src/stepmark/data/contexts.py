@@ -1,13 +1,12 @@
 """The context in which a file dataset is indexed when worker.steps does not open it itself."""
 
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from stepmark.data.generated import Dataset
+from stepmark.data.index_exchange import IndexExchange, OpenDataset
 from stepmark.data.layout import Layout
 from stepmark.data.source import InputContext
 
@@ -21,19 +20,18 @@ class WrapperScope:
 
 
 wrapper_scope: ContextVar[WrapperScope | None] = ContextVar("wrapper_scope", default=None)
-_cache_directory: Path | None = None
+_index_exchange: IndexExchange | None = None
 
 
-def set_cache_directory(directory: Path) -> None:
-    """Keep the indexes that this process builds alone, so that later generations reuse them."""
-    global _cache_directory
-    _cache_directory = directory
+def set_index_exchange(exchange: IndexExchange) -> None:
+    global _index_exchange
+    _index_exchange = exchange
 
 
-@contextmanager
-def create_local_context() -> Iterator[InputContext]:
-    """Yield a context with one rank, which needs no collective."""
-    with (
-        nullcontext(_cache_directory) if _cache_directory else tempfile.TemporaryDirectory() as path
-    ):
-        yield InputContext(0, 1, Path(path), lambda value: [value], lambda *_: None)
+def open_outside_steps(key: bytes, open_dataset: OpenDataset) -> None:
+    """Like IndexExchange.open_dataset, but it also works in a process that has no rank."""
+    if _index_exchange:
+        _index_exchange.open_dataset(key, open_dataset)
+        return
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as path:
+        open_dataset(InputContext(0, 1, Path(path), lambda value: [value], lambda *_: None))

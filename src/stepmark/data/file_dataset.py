@@ -5,11 +5,12 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Generic, TypeVar
 
 import numpy as np
+import xxhash
 from numpy.typing import ArrayLike
 
 from stepmark.data.block_readers import RandomAccessReader, WindowReader
 from stepmark.data.compression import estimate_expansion
-from stepmark.data.contexts import create_local_context, wrapper_scope
+from stepmark.data.contexts import open_outside_steps, wrapper_scope
 from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.file_systems import create_shard_files
 from stepmark.data.index import BLOCK_DTYPE, BlockRule, Shard
@@ -69,8 +70,8 @@ class FileDataset(ABC, Generic[WindowT]):
 
     def _open_locally(self) -> tuple[Layout, RandomAccessReader]:
         if self._opened is None:
-            with create_local_context() as context:
-                self.open(context)
+            definition = ascii([self._format_name, self._files.get_path(""), self._files.patterns])
+            open_outside_steps(xxhash.xxh3_128_digest(definition.encode()), self.open)
         assert self._opened is not None
         return self._opened
 
@@ -78,7 +79,8 @@ class FileDataset(ABC, Generic[WindowT]):
         """Obtain the shard index. This is a collective."""
         if context.is_local:
             return self._open_locally()[0]
-        index = self._create_indexer(context).obtain_index()
+        methods = self.scan_shard, self.estimate_ratios, self.merge_schemas
+        index = Indexer(context, self._files, self._format_name, *methods).obtain_index()
         payload_bytes = sum(shard.payload_bytes for shard in index.data.shards)
         read_ahead_records = (
             _READ_AHEAD_BYTES * int(index.block_starts[-1]) // max(payload_bytes, 1)
@@ -97,10 +99,6 @@ class FileDataset(ABC, Generic[WindowT]):
         )
         self._opened = layout, RandomAccessReader(self, self._files, index, layout)
         return layout
-
-    def _create_indexer(self, context: InputContext) -> Indexer:
-        methods = self.scan_shard, self.estimate_ratios, self.merge_schemas
-        return Indexer(context, self._files, self._format_name, *methods)
 
     @abstractmethod
     def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:

@@ -47,6 +47,7 @@ class _Status(msgspec.Struct, array_like=True):
     definition: str
     checksum: bytes | None
     is_active: bool
+    is_saved: bool
 
 
 class _Plan(msgspec.Struct, array_like=True):
@@ -68,13 +69,13 @@ class Indexer:
 
     def obtain_index(self) -> ShardIndex:
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
-        definition, cache_path = self.get_definition(), self._get_cache_path()
+        definition, cache_path = self._get_definition(), self._get_cache_path()
         known = active_indexes.get(cache_path) or load_index(cache_path)
         checksum = known.checksum if known else None
         # A recovery keeps the file list that the job started with. Block digests detect changes.
-        is_saved = known is not None and known.content_digest in self.context.saved_dataset
-        is_active = cache_path in active_indexes or (self.context.is_recovery and is_saved)
-        status = _Status(definition, checksum, is_active)
+        saved_dataset = self.context.saved_dataset if self.context.is_recovery else ""
+        is_saved = known is not None and known.content_digest in saved_dataset
+        status = _Status(definition, checksum, is_saved or cache_path in active_indexes, is_saved)
         statuses = self._gather_results(lambda: status, _Status)
         for rank, other in enumerate(statuses):
             if other.definition != statuses[0].definition:
@@ -90,20 +91,22 @@ class Indexer:
         active_indexes[cache_path] = index
         return index
 
-    def get_definition(self) -> str:
+    def _get_definition(self) -> str:
         """Return what must be equal on the ranks that share an index."""
         patterns = self.files.patterns
         return f"{self.format_name} {patterns[0]!r}, patterns {_hash_value(patterns)}"
 
     def _get_cache_path(self) -> Path:
-        key = _hash_value([self.get_definition(), self.files.get_path("")])
+        key = _hash_value([self._get_definition(), self.files.get_path("")])
         return self.context.cache_directory / f"shards-{key}.index"
 
     def _get_results_directory(self) -> Path:
         return self._get_cache_path().with_suffix(".partial")
 
     def _agree_on_index(self, known: ShardIndex | None, statuses: list[_Status]) -> ShardIndex:
-        preferences = [(status.is_active, status.checksum is not None) for status in statuses]
+        preferences = [
+            (status.is_saved, status.is_active, bool(status.checksum)) for status in statuses
+        ]
         source_rank = preferences.index(max(preferences))
         source = statuses[source_rank]
         is_source = self.context.rank == source_rank

@@ -5,19 +5,22 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from dataclasses import replace
+from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
-from stepmark.data.source import UNKNOWN_STEP_COUNT
+from stepmark.data.index_exchange import IndexExchange
+from stepmark.data.source import UNKNOWN_STEP_COUNT, InputContext
 from stepmark.errors import ForkError, Rollback
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.protocol.agent import Failure
-from stepmark.protocol.progress import NOT_WAITING, Activity
+from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Activity
 from stepmark.protocol.progress_page import ProgressPage
-from stepmark.protocol.worker import WorkerDirective, WorkerSetup
+from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerSetup
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.cost import CostEstimator
 from stepmark.worker.hashers import StepHashers
@@ -26,6 +29,7 @@ from stepmark.worker.program import Program
 from stepmark.worker.step_timer import StepTimer
 
 ResultT = TypeVar("ResultT")
+PROGRESS_MESSAGE_SECONDS = 0.2
 
 
 class Session:
@@ -70,6 +74,28 @@ class Session:
         )
         self.cleanup.callback(self._group.close)
         link.call_when_closed(self.listener.close)
+        self._progress_message_time = 0.0
+
+    @cached_property
+    def input_context(self) -> InputContext:
+        """It is created on first use, after the sampler version has been selected."""
+        assignment, first_generation = self.assignment, self.link.directive.first_generation
+        return InputContext(
+            assignment.rank,
+            assignment.world_size,
+            self.cache_directory,
+            self.run_all_gather,
+            self._report_progress,
+            saved_dataset=assignment.input_fingerprint.get("dataset", ""),
+            is_recovery=assignment.is_recovery or self.generation > first_generation,
+        )
+
+    @cached_property
+    def index_exchange(self) -> IndexExchange:
+        def all_gather(value: bytes) -> list[bytes]:
+            return self._call_group(lambda g, step, bits: g.all_gather(value, step, bits), 0)[0]
+
+        return IndexExchange(replace(self.input_context, all_gather=all_gather))
 
     @property
     def cache_directory(self) -> Path:
@@ -99,10 +125,26 @@ class Session:
         step_count = 0 if self.machine.step_count == UNKNOWN_STEP_COUNT else self.machine.step_count
         self.page.set_activity(self.generation, activity, self.step, step_count)
 
+    def _report_progress(self, label: str, done: int, total: int) -> None:
+        self.check_fence()
+        self.set_activity("starting")
+        if time.monotonic() - self._progress_message_time >= PROGRESS_MESSAGE_SECONDS:
+            self._progress_message_time = time.monotonic()
+            self.link.send(ProgressMessage(f"{label} {done}/{total}"))
+
     def run_collective(
         self, call: Callable[[ExchangeGroup, int, int], tuple[ResultT, int]], extra_control: int = 0
     ) -> tuple[ResultT, int]:
         """call(group, step, control) returns its result and the control bits of all ranks."""
+        if self.index_exchange.is_open:
+            self.check_fence()
+            self.page.set_waiting_for(WAITING_FOR_UNKNOWN_RANK)
+            self.index_exchange.serve_peers()
+        return self._call_group(call, extra_control)
+
+    def _call_group(
+        self, call: Callable[[ExchangeGroup, int, int], tuple[ResultT, int]], extra_control: int
+    ) -> tuple[ResultT, int]:
         self.check_fence()
         control = self.machine.create_control() | extra_control
         start_time = time.perf_counter()

@@ -4,6 +4,7 @@ import sys
 import time
 import weakref
 from collections.abc import Collection, Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -31,7 +32,6 @@ from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
 
 BatchT = TypeVar("BatchT")
-PROGRESS_MESSAGE_SECONDS = 0.2
 
 
 class StepLoop(Generic[BatchT]):
@@ -48,23 +48,17 @@ class StepLoop(Generic[BatchT]):
         self._state = state
         self._source = source
         self._unverified_keys = unverified_keys
-        self._progress_message_time = 0.0
         self._unread_batch: weakref.ref[Batch] | None = None
         assignment, machine, restored = session.assignment, session.machine, None
         self._replay = replay = ReplayCheck(session, state, unverified_keys)
-        context = InputContext(
-            assignment.rank,
-            assignment.world_size,
-            session.cache_directory,
-            session.run_all_gather,
-            self._report_progress,
-            tuple(entry.batch for entry in replay.reference_steps.values()),
-            replay.is_input_changed or not session.config.job.replay_check,
-            assignment.input_fingerprint.get("dataset", ""),
-            assignment.is_recovery or session.generation > session.link.directive.first_generation,
+        context = replace(
+            session.input_context,
+            reference_batches=tuple(entry.batch for entry in replay.reference_steps.values()),
+            is_input_changed=replay.is_input_changed or not session.config.job.replay_check,
         )
         session.cleanup.callback(source.close)
         fingerprint = self._open_source(context)
+        session.index_exchange.close()
         replay.open_log(fingerprint)
         if assignment.start_step is not None:
             restored = session.wait_until(lambda directive: directive.restored).restored
@@ -169,13 +163,6 @@ class StepLoop(Generic[BatchT]):
         )
         if differences := describe_differences(expected, settings, is_overridable=False):
             raise MismatchError(f"the loader differs from rank 0's: {differences}")
-
-    def _report_progress(self, label: str, done: int, total: int) -> None:
-        self._session.check_fence()
-        self._session.set_activity("starting")
-        if time.monotonic() - self._progress_message_time >= PROGRESS_MESSAGE_SECONDS:
-            self._progress_message_time = time.monotonic()
-            self._session.link.send(ProgressMessage(f"{label} {done}/{total}"))
 
     def _check_not_collected(self, batch: BatchT) -> None:
         """Refuse list(worker.steps(...)) before it has committed the job with no batch applied."""

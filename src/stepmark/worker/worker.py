@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar, overload
 
-from stepmark.data.contexts import set_cache_directory
+from stepmark.data.contexts import set_index_exchange
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError
@@ -45,7 +45,7 @@ class Worker:
         self.args = list(session.config.job.args)
         self._session = session
         self._loop: StepLoop[Any] | None = None
-        set_cache_directory(session.cache_directory)
+        set_index_exchange(session.index_exchange)
 
     @overload
     def steps(

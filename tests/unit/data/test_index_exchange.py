@@ -1,0 +1,92 @@
+"""Datasets that some or all ranks open before worker.steps."""
+
+import threading
+from collections import Counter
+
+import pytest
+
+from stepmark.data import JsonlDataset, file_dataset, index_exchange
+from stepmark.errors import DataError
+from tests.unit.data.support import ThreadGroup, write_jsonl_shards
+
+SHARD_SIZES = {"a": [1, 2, 3, 4, 5, 6, 7, 8], "b": [9, 10]}
+
+
+@pytest.fixture
+def scan_counts(monkeypatch):
+    scan_shard, counts = JsonlDataset.scan_shard, Counter()
+
+    def count_scan(self, reader, rule):
+        counts[reader.path] += 1
+        return scan_shard(self, reader, rule)
+
+    monkeypatch.setattr(JsonlDataset, "scan_shard", count_scan)
+    return counts
+
+
+@pytest.fixture
+def get_sizes(tmp_path):
+    for name, sizes in SHARD_SIZES.items():
+        write_jsonl_shards(tmp_path / name, sizes)
+    return lambda name: JsonlDataset(tmp_path / name / "*.jsonl").get_shard_sizes()
+
+
+@pytest.fixture
+def run_ranks(tmp_path, monkeypatch):
+    """Return function(rank) for 8 ranks on separate machines, which then run a collective."""
+    local = threading.local()
+    monkeypatch.setattr(
+        file_dataset,
+        "open_outside_steps",
+        lambda *arguments: local.exchange.open_dataset(*arguments),
+    )
+
+    def run_rank(function, context):
+        local.exchange = index_exchange.IndexExchange(context)
+        result = function(context.rank)
+        local.exchange.serve_peers()
+        local.exchange.close()
+        assert context.all_gather(b"next") == [b"next"] * 8
+        return result
+
+    group = ThreadGroup([tmp_path / f"cache-{rank}" for rank in range(8)])
+    return lambda function: group.run_ranks(lambda context: run_rank(function, context))
+
+
+@pytest.mark.parametrize(
+    "names",
+    [["a"] * 8, ["", "a", "", "", "", "", "", ""], ["ab", "ba", "aa", "b", "", "aba", "bb", ""]],
+)
+def test_each_shard_is_scanned_once_whichever_ranks_ask(run_ranks, get_sizes, scan_counts, names):
+    results = run_ranks(lambda rank: list(map(get_sizes, names[rank])))
+    assert results == [list(map(SHARD_SIZES.get, rank_names)) for rank_names in names]
+    assert set(scan_counts.values()) == {1}
+
+
+def test_ranks_may_wait_for_the_first_one_outside_the_exchange(
+    run_ranks, get_sizes, scan_counts, monkeypatch
+):
+    monkeypatch.setattr(index_exchange, "ARRIVAL_TIMEOUT_SECONDS", 0)
+    barrier = threading.Barrier(
+        8, lambda: monkeypatch.setattr(index_exchange, "ARRIVAL_TIMEOUT_SECONDS", 60), timeout=60
+    )
+
+    def run_rank_0_first(rank):
+        sizes = rank == 0 and get_sizes("a")
+        barrier.wait()
+        sizes = sizes or get_sizes("a")
+        barrier.wait()
+        return sizes
+
+    assert run_ranks(run_rank_0_first) == [SHARD_SIZES["a"]] * 8
+    assert set(scan_counts.values()) == {1}
+
+
+def test_ranks_may_catch_the_error_of_a_missing_dataset(run_ranks, get_sizes):
+    def open_optional_dataset(rank):
+        if rank % 2:
+            with pytest.raises(DataError, match="no file matches"):
+                get_sizes("missing")
+        return get_sizes("a")
+
+    assert run_ranks(open_optional_dataset) == [SHARD_SIZES["a"]] * 8
