@@ -66,11 +66,12 @@ class LoopState:
         saved_variables = SavedVariables(values, self.declarations)
         restore = Restore(self._state, buffer, thread_count, self._origins, saved_variables)
         structure = restore.structure
-        self._check.record_digests(self._read_state().graph)
+        self._check.record_digests(graph := self._read_state().graph)
         self._saved_callables = structure.callables
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
         self.lost_names = [n for n in structure.changed_names if not self.declarations.covers(n)]
+        self.lost_names += self._check.list_separated_names(graph, structure)
         return restore.cursor
 
     def wrap_batches(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:

@@ -61,10 +61,10 @@ def test_resume():
 
     def train(worker):
         params, key = {"w": jnp.ones(1 << 15)}, jax.random.key(0)
-        state = [Model(params, optimizer.init(params), optimizer)]
-        for step in worker.steps(state):
-            key, previous = jax.random.fold_in(key, step), state[0].params["w"]
-            state[0] = run_compiled(state[0], key)
+        state = [Model(params, optimizer.init(params), optimizer), key]
+        for step in worker.steps(state, process_local=["params"]):  # Donation deletes them.
+            state[1], previous = jax.random.fold_in(state[1], step), state[0].params["w"]
+            state[0] = run_compiled(state[0], state[1])
             assert previous.is_deleted(), "a snapshot must not prevent the donation"
         return state[0].params["w"].tobytes()
 

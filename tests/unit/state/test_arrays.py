@@ -195,11 +195,9 @@ def test_alias_of_an_array_inside_a_state_dict_object(shared_initially):
 def test_rebound_and_growing_arrays():
     def create_job():
         state = {"weights": np.zeros(3), "log": np.zeros(0)}
-        weights = state["weights"]
 
         def run_step(step):
-            nonlocal weights
-            state["weights"] = weights = weights + step
+            state["weights"] = weights = state["weights"] + step
             state["log"] = np.append(state["log"], weights.sum())
             return state["log"].tolist()
 

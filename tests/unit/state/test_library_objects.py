@@ -9,7 +9,13 @@ import numpy as np
 import pytest
 
 from stepmark.errors import MismatchError, UsageError
-from tests.unit.state.helpers import LocalWorker, check_job, check_resume, take_snapshot
+from tests.unit.state.helpers import (
+    LocalWorker,
+    check_job,
+    check_resume,
+    list_lost_names,
+    take_snapshot,
+)
 
 torch = pytest.importorskip("torch")
 register_wrapper = pytest.importorskip("stepmark.state.torch.attributes").register_wrapper
@@ -66,7 +72,7 @@ def test_hooks_that_transformers_installs_on_demand_are_installed_again():
 
         return [model], run_step
 
-    check_resume(create_job)
+    check_resume(create_job, process_local=["run_step"])
 
 
 @pytest.fixture
@@ -159,14 +165,14 @@ def test_field_that_a_state_dict_omits_is_restored(replacement_step):
 
 
 @pytest.mark.filterwarnings("ignore:Detected call of")
-@pytest.mark.parametrize("saved_count", [0, 1, 2])
-def test_model_optimizer_and_scheduler_outside_the_state_are_restored(saved_count):
+@pytest.mark.parametrize("saved_count", [0, 1, 2, 3])
+def test_model_optimizer_and_scheduler_outside_the_state_are_named(saved_count):
     def train(worker):
         model = nn.Sequential(nn.Linear(2, 2), nn.BatchNorm1d(2))
         average, best = copy.deepcopy(model), None
         optimizer = torch.optim.Adam(model.parameters(), 0.1)
         scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 2)
-        for step in worker.steps([model, optimizer][:saved_count]):
+        for step in worker.steps([model, optimizer, scheduler][:saved_count]):
             loss = model(torch.rand(3, 2)).pow(3).sum()
             loss.backward()
             if step % 2:
@@ -175,9 +181,9 @@ def test_model_optimizer_and_scheduler_outside_the_state_are_restored(saved_coun
             scheduler.step()
             average[0].weight.data.lerp_(model[0].weight.data, 0.5)
             best = copy.deepcopy(model) if step == 1 else best
-        return loss.item(), [net(torch.eye(2)).tolist() for net in (model, average, best)]
 
-    check_job(train)
+    unsaved_names = ["model", "optimizer", "scheduler"][saved_count:]
+    assert list_lost_names(train) == ["average", "best", *unsaved_names]
 
 
 @pytest.mark.filterwarnings("ignore:Detected call of")
@@ -262,7 +268,7 @@ def test_new_initial_value_of_a_scalar_that_steps_changed_is_refused():
 
 
 @pytest.mark.parametrize("node_count", [20, 3000])
-def test_networkx_graph_with_cached_views_is_restored(node_count):
+def test_networkx_graph_with_cached_views_is_named(node_count):
     networkx = pytest.importorskip("networkx")
 
     def run_job(worker):
@@ -270,22 +276,33 @@ def test_networkx_graph_with_cached_views_is_restored(node_count):
         for step in worker.steps({}):
             graph.add_edge(step, node_count + step, weight=step)
             graph.nodes[step]["size"] = graph.degree[step] + len(graph.edges)
-        return list(graph.edges(data=True)), list(graph.nodes(data=True))
 
-    check_job(run_job)
+    assert list_lost_names(run_job) == ["graph"]
 
 
-def test_duckdb_tables_and_sequences_are_restored():
-    duckdb = pytest.importorskip("duckdb")
+def test_change_that_the_first_step_repeats_is_accepted():
+    nn = pytest.importorskip("torch.nn")
 
-    def run_job(worker):
-        connection = duckdb.connect(config={"threads": 1})
-        connection.execute(
-            "CREATE SEQUENCE ids; CREATE TABLE events (id INT PRIMARY KEY, step INT)"
-        )
-        for step in worker.steps({}):
-            connection.execute(f'CREATE OR REPLACE TABLE "one batch" AS SELECT {step} AS step')
-            connection.execute("""INSERT INTO events SELECT nextval('ids'), * FROM "one batch" """)
-        return connection.execute("FROM events").fetchall()
+    def train(worker):
+        model, is_replaced = nn.Sequential(nn.ReLU()), False
+        for step in worker.steps({"model": model}, process_local=["is_replaced"]):
+            if step >= 1 and not is_replaced:
+                model[0], is_replaced = nn.Tanh(), True
+        return repr(model[0])
 
-    check_job(run_job)
+    assert LocalWorker(5, [2, 3]).run_job(train) == "Tanh()"
+
+
+def test_change_that_a_resume_refuses_is_reported_once_at_the_snapshot(capsys):
+    nn = pytest.importorskip("torch.nn")
+
+    def train(worker):
+        model, messages = nn.Sequential(nn.ReLU()), []
+        for step in worker.steps({"model": model}):
+            messages.append(read_output().err)
+            if step == 1:
+                model[0] = nn.Tanh()
+        return ["functions of 'model/0' changed" in message for message in messages]
+
+    read_output = capsys.readouterr
+    assert LocalWorker(4, [9]).run_job(train) == [False, False, True, False]

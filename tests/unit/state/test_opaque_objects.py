@@ -14,7 +14,13 @@ from stepmark.errors import UsageError
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.export import encode_safetensors
 from stepmark.state.snapshot.restore import read_state
-from tests.unit.state.helpers import LocalWorker, check_job, restore_copy, take_snapshot
+from tests.unit.state.helpers import (
+    LocalWorker,
+    check_job,
+    list_lost_names,
+    restore_copy,
+    take_snapshot,
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,18 +42,16 @@ def test_changed_c_data_is_refused_by_name(create_value, change_value):
         for step in worker.steps({}):
             change_value(carried, step)
 
-    with pytest.raises(UsageError, match="carried"):
-        LocalWorker(4, [2]).run_job(train)
+    assert list_lost_names(train) == ["carried"]
 
 
-def test_unchanged_c_data_and_written_memoryview_resume_exactly():
+def test_written_memoryview_is_named_and_unchanged_c_data_is_not():
     def train(worker):
         root, counts = ElementTree.fromstring("<a><b/></a>"), memoryview(bytearray(8)).cast("I")
         for step in worker.steps({}):
             counts[step % 2] += len(root) + len(root[0].attrib)
-        return counts.tolist()
 
-    check_job(train)
+    assert list_lost_names(train) == ["counts"]
 
 
 @pytest.mark.parametrize("use_value", [repr, str, format, bytes, dir, reversed, pickle.dumps])

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from stepmark.state import compute_state_digests, restore_state
 from stepmark.state.snapshot.format import decode_structure
-from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
+from tests.unit.state.helpers import check_job, list_lost_names, restore_copy, take_snapshot
 
 SCALARS = st.none() | st.booleans() | st.integers() | st.floats() | st.text() | st.binary()
 KEYS = st.text(max_size=2) | st.integers(0, 3) | st.tuples(st.integers(0, 3), st.binary(max_size=1))
@@ -51,26 +51,25 @@ def test_items_of_a_shared_tuple_are_shared():
     assert first[3] is second[3]
 
 
-def test_variable_keeps_referring_to_an_item_of_an_unchanged_container():
+def test_change_through_an_alias_of_an_item_names_its_container():
     def train(worker):
         rows, current = create_rows(), None
         for step in worker.steps({}):
             if step == 2:
                 current.append(step)
             current = rows[step]["pair"][1]
-        return rows[:3]
 
-    check_job(train, step_count=3)
+    assert list_lost_names(train) == ["current", "rows"]
 
 
 def test_variables_keep_referring_to_items():
     def train(worker):
         state = {"rows": create_rows()}
-        rows, append, current = state["rows"], state["rows"][3]["pair"][1].append, {"id": 0}
+        rows = state["rows"]
+        append, current = rows[3]["pair"][1].append, rows[20]
         for step in worker.steps(state):
             append(step)
             current["id"] += 7
-            current = rows[20 + step]
             rows.insert(0, rows.pop())
         return repr(state)
 
@@ -98,12 +97,11 @@ def test_cycle_in_a_packed_list_is_restored():
     assert compute_state_digests(restored) == compute_state_digests([rows])
 
 
-def test_replaced_key_of_a_large_dict_in_a_variable_is_saved():
+def test_replaced_key_of_a_large_dict_in_a_variable_is_named():
     def train(worker):
         recent = dict.fromkeys(map(str, range(300)))
         for step in worker.steps({}):
             del recent[next(iter(recent))]
             recent[f"step {step}"] = None
-        return list(recent)
 
-    check_job(train, step_count=3)
+    assert list_lost_names(train) == ["recent"]

@@ -6,7 +6,13 @@ import numpy as np
 import pytest
 
 from stepmark.errors import UsageError
-from tests.unit.state.helpers import LocalWorker, check_job, check_resume
+from tests.unit.state.helpers import (
+    LocalWorker,
+    LostVariablesError,
+    check_job,
+    check_resume,
+    list_lost_names,
+)
 
 
 def create_job_with_constant(library):
@@ -45,12 +51,17 @@ def create_job_with_copy(library):
 
 
 @pytest.mark.parametrize("library_name", ["numpy", "torch"])
-@pytest.mark.parametrize(
-    "create_job", [create_job_with_constant, create_job_with_variable, create_job_with_copy]
-)
-def test_job_that_resumes_after_each_step_gives_the_same_values(create_job, library_name):
+def test_initial_value_that_the_state_has_dropped_is_a_constant(library_name):
     library = pytest.importorskip(library_name)
-    check_resume(lambda: create_job(library))
+    check_resume(lambda: create_job_with_constant(library))
+
+
+@pytest.mark.parametrize("library_name", ["numpy", "torch"])
+@pytest.mark.parametrize("create_job", [create_job_with_variable, create_job_with_copy])
+def test_closure_that_follows_the_state_is_named(create_job, library_name):
+    library = pytest.importorskip(library_name)
+    with pytest.raises(LostVariablesError, match="run_step"):
+        check_resume(lambda: create_job(library))
 
 
 def add_through_temporary_variable(worker, library):
@@ -206,6 +217,23 @@ def take_aliases_after_the_restore(worker, library):
     return state["w"] + state["v"]
 
 
+def update_state_through_views(worker, library):
+    state = {"grid": library.ones((3, 3))}
+    row, column = state["grid"][1], state["grid"][:, 2]
+    for _ in worker.steps(state):
+        row += column.sum()
+    return state["grid"]
+
+
+def follow_parameter_data(worker, _library):
+    torch = pytest.importorskip("torch")
+    parameter = torch.nn.Parameter(torch.ones(3))
+    anchor = parameter.detach()
+    for _ in worker.steps([parameter]):
+        parameter.data = anchor = anchor * 2
+    return parameter
+
+
 def rebind_parameter_data(worker, _library):
     torch = pytest.importorskip("torch")
     parameter = torch.nn.Parameter(torch.ones(3))
@@ -220,22 +248,10 @@ def rebind_parameter_data(worker, _library):
     "run_loop",
     [
         add_through_temporary_variable,
-        keep_previous_value,
-        leave_initial_variable_unused,
         rebind_container,
-        follow_container,
         rebind_buffer,
-        keep_initial_value_under_another_key,
-        follow_second_key_in_another_object,
-        assign_variables_before_their_use,
         rebind_view_of_constant,
-        keep_constant_and_variable,
-        separate_two_variables,
-        keep_constant_and_variable_in_another_object,
-        change_shape_and_dtype,
-        exchange_buffers_with_the_state,
-        update_views_through_their_base,
-        take_aliases_after_the_restore,
+        update_state_through_views,
         rebind_parameter_data,
     ],
 )
@@ -244,17 +260,50 @@ def test_loop_with_local_variables_resumes_after_each_step(run_loop, library_nam
     check_job(lambda worker: run_loop(worker, library).tolist())
 
 
-@pytest.mark.parametrize("has_variable", [False, True])
-def test_array_is_resized_in_place(has_variable):
+@pytest.mark.parametrize("library_name", ["numpy", "torch"])
+@pytest.mark.parametrize(
+    ("run_loop", "expected_names"),
+    [
+        (keep_previous_value, ["current"]),
+        (leave_initial_variable_unused, ["current"]),
+        (follow_container, ["layer"]),
+        (keep_initial_value_under_another_key, ["current"]),
+        (follow_second_key_in_another_object, ["holder"]),
+        (assign_variables_before_their_use, ["best", "current"]),
+        (keep_constant_and_variable, ["current"]),
+        (separate_two_variables, ["best"]),
+        (keep_constant_and_variable_in_another_object, ["holder"]),
+        (change_shape_and_dtype, ["current"]),
+        (exchange_buffers_with_the_state, ["buffers"]),
+        (update_views_through_their_base, ["flat"]),
+        (take_aliases_after_the_restore, ["copied", "initial"]),
+        (follow_parameter_data, ["anchor"]),
+    ],
+)
+def test_variable_that_a_restore_does_not_refill_is_named(run_loop, expected_names, library_name):
+    assert list_lost_names(run_loop, pytest.importorskip(library_name)) == expected_names
+
+
+def test_array_is_resized_in_place():
     def train(worker):
         state = {"log": np.zeros(1)}
-        holder = dict(state) if has_variable else state
         for step in worker.steps(state):
-            holder["log"].resize(300 * (step + 1), refcheck=False)
+            state["log"].resize(300 * (step + 1), refcheck=False)
             state["log"][-1] = step
-        return holder["log"].tolist()
+        return state["log"].tolist()
 
     check_job(train)
+
+
+@pytest.mark.parametrize("change", ["grow", "shrink", "reshape"])
+def test_variable_for_an_array_that_changes_its_shape_is_named(change):
+    def train(worker):
+        state = {"log": (log := np.zeros(600))}
+        for step in worker.steps(state):
+            log.resize({"grow": 90_000, "shrink": 599, "reshape": (2, 300)}[change], refcheck=False)
+            log += step
+
+    assert list_lost_names(train) == ["log"]
 
 
 def test_rebound_state_is_refused():
@@ -264,7 +313,7 @@ def test_rebound_state_is_refused():
             total += step
             state = {"total": total}
 
-    with pytest.raises(UsageError, match=r"train\(\).state was the state and has been rebound"):
+    with pytest.raises(UsageError, match="state was the state and has been rebound"):
         check_job(train)
 
 
@@ -273,10 +322,10 @@ def test_rebound_arrays_are_freed():
         current = np.ones(3)
         state = {"w": current, "v": np.ones(3)}
         get_variable, get_entry = weakref.ref(current), weakref.ref(state["v"])
-        for step in worker.steps(state):
+        for _ in worker.steps(state):
             state["w"] = current = current + 1
             state["v"] = state["v"] + 1
             assert get_entry() is None
-            assert step == 0 or get_variable() is None  # The first snapshot releases it.
+            assert get_variable() is None
 
     LocalWorker(3, [9]).run_job(train)

@@ -10,7 +10,13 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state import Origins, capture_state, read_state, restore_state
-from tests.unit.state.helpers import check_job, check_resume, restore_copy, take_snapshot
+from tests.unit.state.helpers import (
+    check_job,
+    check_resume,
+    list_lost_names,
+    restore_copy,
+    take_snapshot,
+)
 
 
 class Model(torch.nn.Module):
@@ -184,17 +190,18 @@ def test_load_hook_of_a_plain_module_runs():
     assert loaded == [target]
 
 
-def test_variables_keep_a_replaced_submodule_and_its_replacement():
-    def run_job(worker):
+def test_variable_follows_a_replacement_and_the_replaced_submodule_is_named():
+    def run_job(worker, process_local):
         torch.manual_seed(0)
         model = torch.nn.Sequential(torch.nn.Linear(2, 2))
         teacher = head = model[0]
         outputs = []
-        for step in worker.steps({"model": model}):
+        for step in worker.steps([model, outputs], process_local=process_local):
             if step == 1:
                 model[0] = head = torch.nn.Linear(2, 3)
             head.bias.data += 1
-            outputs.append([module(torch.ones(2)).tolist() for module in (teacher, head, model)])
-        return outputs, head is model[0]
+            outputs.append([module(torch.ones(2)).tolist() for module in (head, model)])
+        return outputs, head is model[0], type(teacher)
 
-    check_job(run_job)
+    assert list_lost_names(run_job, []) == ["teacher"]
+    check_job(run_job, ["teacher"])

@@ -1,23 +1,23 @@
-"""Variables that a loop carries outside the state. These tests need no PyTorch."""
+"""Variables that a loop changes outside the state are named. These tests need no PyTorch."""
 
 import collections
 import contextlib
 import dataclasses
 import datetime
-import hashlib
+import functools
 import io
 import itertools
 import random
 import re
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
+from rich.progress import track
 
-from stepmark.errors import MismatchError, UsageError
-from stepmark.state import read_state
-from tests.unit.state.helpers import LocalWorker, check_job
+from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 TOTALS = []
 call_count = 0
@@ -197,28 +197,12 @@ def peek_at_the_first_batch(worker):
 
 
 def use_timers_and_lazy_resources(worker):
-    last, start, pattern, log, total = time.time(), datetime.datetime.now(), None, sys.stdout, 0
+    last, start, pattern, log, total = time.time(), datetime.datetime.now(), None, sys.__stderr__, 0
     for step in worker.steps({}):
         pattern = pattern or re.compile("a")
         print(time.time() - last, datetime.datetime.now() - start, file=log)
         last, start, log = time.time(), datetime.datetime.now(), sys.__stdout__
         total += len(pattern.findall("a" * step))
-    return total
-
-
-def guard_unsaved_values(worker):
-    def create_schedule(epoch):
-        return lambda step: step / (1 + epoch)
-
-    is_open, epoch, schedule, total = False, 0, create_schedule(0), 0
-    for step in worker.steps({}):
-        if not is_open:
-            log = sys.stdout
-            is_open = True
-        if step // 2 != epoch:
-            epoch, schedule = step // 2, create_schedule(step // 2)
-        total += schedule(step)
-        print(total, file=log)
     return total
 
 
@@ -253,117 +237,179 @@ def switch_function(worker):
     return total
 
 
-@pytest.mark.parametrize(
-    "job",
-    [
-        carry_locals,
-        carry_globals,
-        carry_closure_variables,
-        carry_attributes,
-        wrap_in_generators,
-        zip_with_iterators,
-        nest_loops,
-        call_helper_for_each_epoch,
-        count_from_the_restored_step,
-        recreate_iterator,
-        draw_from_stateless_generator,
-        peek_at_the_first_batch,
-        use_timers_and_lazy_resources,
-        guard_unsaved_values,
-        show_progress_bars,
-        switch_function,
-        use_memory_files_and_empty_cells,
-    ],
-)
-def test_job_resumes_identically(job):
-    check_job(job)
+JOB_NAMES = {
+    carry_locals: "best counts draw large meter.total queue rng running seen table tokens window",
+    carry_globals: "Meter.instance_count TOTALS call_count",
+    carry_closure_variables: "increment total",
+    carry_attributes: "self.best self.history self.is_first",
+    wrap_in_generators: "buffer enumerate generator rows",
+    zip_with_iterators: "colors enumerate names rows sources zip",
+    nest_loops: "epoch index rows",
+    call_helper_for_each_epoch: "enumerate epoch islice scale total totals",
+    count_from_the_restored_step: "enumerate rates start",
+    recreate_iterator: "order rows",
+    draw_from_stateless_generator: "noise",
+    peek_at_the_first_batch: "islice",
+    use_timers_and_lazy_resources: "pattern total",
+    show_progress_bars: "enumerate rows",
+    switch_function: "total transform",
+    use_memory_files_and_empty_cells: "output source",
+}
 
 
-@pytest.mark.parametrize("was_enabled", [False, True])
-def test_without_save_variables_only_aliases_of_the_state_are_restored(was_enabled):
+@pytest.mark.parametrize("job", JOB_NAMES)
+def test_changed_variables_are_named(job):
+    assert list_lost_names(job) == JOB_NAMES[job].split()
+
+
+@pytest.mark.parametrize("job", JOB_NAMES)
+def test_declaring_the_reported_names_leaves_none(job):
+    worker = LocalWorker(6, range(1, 6))
+    worker.steps = functools.partial(worker.steps, process_local=JOB_NAMES[job].split())
+    worker.run_job(job)
+    assert (worker.generation, worker.loop_state.changed_names) == (6, [])
+
+
+@pytest.mark.parametrize("options", [{"save_variables": False}, {"process_local": ["meter"]}])
+def test_declaration_lets_an_earlier_checkpoint_resume(options):
     def train(worker):
-        count, names, weights = 0, [], np.zeros(1)
-        state, is_enabled = {"weights": weights}, was_enabled and worker.generation == 1
-        for index, _ in enumerate(worker.steps(state, save_variables=is_enabled)):
-            state["weights"] = weights = weights + 1
-            count += 1
-            names.append(index)
-        return count, names, weights.tolist()
+        state, meter = {"total": 0}, Meter()
+        for step in worker.steps(state, **options if worker.generation > 1 else {}):
+            state["total"] += step
+            meter.total += step
+        return state["total"], meter.total
 
-    assert LocalWorker(5, [3]).run_job(train) == (2, [0, 1], [5])
+    assert LocalWorker(5, [3]).run_job(train) == (10, 7)
 
 
-def test_constants_and_dead_values_are_not_saved():
+def test_declaration_covers_no_other_variable_of_the_same_name():
+    def train(worker):
+        call_count = -1
+        for step in worker.steps({}, process_local=["call_count", "TOTALS", "Meter"]):
+            call_count += step
+            count_call()
+
+    assert list_lost_names(train) == [f"{__name__}.call_count"]
+
+
+def test_constants_and_temporaries_need_no_declaration():
     def train(worker):
         table, records = np.ones(1 << 17), [{"text": str(i)} for i in range(9999)]
-        holder, generation = Meter(), worker.generation
-        holder.data = np.ones(1 << 17)
-        for step in worker.steps({"step": 0}):
+        state, generation = {"total": 0}, worker.generation
+        for step in worker.steps(state):
             scratch = table * len(records[step]["text"])
-            holder.total += scratch.sum() + holder.data[step]
-        return generation, holder.total
+            state["total"] += scratch.sum()
+        return generation, state["total"]
 
     worker = LocalWorker(4, [2])
-    assert worker.run_job(train) == (2, 4 * (1 + (1 << 17)))
+    assert worker.run_job(train) == (2, 4 << 17)
     assert len(worker.snapshot) < 1 << 14
-    assert read_state(worker.snapshot) == {"step": 0}
-    assert list(worker.loop_state.compute_digests(1, ())) == ["step"]
 
 
 @pytest.mark.parametrize("index", [0, 1 << 19, -1])
-def test_late_write_to_a_large_array_is_saved(index):
+def test_late_write_to_a_large_array_is_named(index):
     def train(worker):
         table = np.ones(1 << 20)
-        half = table[1 << 19 :]
         for step in worker.steps({}):
             if step == 3:
                 table[index] = 2
-        return table.sum(), half.sum()
 
-    check_job(train)
+    assert list_lost_names(train) == ["table"]
 
 
-def test_mapped_file_is_neither_read_nor_saved(tmp_path):
+@pytest.mark.parametrize("mode", ["r", "r+"])
+def test_mapped_file_is_not_read(mode, tmp_path):
     with (tmp_path / "tokens").open("wb") as file:
         file.truncate(1 << 40)
 
     def train(worker):
-        tokens, total = np.asarray(np.memmap(tmp_path / "tokens", mode="r")), 0
-        for step in worker.steps({}):
-            total += step + int(tokens[step])
-        return total
+        tokens, state = np.memmap(tmp_path / "tokens", mode=mode), [0]
+        for step in worker.steps(state):
+            state[0] += step + int(tokens[step])
+        return state
 
     check_job(train)
 
 
 @pytest.mark.parametrize(
-    ("create_value", "use_value"),
+    "create_iterator",
     [
-        (lambda: (index**2 for index in range(99)), next),
-        (lambda: itertools.accumulate(range(99)), next),
-        (hashlib.sha256, lambda value: value.update(b"a")),
+        lambda: (0 for _ in range(99)),
+        lambda: itertools.count(),
+        lambda: [Path(__file__).open("rb")],  # noqa: SIM115
     ],
 )
-def test_use_of_an_unsaved_variable_names_it(create_value, use_value):
+def test_iterator_that_cannot_be_pickled_is_always_named(create_iterator):
     def train(worker):
-        carried = create_value()
-        for step in worker.steps({}):
-            if step % 5 == 0:
-                use_value(carried)
+        iterator = create_iterator()
+        for _ in worker.steps({}):
+            pass
+        return iterator
 
-    worker = LocalWorker(6, [1, 2])
-    with pytest.raises(UsageError, match=re.escape("variable train().carried held")):
-        worker.run_job(train)
-    assert any("train().carried (" in name for name in worker.loop_state.list_unsaved_variables())
+    assert list_lost_names(train) == ["iterator"]
 
 
-def test_generator_in_the_for_statement_is_refused():
+class Prefetcher:
+    def __init__(self, batches):
+        vars(self).update(batches=batches)
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self.batches)
+
+
+def create_bar(batches):
+    return pytest.importorskip("tqdm").tqdm(batches, file=io.StringIO())
+
+
+@pytest.mark.parametrize(
+    ("wrap_batches", "expected_names"),
+    [
+        (enumerate, ["enumerate"]),
+        (lambda batches: enumerate(create_bar(batches)), ["enumerate"]),
+        (lambda batches: create_bar(enumerate(batches)), ["enumerate"]),
+        (lambda batches: enumerate(track(batches, disable=True)), ["enumerate"]),
+        (lambda batches: zip(batches, (0 for _ in range(99)), strict=False), ["zip"]),
+        (lambda batches: enumerate(itertools.chain(batches, [])), ["chain", "enumerate"]),
+        (lambda batches: enumerate(itertools.tee(batches)[0]), ["_tee", "enumerate"]),
+        (lambda batches: enumerate(Prefetcher(batches)), ["Prefetcher", "enumerate"]),
+        (lambda batches: enumerate(batch for batch in batches), ["enumerate", "generator"]),
+    ],
+)
+def test_wrappers_are_named_by_type(wrap_batches, expected_names):
     def train(worker):
-        for _ in zip(worker.steps({}), (index // 50 for index in range(99)), strict=False):
+        for _ in wrap_batches(worker.steps({})):
             pass
 
-    with pytest.raises(MismatchError, match="generator"):
-        check_job(train)
+    assert list_lost_names(train) == expected_names
+
+
+def test_variable_that_is_set_from_the_restored_state_is_named():
+    def train(worker):
+        state, start, meter = {"step": 0}, 0, Meter(0)
+        batches = worker.steps(state)
+        start = meter.total = first_step = state["step"]
+        step_count, start_time = 6, time.time()
+        for _ in batches:
+            state["step"] += 1
+        return start, first_step, step_count, start_time
+
+    assert list_lost_names(train) == ["first_step", "meter.total", "start"]
+
+
+def test_variable_of_a_second_loop_is_named():
+    def train(worker):
+        state = {"is_warm": False}
+        batches = worker.steps(state)
+        if not state["is_warm"]:
+            state["is_warm"] = next(batches) == 0
+        total = 0
+        for step in batches:
+            total += step
+
+    assert list_lost_names(train) == ["total"]
 
 
 @pytest.mark.parametrize(
@@ -376,7 +422,7 @@ def test_generator_in_the_for_statement_is_refused():
         lambda records: records.reverse(),
     ],
 )
-def test_change_deep_inside_a_large_container_is_saved(change_records):
+def test_change_deep_inside_a_large_container_is_named(change_records):
     def train(worker):
         records = [
             {"tags": [index], "label": index / 3, "array": np.ones(1), "meter": Meter()}
@@ -385,6 +431,5 @@ def test_change_deep_inside_a_large_container_is_saved(change_records):
         for step in worker.steps({}):
             if step == 1:
                 change_records(records)
-        return repr(records[:9])
 
-    check_job(train, step_count=3)
+    assert list_lost_names(train) == ["records"]

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from stepmark.errors import UsageError
 from stepmark.state.codec.generators import list_global_generators
+from stepmark.state.snapshot.format import Structure
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.sources import import_observers
@@ -23,6 +24,7 @@ EXPENSIVE_SECONDS = 0.02
 
 
 class Baseline(NamedTuple):
+    name: str
     digests: tuple[int | None, ...]
     """Each value that counts as unchanged."""
     is_clock_reading: bool
@@ -58,7 +60,7 @@ class VariableCheck:
         self.scopes = Scopes(self._is_job_module)
         self._wrapper_ids: set[int] = set()
         self._latest_digests: dict[str, int | None] = {}
-        self._baselines: dict[object, Baseline] = {}
+        self._baselines: dict[tuple[object, str], Baseline] = {}
         self._state_keys: set[object] = set()
         import_observers.add(self)
 
@@ -96,8 +98,9 @@ class VariableCheck:
 
     def compare_variables(self, graph: Graph) -> None:
         """Call at a snapshot. It extends `changed_names`."""
-        reader = self._create_reader(graph)
+        reader, unvisited = self._create_reader(graph), self._baselines.copy()
         for key, name, value in self._list_variables(reader):
+            baseline = unvisited.pop(key, None)
             if key in self._state_keys and _is_new_state(value, self._state):
                 raise UsageError(
                     f"{name} was the state and has been rebound inside the loop, so checkpoints "
@@ -105,7 +108,7 @@ class VariableCheck:
                 )
             if name in self.changed_names or self._declarations.covers(name):
                 continue
-            if (baseline := self._baselines.get(key)) is None:
+            if baseline is None:
                 # A resumed job that reads a new local before it binds it gets a NameError.
                 if type(key[0]) is int and type(value) is not ModuleType:
                     self.changed_names.add(name)
@@ -116,16 +119,41 @@ class VariableCheck:
                     self.changed_names.add(name)
                 elif (seconds := time.thread_time() - start_time) > EXPENSIVE_SECONDS:
                     self.expensive_seconds[name] = seconds
+        deleted_names = (
+            baseline.name for key, baseline in unvisited.items() if type(key[0]) is int
+        )
+        self.changed_names.update(deleted_names)
+
+    def list_separated_names(self, graph: Graph, structure: Structure) -> list[str]:
+        """Return the variables that reach an initial object which the restore could not refill.
+
+        An array that a step has reshaped in place is one. The state now holds a new one.
+        """
+        replaced = [
+            value
+            for index, origin in structure.origins.items()
+            if type(value := self._origins.objects.get(origin)).__hash__ is None
+            if id(value) not in graph.references and id(value) not in graph.opaque_references
+            if getattr(structure.nodes[index], "writeable", True)
+        ]
+        if not replaced:
+            return []
+        reader, marking_reader = self._create_reader(graph), self._create_reader(graph, replaced)
+        return [
+            name
+            for _, name, value in self._find_variables(reader)
+            if reader.compute_digest(value) != marking_reader.compute_digest(value)
+        ]
 
     def _record_baseline(self, reader: VariableReader, variable: Variable) -> None:
         key, name, value = variable
         digests = reader.compute_unchanged_digests(value)
-        self._baselines[key] = baseline = Baseline(digests, is_clock_reading(value))
+        self._baselines[key] = baseline = Baseline(name, digests, is_clock_reading(value))
         if not baseline.is_clock_reading:
             self._latest_digests[name] = digests[0]
 
-    def _create_reader(self, graph: Graph) -> VariableReader:
-        exempt_objects = [*list_global_generators(), *self._list_verified_objects()]
+    def _create_reader(self, graph: Graph, skipped: Iterable[object] = ()) -> VariableReader:
+        exempt_objects = [*list_global_generators(), *self._list_verified_objects(), *skipped]
         exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
         state_objects = StateObjects(graph, self._origins)
         return VariableReader(self._is_job_module, self.scopes, state_objects, exempt_ids)

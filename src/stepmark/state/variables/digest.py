@@ -102,6 +102,9 @@ class Digester:
             return lambda storage: (str(storage.dtype), [storage._untyped_storage])
         if torch and issubclass(cls, torch.Tensor):
             return self._split_tensor
+        if all(self._is_job_module(str(base.__module__)) for base in cls.__mro__[:-1]):
+            token = self.split_code(cls)[0]
+            return lambda value: (token, [object.__getstate__(value)])
         return self._split_job_object if is_job_class else self._split_object
 
     def _split_object(self, value: Any) -> Parts:

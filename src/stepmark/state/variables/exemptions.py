@@ -4,6 +4,7 @@ import codecs
 import datetime
 import functools
 import io
+import tempfile
 import time
 from typing import Any
 
@@ -25,7 +26,7 @@ _EXEMPT_NAMES = {
 }
 """Packages, modules and classes. Subclasses are exempt too."""
 _EXEMPT_PREFIXES = tuple(f"{name}." for names in _EXEMPT_NAMES.values() for name in names)
-_FILE_CLASSES = (io.IOBase, codecs.StreamReaderWriter)
+_FILE_CLASSES = (io.IOBase, codecs.StreamReaderWriter, tempfile._TemporaryFileWrapper)
 _CLOCKS = {float: (time.time, time.monotonic), int: (time.time_ns, time.monotonic_ns)}
 """On Linux, perf_counter reads the same clock as monotonic."""
 _FIRST_READINGS = {clock: clock() for clocks in _CLOCKS.values() for clock in clocks}

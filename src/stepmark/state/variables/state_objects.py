@@ -7,6 +7,7 @@ from typing import Any
 
 from stepmark.state.memory.ranges import describe_array, get_layout
 from stepmark.state.snapshot.capture import Region, group_regions
+from stepmark.state.snapshot.format import Composite
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.torch.callables import list_hooks
@@ -26,6 +27,13 @@ class StateObjects:
         self.lost_alias_count = 0
         self._graph, self._origins = graph, origins
         self._owner_ids = {id(owner) for _, members in graph.owners for owner in members.values()}
+        # A restore refills the parameter groups too, although they have no nodes.
+        self._group_paths = {
+            id(group): f"{origins.find_path(root)}<group {index}>"
+            for root, _ in graph.owners
+            for index, group in enumerate(getattr(root, "__dict__", {}).get("param_groups", ()))
+            if graph.nodes[graph.references[id(root)][0]].kind == "optimizer"
+        }
         self._ids = self._owner_ids.union(
             identity
             for identity, (index,) in graph.references.items()
@@ -46,7 +54,8 @@ class StateObjects:
                 yield origin, value
         for origin, owner in self._origins.list_owners(self._graph).items():
             for index, hook in enumerate(list_hooks(owner)):
-                if not str(getattr(hook, "__module__", "")).startswith("torch."):
+                module_name = str(getattr(getattr(hook, "func", hook), "__module__", ""))
+                if not module_name.startswith(("torch.", "stepmark.")):
                     yield f"{origin}<hook {index}>", hook
 
     def identify_owner(self, value: object) -> str | None:
@@ -59,28 +68,41 @@ class StateObjects:
         if id(value) in self._ids:
             if (origin := self._origins.find_path(value)) is not None:
                 return origin
-            self.lost_alias_count += 1
-        elif found := describe_array(value):
+            self.lost_alias_count += id(value) not in self._reduction_ids
+        elif found := describe_array(value.data if hasattr(type(value), "grad_fn") else value):
             node, address = found
             low, high, _ = get_layout(node)
             if low < high and (location := self._locate_memory(address + low, address + high)):
                 return *location, node.dtype, node.shape, node.strides
-        return None
+        return self._group_paths.get(id(value))
 
     def _locate_memory(self, start: int, end: int) -> tuple[str, int] | None:
         """Return the origin of an array that contains the range, and the offset in it."""
         position = bisect.bisect_right(self._regions, start, key=lambda region: region.end)
         if position == len(self._regions) or self._regions[position].start >= end:
             return None
-        graph = self._graph
+        graph, has_new_member = self._graph, False
         for index in self._regions[position].members:
             node: Any = graph.nodes[index]
             low, high, is_dense = get_layout(node)
             address, origin = graph.addresses[index], self._origins.find_path(graph.objects[index])
-            if origin is not None and is_dense and address + low <= start and end <= address + high:
+            if origin is None or node.has_new_memory:
+                has_new_member = True
+            elif is_dense and address + low <= start and end <= address + high:
                 return origin, start - address
-        self.lost_alias_count += 1
+        self.lost_alias_count += has_new_member
         return None
+
+    @functools.cached_property
+    def _reduction_ids(self) -> set[int]:
+        """The parts of a library's value include constants, such as a dtype, that others share."""
+        nodes, indexes = self._graph.nodes, set[int]()
+        for index in reversed(range(len(nodes))):
+            if type(node := nodes[index]) is Composite and (
+                node.kind == "reduced" or index in indexes
+            ):
+                indexes.update(item[0] for item in node.items if type(item) is tuple)
+        return {id(self._graph.objects[index]) for index in indexes - self._graph.addresses.keys()}
 
     @functools.cached_property
     def _regions(self) -> list[Region]:
