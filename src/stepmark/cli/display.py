@@ -5,6 +5,7 @@ import os
 import re
 import sys
 import time
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import TextIO
 
@@ -12,6 +13,9 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
 from stepmark.protocol.control import JobStatus, RankTimes, TimeProfile
+from stepmark.protocol.lost_variables import describe_lost_variables
+from stepmark.protocol.text import join_names
+from stepmark.quorum.record import LostVariable
 
 PLAIN_LINE_SECONDS = 2.0
 LISTED_RANKS = 16
@@ -49,6 +53,26 @@ def format_status_line(status: JobStatus) -> str:
     if status.seconds_left is not None and status.state == "running":
         fields.append(f"{format_duration(status.seconds_left)} left")
     return ", ".join(fields) + (f"; {message}" if message else "")
+
+
+def format_unsaved_variables(status: JobStatus) -> str:
+    from stepmark.state.variables.declarations import describe_remedy  # Slow to import.
+
+    names = status.unsaved_variables
+    return escape_controls(
+        f"warning: the loop changes variables that no checkpoint holds: {join_names(names)}. "
+        "A recovery loses them, and a new launch is refused. "
+        + describe_remedy(names, status.process_local)
+    )
+
+
+def format_lost_variables(variables: Iterable[LostVariable]) -> str:
+    return escape_controls(f"warning: {describe_lost_variables(variables)}")
+
+
+def warn_of_lost_variables(variables: Collection[LostVariable]) -> None:
+    if variables:
+        print(format_lost_variables(variables), file=sys.stderr)
 
 
 def format_profile(profile: TimeProfile) -> list[str]:
@@ -95,6 +119,8 @@ class ProgressDisplay:
         self._task = self._progress.add_task("starting", total=None)
         self._shown: JobStatus | None = None
         self._line_time = 0.0
+        self._shown_variables: set[str] = set()
+        self._shown_losses: set[str] = set()
 
     def __enter__(self) -> "ProgressDisplay":
         if not self._progress.disable:
@@ -123,6 +149,18 @@ class ProgressDisplay:
         if is_new:
             self._shown, self._line_time = status, time.monotonic()
             self._print_line(sys.stderr, line)
+        if status.state == "running":  # An earlier status may be that of the last launch's code.
+            self.show_variables(status)
+
+    def show_variables(self, status: JobStatus) -> None:
+        """Warn once of each variable that no checkpoint holds, and once more if it is lost."""
+        if not self._shown_variables.issuperset(status.unsaved_variables):
+            self._shown_variables.update(status.unsaved_variables)
+            self._print_line(sys.stderr, format_unsaved_variables(status))
+        lost = [variable for variable in status.lost_variables if not variable.is_declared]
+        if not self._shown_losses.issuperset(names := [variable.name for variable in lost]):
+            self._shown_losses.update(names)
+            self._print_line(sys.stderr, format_lost_variables(lost))
 
     def show_log_line(self, line: bytes) -> None:
         text = escape_controls(line.decode(errors="replace").rstrip("\r\n").rpartition("\r")[2])

@@ -13,8 +13,11 @@ from typer import Option
 from stepmark.cli.display import (
     escape_controls,
     format_duration,
+    format_lost_variables,
     format_profile,
     format_status_line,
+    format_unsaved_variables,
+    warn_of_lost_variables,
 )
 from stepmark.cli.options import open_job, use_options
 from stepmark.protocol.text import join_names
@@ -43,6 +46,10 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         print_json(status)
         return
     lines = [format_status_line(status)]
+    if status.unsaved_variables:
+        lines.append(format_unsaved_variables(status))
+    if status.lost_variables:
+        lines.append(format_lost_variables(status.lost_variables))
     if status.last_commit_age_seconds is not None:
         lines.append(f"last commit: {format_duration(status.last_commit_age_seconds)} ago")
     if status.redundancy is not None and status.redundancy < 0:
@@ -130,6 +137,7 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
     redundancy = min((health.redundancy for health in results), default=None)
     lost_count = sum(health.redundancy < 0 for health in results)
     size = sum(health.stored.size for health in results)
+    lost_variables = job.get_view().record.lost_variables
     if as_json:
         counts = {"objects": len(results), "bytes": size, "unreadable_objects": lost_count}
         print_json(
@@ -138,6 +146,7 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
                 "redundancy": redundancy,
                 "storage_nodes_per_disk": nodes_per_disk,
                 "problems": problems,
+                "lost_variables": lost_variables,
             }
         )
     else:
@@ -148,4 +157,5 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
             summary += f"all are readable; redundancy {redundancy}"
             summary += _describe_shared_disk(nodes_per_disk)
         print(escape_controls("\n".join([*problems, summary.removesuffix(": ")])))
+        warn_of_lost_variables(lost_variables)
     raise typer.Exit(1 if lost_count else 0)

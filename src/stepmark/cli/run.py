@@ -201,6 +201,7 @@ def _launch(plan: LaunchPlan, keep_serving: bool = False) -> None:
     try:
         with ProgressDisplay() as display:
             status = run_launch(plan, display, keep_serving)
+            display.show_variables(status)
     except KeyboardInterrupt:
         write_line(sys.stderr, "interrupted: the same command resumes from the last checkpoint")
         raise typer.Exit(128 + signal.SIGINT) from None

@@ -7,7 +7,7 @@ from typing import Annotated
 
 from typer import Argument, Exit, Option
 
-from stepmark.cli.display import ProgressDisplay, escape_controls
+from stepmark.cli.display import ProgressDisplay, escape_controls, warn_of_lost_variables
 from stepmark.cli.options import MAX_WORKERS, open_job, use_options
 from stepmark.cli.run import TARGET_HELP, Arguments
 from stepmark.errors import UsageError
@@ -43,6 +43,7 @@ def export_checkpoint(
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     reader = CheckpointReader(job, step)
+    warn_of_lost_variables(reader.record.lost_variables)
     if weights is not None:
         weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
         print(
@@ -63,6 +64,7 @@ def archive_checkpoint(
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     reader = CheckpointReader(job, step)
+    warn_of_lost_variables(reader.record.lost_variables)
     archive_writer.archive_checkpoint(reader, destination, overwrite)
     print(escape_controls(f"archived step {reader.checkpoint.step} to {destination}"))
 

@@ -14,6 +14,9 @@ from stepmark.launch.launcher import Observer
 from stepmark.monitoring.events import read_events
 from stepmark.protocol.config import EVENT_LOG_NAME, MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import JobStatus
+from stepmark.protocol.lost_variables import REFUSAL_REASON
+from stepmark.protocol.text import join_names
+from stepmark.state.variables.declarations import describe_remedy
 
 STEP_TIMEOUT_SECONDS = 3600.0
 """A rank that waits for a commit before its fault must not be evicted."""
@@ -25,6 +28,18 @@ _DIVERGED = (
     "DIVERGED: the run with faults differs, while two runs without faults agree. Something that "
     "changes between steps is missing from `state`."
 )
+_REFUSED = "REFUSED: a resume would lose variables that are neither in `state` nor declared."
+
+
+def _find_refusal(status: JobStatus) -> str | None:
+    """A variable that first changes after the last fault shows only in the last manifest."""
+    if status.state == "failed" and REFUSAL_REASON in status.message:
+        return status.message
+    if names := status.unsaved_variables:
+        return (
+            f"{REFUSAL_REASON} {join_names(names)}. {describe_remedy(names, status.process_local)}"
+        )
+    return None
 
 
 @dataclass(frozen=True)
@@ -48,6 +63,7 @@ class JobCheck:
             step_timeout=STEP_TIMEOUT_SECONDS,
             replay_check=False,
             trace_state=True,
+            refuse_lost_variables=True,
         )
         self._reference_dir = self.directory / "reference"
 
@@ -63,6 +79,8 @@ class JobCheck:
         status = run.run_job()
         restored = {f: run.plan.read_restored_step(f) for f in run.plan.list_fired_faults()}
         lines = [fault.describe(step) for fault, step in restored.items()]
+        if refusal := _find_refusal(status):
+            return CheckResult(False, [*lines, _REFUSED, refusal])
         if difference := self._compare(reference, run_dir, status):
             self.observer.show_log_line(
                 b"check: the runs differ; running the job without faults again"

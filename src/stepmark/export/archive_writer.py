@@ -42,6 +42,7 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
         environment=source.environment,
         input_fingerprint=source.input_fingerprint,
         outcome=source.outcome if source.outcome and source.outcome.blocking else None,
+        lost_variables=source.lost_variables,
     )
     directory.write(RECORD_NAME, encode_envelope(record))
     if overwrite:

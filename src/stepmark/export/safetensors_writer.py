@@ -13,6 +13,7 @@ from stepmark.export.conversion import StateConverter
 from stepmark.export.destination import open_destination
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
 from stepmark.parts.layout import split_part
+from stepmark.quorum.record import LostVariable
 
 MANIFEST_NAME = "manifest.json"
 _RANK_FILE_PATTERN = re.compile(r"rank-\d+\.(safetensors|output)")
@@ -36,6 +37,7 @@ class Manifest(msgspec.Struct, kw_only=True):
     workers: int
     unix_time: float
     ranks: list[ExportedRank]
+    lost_variables: tuple[LostVariable, ...] = ()
 
 
 def export_checkpoint(
@@ -53,6 +55,7 @@ def export_checkpoint(
         workers=len(checkpoint.parts),
         unix_time=checkpoint.unix_time,
         ranks=exported,
+        lost_variables=reader.record.lost_variables,
     )
     directory.write(MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
     return manifest

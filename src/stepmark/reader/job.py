@@ -223,7 +223,7 @@ class Job:
             workers=record.world_size,
             last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
             record_sequence=record.version.sequence,
-        )
+        ).add_variables(record)
 
     def _raise_unreachable(self) -> NoReturn:
         if error := self._client.authentication_error:

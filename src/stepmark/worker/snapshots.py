@@ -97,6 +97,8 @@ class Snapshots:
             local=action.local,
             local_cost_seconds=session.cost.estimate_local_seconds(),
             has_reference_step=session.config.job.replay_check and not action.final,
+            unsaved_variables=tuple(names := self._state.changed_names),
+            process_local=tuple(self._state.declarations.names) if names else (),
         )
         self.copier.call_when_copied(partial(self._report, snapshot, time.perf_counter()))
 

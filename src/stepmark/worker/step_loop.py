@@ -14,12 +14,12 @@ from stepmark.data.batch import Batch
 from stepmark.data.index import load_changes
 from stepmark.data.source import BatchSource, InputContext
 from stepmark.errors import MismatchError, UsageError
-from stepmark.protocol.agent import VariableReport
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
+from stepmark.worker.lost_variables import report_lost_variables
 from stepmark.worker.machine import (
     UNVERIFIED,
     RunBarrier,
@@ -70,13 +70,14 @@ class StepLoop(Generic[BatchT]):
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
         if restored and assignment.rank == 0:
             self._explain_resume(is_unverified=bool(control & UNVERIFIED))
-        machine.start_stepping(len(replay.reference_steps))
         session.set_activity("stepping")
         session.link.send(ProgressMessage())
 
     def iterate(self) -> Iterator[BatchT]:
         session, machine = self._session, self._session.machine
-        session.link.send(VariableReport(session.generation, (), ()))
+        report_lost_variables(session, self._state)
+        self._execute(machine.wait_until_recorded(self._state.lost_names))
+        machine.start_stepping(len(self._replay.reference_steps))
         start_time, overlaps_checkpoint = time.perf_counter(), False
         while not machine.is_at_end():
             session.timer.begin_step()

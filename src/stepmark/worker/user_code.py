@@ -49,6 +49,7 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
     location, name = split_target(target)
     sys.argv = [location, *args]
     install_import_hook()
+    _target_packages.clear()  # The wrapper with which `stepmark check` loads it is not job code.
     if location.endswith(".py"):
         os.environ[JOB_FILE_VARIABLE] = str(Path(location).absolute())
         sys.path.insert(0, str(Path(location).resolve().parent))

@@ -1,0 +1,152 @@
+"""A resume that would lose a variable is refused, unless it is a recovery, which is recorded."""
+
+import json
+
+import pytest
+
+from tests.cluster.acceptance.support import JOB_DIRECTORY, ControlledJob
+from tests.cluster.harness import Cluster, read_command_output, run_command
+
+SOURCE = """
+import time
+
+from jobs import CONTROL, append_line, pass_gate
+
+def train(worker):
+    step_count, first_step = map(int, worker.args)
+    even_total = odd_total = printed_count = 0
+    for step in worker.steps({}, range(step_count), process_local=DECLARED):
+        pass_gate(worker, f"step-{step}")
+        append_line("executed", worker.generation, worker.rank, step)
+        printed_count += 1
+        even_total += step >= first_step and worker.rank == 0
+        odd_total += step >= first_step and worker.rank == 1
+        worker.emit(b"%d " % step)
+        time.sleep(0.02 * (CONTROL / "slow").exists())
+    pass_gate(worker, "end")
+"""
+NAMES = ["even_total", "odd_total"]
+REFUSAL = "no checkpoint holds the value of even_total, odd_total"
+DECLARATION = 'worker.steps(..., process_local=["printed_count", "even_total", "odd_total"])'
+OUTPUT = b"0 1 2 3 4 5 6 7 "
+
+
+def write_job(path, declared_names=()):
+    path.write_text(SOURCE.replace("DECLARED", repr(["printed_count", *declared_names])))
+
+
+@pytest.fixture
+def script(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(JOB_DIRECTORY))
+    write_job(path := tmp_path / "totals.py")
+    return path
+
+
+@pytest.fixture
+def options(script):
+    """Rank 2 changes no undeclared variable."""
+    return {"target": f"{script}:train", "workers": 3, "checkpoint_steps": 4}
+
+
+@pytest.fixture
+def imported_job(tmp_path):
+    job = ControlledJob(Cluster(tmp_path / "imported"))
+    yield job
+    job.cluster.kill()
+
+
+def list_lost_variables(step, is_declared=False):
+    return [{"name": name, "step": step, "is_declared": is_declared} for name in NAMES]
+
+
+def test_new_launch_is_refused_until_the_variables_are_declared(
+    job, imported_job, script, options, tmp_path
+):
+    job.hold_at("step-5")
+    job.start(8, 0, **options)
+    job.wait_at_gate(4)
+    job.kill_all()
+    executed = job.read_lines("executed")
+    log = job.run(8, 0, exit_code=1, **options)
+    assert REFUSAL in log and DECLARATION in log
+    assert job.read_lines("executed") == executed
+
+    job.call("archive", tmp_path / "archive")
+    log = imported_job.run(8, 0, exit_code=1, from_archive=tmp_path / "archive", **options)
+    assert REFUSAL in log and not imported_job.read_lines("executed")
+
+    write_job(script, NAMES)
+    assert "_total" not in job.run(8, 0, allow_change="code", **options)
+    assert job.cluster.read_output(1) == OUTPUT
+    assert job.read_json("status")["lost_variables"] == []
+
+
+def test_job_without_failures_warns_once_and_finishes_but_cannot_run_again(job, options):
+    assert job.run(8, 0, **options).count(DECLARATION) == 1
+    assert job.read_json("status")["unsaved_variables"] == NAMES
+    assert REFUSAL in job.run(8, 0, exit_code=1, **options)
+
+
+def test_recovery_is_recorded_and_reported_until_the_variables_are_declared(
+    job, imported_job, script, options, tmp_path
+):
+    job.hold_at("step-5")
+    job.start(8, 0, **options)
+    job.wait_at_gate(4)
+    job.cluster.kill_node(rank=1)
+    job.wait_at_gate(4, generation=2)
+    assert job.read_json("status")["lost_variables"] == list_lost_variables(4)
+    job.hold_at(None)
+    loss = "a recovery lost the value of even_total (at step 4), odd_total (at step 4)"
+    assert f"all steps have run, but {loss}" in job.cluster.wait(1).read_log()
+    assert job.cluster.read_output(1) == OUTPUT
+
+    status = read_command_output("status", "--dir", job.cluster.run_dir).decode()
+    assert f"\nwarning: {loss}\n" in status
+    assert job.read_json("verify")["lost_variables"] == list_lost_variables(4)
+    for command in (["verify"], ["export", tmp_path / "export"], ["archive", tmp_path / "archive"]):
+        assert loss in job.call(*command).stderr.decode()
+    manifest = json.loads((tmp_path / "export" / "manifest.json").read_text())
+    assert manifest["lost_variables"] == list_lost_variables(4)
+
+    write_job(script, NAMES)
+    imported_job.run(8, 0, from_archive=tmp_path / "archive", allow_change="code", **options)
+    assert imported_job.read_json("status")["lost_variables"] == list_lost_variables(4, True)
+
+
+def test_recovery_after_the_last_checkpoint_is_recorded(job, options):
+    job.hold_at("end")
+    job.start(8, 0, **options)
+    job.wait_at_gate(8)
+    job.cluster.kill_node(rank=2)
+    job.wait_at_gate(8, generation=2)
+    job.hold_at(None)
+    job.cluster.wait(1)
+    assert job.read_json("status")["lost_variables"] == list_lost_variables(8)
+
+
+def test_trial_restore_is_refused_and_repeated_after_the_declaration(job, script, options):
+    job.set_flag("slow")
+    options |= {"workers": 2, "checkpoint_steps": 10**6, "trial_restore_seconds": 0.5}
+    assert REFUSAL in job.run(10**6, 0, exit_code=1, **options)
+    assert job.read_json("status")["lost_variables"] == []
+    write_job(script, NAMES)
+    job.start(10**6, 0, allow_change="code", **options)
+
+    def has_passed_second_trial(status):
+        trials = job.cluster.read_events("trial")
+        return len(trials) == 2 and status.step > trials[1]["step"] + 1
+
+    job.cluster.wait_for_status(has_passed_second_trial)
+
+
+@pytest.mark.parametrize(("first_step", "fault_count"), [(0, 1), (39, 3)])
+def test_check_refuses_a_recovery_and_a_change_after_its_last_fault(
+    job, script, monkeypatch, first_step, fault_count
+):
+    monkeypatch.setenv("CONTROL_DIRECTORY", str(job.directory))
+    command = ("check", f"{script}:train", "--workers", 2, "--", 40, first_step)
+    result = run_command(*command, check=False)
+    text = result.stdout.decode()
+    assert result.returncode == 1 and text.count("killed ") == fault_count
+    assert all(expected in text for expected in ("REFUSED", REFUSAL, DECLARATION))
