@@ -31,10 +31,10 @@ class _Location(NamedTuple):
 
 
 class SavedVariables:
-    """`variables` has the new process's variables by name, of which only functions are used."""
+    """`variables` has the new process's variables by name."""
 
     def __init__(self, variables: dict[str, Any], declarations: Declarations) -> None:
-        self._functions = {n: v for n, v in variables.items() if type(v) in (FunctionType, type)}
+        self._variables = variables
         self._declarations = declarations
         self._state: Any = None
         self._moved_values: dict[str, Any] = {}
@@ -46,6 +46,7 @@ class SavedVariables:
         """Call before the restore. It refuses a variable that is neither moved nor declared."""
         changes = [c for c in structure.changes if c.action != "define" and c.key is not None]
         changes += [c for c in structure.changes if c.action == "refuse"]
+        changes = [c for c in changes if not self._is_redundant(c, structure, origins)]
         node_paths = {
             index: match[1]
             for index, origin in structure.origins.items()
@@ -84,6 +85,16 @@ class SavedVariables:
             else:
                 set_field(owner, key, value)
 
+    def _is_redundant(self, change: Change, structure: Structure, origins: Origins) -> bool:
+        """Whether it binds a variable to an object of the state, which the job still reaches."""
+        if type(change.value) is not tuple:
+            return False
+        if (name := _get_path(change).rpartition(".")[2]) in self._variables:
+            origin = structure.origins.get(change.value[0])
+            return origin in origins.objects and origins.objects[origin] is self._variables[name]
+        root: Any = structure.nodes[_get_index(structure.state)]
+        return (name, change.value) in zip(root.keys, root.items, strict=False)
+
     def _match_keys(self, structure: Structure, paths: list[str]) -> None:
         """A new key stands for the variable of that name that has the shortest path."""
         root: Any = structure.nodes[_get_index(structure.state)]
@@ -119,7 +130,15 @@ class SavedVariables:
         for prefix, key, segments in _list_locations(path):
             if prefix in self._prefixes:
                 return _follow_segments(self._moved_values[key], segments)
-        return self._functions.get(path.partition(".")[2], _NOT_FOUND)
+        # A variable such as `scheduler` may lead to an object that is in the state.
+        state_ids = {id(v) for v in self._initial_objects.values() if hasattr(v, "state_dict")}
+        for _, key, segments in _list_locations(path):
+            root = self._variables.get(key, self._initial_objects.get(key))
+            values = [_follow_segments(root, segments[:end]) for end in range(len(segments) + 1)]
+            if not state_ids.isdisjoint(map(id, values)):
+                return values[-1]
+        value = self._variables.get(path.partition(".")[2])
+        return value if type(value) in (FunctionType, type) else _NOT_FOUND
 
     def _is_declared(self, path: str) -> bool:
         names = (
