@@ -65,7 +65,8 @@ class SavedVariables:
         for change in changes:
             if not self._add_assignment(change, changes):
                 missing_paths.append(_get_path(change))
-        if names := sorted({_get_name(p) for p in missing_paths if not self._is_declared(p)}):
+        missing = {_get_name(path) for path in missing_paths if not self._is_declared(path)}
+        if names := sorted(name for name in missing if name.rpartition(".")[0] not in missing):
             raise MismatchError(
                 f"this checkpoint of release 0.2.0 holds variables outside `state`: "
                 f"{', '.join(names)}. A variable that moves into `state` under the same name "

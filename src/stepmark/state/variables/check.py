@@ -129,12 +129,13 @@ class VariableCheck:
 
         An array that a step has reshaped in place is one. The state now holds a new one.
         """
+        root: Any = structure.state
         replaced = [
             value
             for index, origin in structure.origins.items()
             if type(value := self._origins.objects.get(origin)).__hash__ is None
             if id(value) not in graph.references and id(value) not in graph.opaque_references
-            if getattr(structure.nodes[index], "writeable", True)
+            if (index,) <= root and getattr(structure.nodes[index], "writeable", True)
         ]
         if not replaced:
             return []
