@@ -78,6 +78,16 @@ is 3% of C there, so it does not show in their lost time.
   measured delay down to that bound, which gives an interval of 8 s. Half of the background copy's duration now
   counts as pause. That share is a guess from the table above, not a fit.
 
+## Migrating pages
+
+While the kernel compacts memory, a page's entry is a migration entry, which is not `PAGE_IS_PRESENT`. That counted
+as a write. Accepting `PAGE_IS_SWAPPED` is unsafe, because an absent page may have been discarded or evicted.
+Repeating the scan after a delay only makes the error rarer. So absent pages are faulted in with
+`MADV_POPULATE_READ`, which waits for the migration, and scanned again. The condition for "unchanged" stays the same.
+
+`mbind(MPOL_LOCAL, MPOL_MF_MOVE)` migrates pages on demand. With a thread that calls it, 1,733 of 21,320 first scans
+found an unwritten array changed, and none does now.
+
 ## Pinned pages
 
 An io_uring `READ_FIXED` into a registered state array gave a torn snapshot that was reported as good. The
