@@ -182,7 +182,7 @@ BUGS = {
     ),
     "attributes_not_restored": PlantedBug(
         "state/torch/attributes.py",
-        "vars(owner)[key] = value",
+        "vars(member)[key] = value",
         "pass",
         "states_match_model",
         create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, framework="torch"),

@@ -67,7 +67,7 @@ def _list_leaves(
     state: object, excluded_paths: Collection[str], *, may_pack: bool
 ) -> tuple[Graph, dict[str, Value]]:
     """The plain contents of a large container are one leaf, unless some of them are excluded."""
-    graph = Graph(include_attributes=False, may_pack=may_pack)
+    graph = Graph("digest", may_pack=may_pack)
     prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
     leaves, pending = {}, [("", graph.add_root("state", state))]
     while pending:

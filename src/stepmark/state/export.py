@@ -16,7 +16,7 @@ from stepmark.errors import UsageError
 from stepmark.state.codec.codecs import split_value
 from stepmark.state.codec.containers import compute_sort_key
 from stepmark.state.codec.dtypes import encode_dtype
-from stepmark.state.codec.instances import classify_value, split_instance
+from stepmark.state.codec.instances import classify_value, list_arguments
 from stepmark.state.codec.reductions import split_object
 from stepmark.state.snapshot.paths import join_path
 
@@ -146,7 +146,7 @@ def _split_value(value: Any, path: str) -> list[Any]:
     if parts := split_value(value):
         return parts[1]
     if classify_value(value, ())[0] == "value":
-        return split_instance("value", value)[1]
+        return list_arguments("value", value)
     if reduction := split_object(value):
         return reduction
     raise UsageError(f"cannot export key {path!r}: type {name} is not supported")

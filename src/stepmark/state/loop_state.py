@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
+from stepmark.state.snapshot.attributes import JobContext
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.origins import Origins, Target
 from stepmark.state.snapshot.restore import Restore
@@ -47,7 +48,8 @@ class LoopState:
         self.changed_names: list[str] = []
         self.lost_names: list[str] = []
         self._state = state
-        self._origins = origins = Origins(state, program)
+        job = JobContext(is_job_module, declarations, list_verified_objects)
+        self._origins = origins = Origins(state, program, job)
         self._check = VariableCheck(
             state, origins, is_job_module, declarations, list_verified_objects
         )
@@ -72,6 +74,7 @@ class LoopState:
             self._saved_digests = structure.derived_digests
         self.lost_names = [n for n in structure.changed_names if not self.declarations.covers(n)]
         self.lost_names += self._check.list_separated_names(graph, structure)
+        self.lost_names += restore.lost_names
         return restore.cursor
 
     def wrap_batches(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:

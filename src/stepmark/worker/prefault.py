@@ -19,7 +19,7 @@ def prefault_state(state: object) -> None:
     Pages that stay free for seconds may return to a hypervisor, and are then ten times as slow
     to touch. See journal/recovery.md.
     """
-    target = Target(state)
+    target = Target(state, has_attributes=False)
     for region in group_regions(target.graph):
         if region.dense and region.end - region.start >= _MINIMUM_BYTES:
             start = region.start - region.start % mmap.PAGESIZE

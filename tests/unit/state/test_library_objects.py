@@ -153,7 +153,8 @@ class Warmup:
 def test_field_that_a_state_dict_omits_is_restored(replacement_step):
     def train(worker):
         state = {"warmup": Warmup()}
-        rates = state["warmup"].rates
+        # An alias of a replaced object's list would be a changed variable outside the state.
+        rates = [] if replacement_step else state["warmup"].rates
         for step in worker.steps(state):
             if step == replacement_step:
                 state["warmup"] = Warmup()
@@ -206,6 +207,8 @@ def test_replaced_function_or_added_hook_is_refused(change):
 
     if change == "same function":
         check_job(train)
+    elif change == "scheduler":
+        assert list_lost_names(train) == ["state/scheduler<attributes>/lr_lambdas"]
     else:
         with pytest.raises(MismatchError, match=f"functions of '{change}' changed"):
             check_job(train)
@@ -251,10 +254,11 @@ def test_only_a_changed_program_keeps_its_new_settings(program, expected_rate):
         for _ in worker.steps(state):
             model.args.step += 1
         group = optimizer.param_groups[0]
-        rates = model.args.rate, *model.options["rates"], model[0].p, state["rate"]
-        return {*rates, group["lr"], group["betas"][0]}, model.args.step
+        rates = model.args.rate, *model.options["rates"], model[0].p
+        return set(rates), {state["rate"], group["lr"], group["betas"][0]}, model.args.step
 
-    assert resume_with_new_rate(train, program) == ({expected_rate}, 3)
+    # An attribute that no step changes keeps the new process's value in either case.
+    assert resume_with_new_rate(train, program) == ({0.2}, {expected_rate}, 3)
 
 
 def test_new_initial_value_of_a_scalar_that_steps_changed_is_refused():

@@ -1,10 +1,10 @@
-"""Other objects, in the attributes of a module or optimizer and in the job's variables.
+"""Other objects, in the state and in the attributes of its state_dict objects.
 
-Such a value is no error, because most are constants or caches. It becomes one of these nodes:
+No attribute is an error, because most are constants or caches. Each becomes one of these nodes:
 
 instance    An object of the job's own classes, or of a few library classes, by its fields.
 value       An immutable object of a standard class, by its constructor's arguments.
-iterator    An iterator over a list, tuple or range that the loop has created.
+iterator    In a variable of format version 2, an iterator over a list, tuple or range.
 global      A function of a numerical library, by name.
 enum        A member of an enumeration, by name.
 reference   An object that existed before the first step. A restore keeps it.
@@ -38,6 +38,8 @@ _VALUE_CLASSES: dict[str, Any] = {
 } | {name: getattr(datetime, name) for name in ("date", "datetime", "timedelta", "timezone")}
 _IMMUTABLE_CLASSES = {type(None), bool, int, float, complex, str, bytes, *_VALUE_CLASSES.values()}
 _INPUT_CLASSES = ("torch.utils.data:Dataset", "torch.utils.data:DataLoader")
+DELETED_FIELD = "<deleted>"
+"""Lists the initial fields that a step has deleted."""
 _CONTENTS_FIELD = "<contents>"
 _IS_OWN_DICT_FIELD = "<is own __dict__>"
 _LIBRARY_INSTANCES = (
@@ -82,15 +84,11 @@ def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
     return "reference", name
 
 
-def split_instance(kind: str, value: Any) -> tuple[list[str], list[Any]]:
-    """Return the keys and the items of its node."""
-    if kind == "instance":
-        fields = get_fields(value)
-        return list(fields), list(fields.values())
-    if kind in ("value", "iterator"):
-        _, arguments, *index = value.__reduce__()
-        return [], [*arguments, sum(filter(None, index))] if kind == "iterator" else [*arguments]
-    return [], [value.name] if kind == "enum" else []
+def list_arguments(kind: str, value: Any) -> list[Any]:
+    """Return the items of a node other than an instance."""
+    if kind == "value":
+        return list(value.__reduce__()[1])
+    return [value.name] if kind == "enum" else []
 
 
 def build_instance(
@@ -111,7 +109,7 @@ def build_instance(
     if kind == "instance":
         target = allocate_instance(name, classes) if target is None else target
         if target is not None:
-            _set_fields(target, dict(zip(keys, items, strict=True)))
+            set_fields(target, dict(zip(keys, items, strict=True)))
     return target if kind in ("instance", "reference") else None
 
 
@@ -217,21 +215,22 @@ def _has_only_fields(cls: type) -> bool:
     )
 
 
-def get_fields(instance: Any, *, include_contents: bool = True) -> dict[str, Any]:
+def get_fields(instance: Any) -> dict[str, Any]:
     state: Any = object.__getstate__(instance)
     fields = {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else dict(state or {})
-    if include_contents and (base := find_mutable_base(type(instance))):
+    if base := find_mutable_base(type(instance)):
         fields[_CONTENTS_FIELD] = base(instance)
         if base is dict and type(instance).__dictoffset__ and vars(instance) is instance:
             fields[_IS_OWN_DICT_FIELD] = True
     return fields
 
 
-def _set_fields(instance: Any, fields: dict[str, Any]) -> None:
-    if base := find_mutable_base(type(instance)):
-        contents = fields.pop(_CONTENTS_FIELD)
-        if fields.pop(_IS_OWN_DICT_FIELD, False):
-            object.__setattr__(instance, "__dict__", instance)
+def set_fields(instance: Any, fields: dict[str, Any]) -> None:
+    deleted_names = fields.pop(DELETED_FIELD, ())
+    if fields.pop(_IS_OWN_DICT_FIELD, False):
+        object.__setattr__(instance, "__dict__", instance)
+    if (contents := fields.pop(_CONTENTS_FIELD, None)) is not None:
+        base = find_mutable_base(type(instance))
         # A subclass may forbid these methods, and dict's would bypass an OrderedDict's order.
         methods: Any = next(cls for cls in type(instance).__mro__ if _is_standard_container(cls))
         methods.clear(instance)
@@ -242,6 +241,8 @@ def _set_fields(instance: Any, fields: dict[str, Any]) -> None:
             (methods.update if base is set else methods.extend)(instance, contents)
     for name, value in fields.items():
         set_field(instance, name, value)
+    for name in deleted_names and get_fields(instance).keys() & deleted_names:
+        object.__delattr__(instance, name)
 
 
 def set_field(instance: Any, name: str, value: object) -> None:

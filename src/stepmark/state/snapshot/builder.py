@@ -12,10 +12,17 @@ from stepmark.state.codec.placeholders import UnsavedValue, create_placeholder
 from stepmark.state.codec.scalars import decode_scalar
 from stepmark.state.codec.set_layout import UNVERIFIED_ORDER_MESSAGE
 from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
-from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Scalar, Structure
+from stepmark.state.snapshot.format import (
+    STATE_DICT_KINDS,
+    Array,
+    Composite,
+    Node,
+    Scalar,
+    Structure,
+)
 from stepmark.state.snapshot.paths import get_first_paths, index_paths
 from stepmark.state.snapshot.regions import ArrayRestorer
-from stepmark.state.snapshot.settings import Setting
+from stepmark.state.snapshot.settings import Edit
 
 _CLASS_NAMES = {kind: codec.target_class for kind, codec in CODECS.items()} | {
     "ndarray": "numpy:ndarray",
@@ -40,12 +47,14 @@ def _convert_to_hashable(keys: Any) -> Any:
     ]
 
 
-def match_targets(structure: Structure, initial_objects: dict[str, Any]) -> dict[int, Any]:
+def match_targets(
+    nodes: list[Node], origins: dict[int, Any], objects: dict[Any, Any]
+) -> dict[int, Any]:
     """Return the object at each node's origin. Changed code may have put another type there."""
     targets, claimed_ids = {}, set()
-    for index, origin in structure.origins.items():
-        node: Any = structure.nodes[index]
-        if (value := initial_objects.get(origin)) is None:
+    for index, origin in origins.items():
+        node: Any = nodes[index]
+        if (value := objects.get(origin)) is None:
             continue
         cls = type(value)
         if node.kind in STATE_DICT_KINDS:
@@ -70,19 +79,11 @@ class Builder:
     """Builds children before their parents. Without `classes`, an instance becomes a dict."""
 
     def __init__(self, structure: Structure, classes: dict[str, type] | None) -> None:
-        self.objects: list[Any] = []
+        self.objects: dict[int, Any] = {}
         self._structure = structure
         self._classes = classes
         self._arrays: dict[int, Any] = {}
-        self._load_objects = True
-
-    def restart(self, structure: Structure) -> None:
-        """Prepare to build all nodes again, without another call of `load_state_dict`."""
-        self.objects, self._structure, self._load_objects = [], structure, False
-
-    def replace_settings(self, settings: Iterable[Setting]) -> None:
-        for _, scalar, node, index in list(settings):
-            node.items[index] = scalar  # type: ignore[assignment]
+        self.edits: dict[int, Edit] = {}
 
     def get_object(self, value: Any) -> Any:
         if type(value) is tuple:
@@ -94,13 +95,20 @@ class Builder:
         return state_dict
 
     def build_nodes(
-        self, end_index: int, sources: dict[int, int], targets: dict[int, Any], thread_count: int
+        self,
+        indexes: Iterable[int],
+        sources: dict[int, int],
+        targets: dict[int, Any],
+        thread_count: int,
     ) -> None:
-        """Continue up to `end_index`. `sources` has the address of each further region."""
+        """`indexes` ascend, and `sources` has the address of each region to copy.
+
+        A node may be built again, but its `load_state_dict` is called only once.
+        """
         restorer = ArrayRestorer(self._structure, sources, targets)
         restorer.copy_data(thread_count)
         self._arrays |= restorer.arrays
-        for index in range(len(self.objects), end_index):
+        for index in indexes:
             node, target = self._structure.nodes[index], targets.get(index)
             if isinstance(node, Array):
                 built = self._finish_array(node, self._arrays[index], target)
@@ -110,12 +118,13 @@ class Builder:
                 built = self._build_composite(index, node, target)
             else:
                 built = decode_scalar(node)
-            self.objects.append(built)
+            self.objects[index] = built
 
     @functools.cached_property
     def _paths(self) -> dict[int, str]:
         """Where each node is, for error messages."""
-        paths = get_first_paths(index_paths(self._structure.nodes, self._structure.state))
+        structure = self._structure
+        paths = get_first_paths(index_paths(structure.nodes, structure.state, structure.attributes))
         return {index: f"state key {path!r}" for index, path in paths.items()}
 
     def _allocate_ancestor(self, index: Any, targets: dict[int, Any]) -> Any:
@@ -149,7 +158,12 @@ class Builder:
         detail = self.get_object(node.detail)
         if node.packed:
             keys, items = unpack_entries(self.get_object(node.packed), items)
+        if edit := self.edits.get(index):
+            keys, items = edit.apply(kind, keys, items)
+            detail = None if kind in containers.SET_KINDS else detail
         if self._classes is None:
+            if kind == "instance" and keys[-1:] == [instances.DELETED_FIELD]:
+                return dict(zip(keys[:-1], items, strict=False))
             keys = _convert_to_hashable(keys)
             items = _convert_to_hashable(items) if kind in containers.SET_KINDS else items
         elif not IS_VERIFIED_INTERPRETER and kind in containers.SET_KINDS:
@@ -189,13 +203,11 @@ class Builder:
     def _load_object(self, index: int, kind: str, items: list[Any], target: Any) -> Any:
         try:
             if kind != "object":
-                from stepmark.state.torch import attributes, modules
+                from stepmark.state.torch import modules
 
                 load = modules.load_module if kind == "module" else modules.load_optimizer
                 load(target, *items[:2])
-                if len(items) > 2:
-                    attributes.load_attributes(target, *items[2:4])
-            elif self._load_objects:
+            elif index not in self.objects:
                 target.load_state_dict(items[0])
         except Exception as error:
             path = self._paths.get(index, "")

@@ -187,19 +187,26 @@ def group_regions(graph: Graph) -> list[Region]:
 def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Graph, Structure]:
     """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
     graph = Graph()
+    graph.is_initial = lambda value: origins.find_path(value) is not None
+    graph.list_deleted_names = origins.attributes.list_deleted_names
     root = graph.add_root("state", state)
     saved_cursor = graph.add_root("cursor", cursor)
     generators = graph.add_root("global generators", get_global_states())
+    origins.attributes.add_tables(graph)
     origins.match_replacements(graph, root)
-    return graph, Structure(
-        graph.nodes, [], root, saved_cursor, generators, {}, origins.program, origins.settings
-    )
+    structure = Structure(graph.nodes, [], root, saved_cursor, generators, {}, origins.program, b"")
+    paths = ["", *(path for path, _ in origins.list_attributes(graph))]
+    structure.outlines = {path: data for path in paths if (data := origins.outlines.get(path))}
+    structure.attributes = graph.tables
+    return graph, structure
 
 
 @suspend_garbage_collection()
 def capture_state(state: object, cursor: object = None, origins: Origins | None = None) -> Capture:
-    """Lay out a state that no loop runs on, so without variables. Copies no array data."""
-    origins = origins or Origins(state)
+    """Lay out a state that no loop runs on. Copies no array data."""
+    if origins is None:
+        origins = Origins(state)
+        origins.attributes.mark_all_changed()
     graph, structure = describe_state(state, cursor, origins)
     structure.origins = origins.label_nodes(graph)
     return Capture(graph, structure)

@@ -5,6 +5,7 @@ the `detail` of a "cycle" node is the index of an ancestor. A shared object is o
 """
 
 import struct
+from collections.abc import Callable, Iterable
 from typing import Annotated
 
 import msgspec
@@ -63,6 +64,17 @@ class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
 Node = Scalar | Composite | Array
 
 
+class AttributeTable(msgspec.Struct, array_like=True, gc=False):
+    """The attributes that steps have changed, of the state_dict object at node `owner`."""
+
+    owner: Index
+    # A dict by name.
+    values: tuple[Index]
+    deleted_names: list[str] = []
+    # By name, in place of the values, if only `load_state_dict` may change the object.
+    digests: dict[str, int | None] | None = None
+
+
 class Change(msgspec.Struct, array_like=True, gc=False):
     """In version 2, what the loop did to the frame or object at `path`, outside the state.
 
@@ -98,7 +110,7 @@ class Structure(_CommonFields):
 
     # Identifies the job's arguments and code.
     program: str
-    # Digests of the initial state's scalars.
+    # In version 2, digests of the initial state's scalars.
     settings: bytes
     changes: list[Change] = []
     # By key path, the classes, hooks and functions that differ from the initial ones.
@@ -107,6 +119,10 @@ class Structure(_CommonFields):
     changed_names: list[str] = []
     # Digests of the variables that were bound between Worker.steps and the first batch.
     derived_digests: dict[str, int | None] | None = None
+    # Their nodes follow those of the global generators. Modules and optimizers precede objects.
+    attributes: list[AttributeTable] = []
+    # By key path, the outlines of the initial state and of the initial values of `attributes`.
+    outlines: dict[str, bytes] = {}
 
 
 class StructureV1(_CommonFields):
@@ -147,6 +163,8 @@ def decode_structure(buffer: memoryview) -> Structure | StructureV1:
         raise CorruptionError(f"snapshot structure is malformed: {error}") from None
     _check_regions(structure.regions, offset)
     _check_references([structure.state, structure.cursor], len(structure.nodes))
+    for table in structure.attributes if isinstance(structure, Structure) else ():
+        _check_references([(table.owner,), table.values], len(structure.nodes))
     for index, node in enumerate(structure.nodes):
         if isinstance(node, Composite):
             _check_references([*node.items, *node.keys, node.detail, node.packed], index)
@@ -155,6 +173,32 @@ def decode_structure(buffer: memoryview) -> Structure | StructureV1:
                 _check_references([node.grad], index)
             _check_bounds(node, structure.regions)
     return structure
+
+
+def list_child_indexes(node: Node) -> list[int]:
+    if isinstance(node, Composite):
+        values = [*node.keys, *node.items, node.detail]
+    else:
+        values = [node.grad] if isinstance(node, Array) else []
+    return [value[0] for value in values if type(value) is tuple]
+
+
+def list_reachable(
+    nodes: list[Node],
+    roots: Iterable[tuple[int]],
+    is_followed: Callable[[int], bool] = lambda _: True,
+    tables: Iterable[AttributeTable] = (),
+) -> set[int]:
+    """Return the indexes of `roots` and their descendants, also through the given `tables`."""
+    reached: set[int] = set()
+    pending = [index for (index,) in roots]
+    for index in pending:
+        if index not in reached and is_followed(index):
+            reached.add(index)
+            pending += list_child_indexes(nodes[index])
+            if nodes[index].kind in STATE_DICT_KINDS:
+                pending += [table.values[0] for table in tables if table.owner == index]
+    return reached
 
 
 def compute_bounds(

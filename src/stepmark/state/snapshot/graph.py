@@ -1,7 +1,7 @@
 """Converts live objects to the node table of the snapshot format."""
 
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -9,15 +9,18 @@ import numpy as np
 from stepmark.errors import UsageError
 from stepmark.state.codec import codecs, containers, instances, jax_values, packing, reductions
 from stepmark.state.codec.dtypes import UnsupportedValueError
-from stepmark.state.codec.library_objects import is_pure_data
+from stepmark.state.codec.library_objects import PureDataFinder
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.codec.scalars import encode_scalar
 from stepmark.state.memory.ranges import describe_ndarray, get_address
-from stepmark.state.snapshot.format import Array, Composite, Node, Value
+from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Node, Value
+from stepmark.state.snapshot.owners import Owner
+from stepmark.state.sources import is_installed_module
 
-_IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
-_IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
+IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
+IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
 _IN_PROGRESS = (-1,)
+Fields = dict[str, Any]
 
 
 class _RelativePath(str):
@@ -27,13 +30,12 @@ class _RelativePath(str):
 class Graph:
     """The nodes of one or more values, with the live object of each node.
 
-    With `is_target`, the values are about to be overwritten, so unsupported ones are skipped.
-    Without `include_attributes`, the plain attributes of modules and optimizers are left out.
+    Args:
+        mode: "snapshot", "digest", or "target" for values that a restore is about to overwrite,
+            of which unsupported ones are skipped. "initial" is "target" with packed contents.
     """
 
-    def __init__(
-        self, *, is_target: bool = False, include_attributes: bool = True, may_pack: bool = True
-    ) -> None:
+    def __init__(self, mode: str = "snapshot", *, may_pack: bool = True) -> None:
         self.nodes: list[Node] = []
         # Also keeps temporary objects alive, so that their ids stay unique.
         self.objects: list[Any] = []
@@ -45,18 +47,24 @@ class Graph:
         self.opaque_references: dict[int, tuple[int]] = {}
         # The classes of namedtuples, enumerations and instances, by qualified name.
         self.classes: dict[str, type] = {}
-        # The index of a "reference" or "unsaved" node, each time that a value refers to one.
-        self.opaque_indexes: list[int] = []
-        # Each state_dict object, with its submodules and parameters by the prefix of their names.
-        self.owners: list[tuple[Any, dict[str, Any]]] = []
-        mode = "target" if is_target else "snapshot" if include_attributes else "digest"
-        self._packing_mode = mode if may_pack else None
-        self._attribute_table: object = None
-        self._include_attributes = include_attributes
+        # Each state_dict object. Their attributes are added last, from node `attributes_start` on.
+        self.owners: list[Owner] = []
+        self.tables: list[AttributeTable] = []
+        self.attributes_start = sys.maxsize
+        # The ids of the objects in the attributes that a snapshot omits as unchanged.
+        self.unchanged_ids: set[int] = set()
+        # A snapshot replaces these functions, to compare its instances with the initial ones.
+        self.is_initial: Callable[[Any], bool] = lambda _: True
+        self.list_deleted_names: Callable[[Any, Fields], list[str]] = lambda *_: []
+        self.select_fields: Callable[[Any, Fields], Fields] | None = None
+        self._mode, self._may_pack = mode, may_pack
+        self._is_target = mode in ("target", "initial")
+        self._is_pure_data = PureDataFinder().is_pure_data
+        # In the attributes of an object, its own state_dict is the only one that is called.
+        self._is_in_object = False
         # While attributes are added: the ids of their owners, and the packages of those classes.
         self._owner_ids: set[int] = set()
         self._owner_packages: set[str] = set()
-        self._is_target = is_target
         # By id of an unfinished object, the "cycle" nodes that await its index.
         self._cycles: dict[int, list[Composite]] = {}
         self._is_reducing = False
@@ -84,6 +92,66 @@ class Graph:
             raise UsageError(f"cannot save {name}{path}: {error}") from None
         except RecursionError:
             raise UsageError(f"cannot save {name}: it is nested too deeply") from None
+
+    def get_object(self, value: Value) -> Any:
+        return self.objects[value[0]] if type(value) is tuple else value
+
+    def list_state_ids(self) -> set[int]:
+        """Return the ids of the mutable objects that are saved apart from any attribute."""
+        ids = {i for i, (index,) in self.references.items() if index < self.attributes_start}
+        return ids.union(*(map(id, o.members.values()) for o in self.owners if id(o.root) in ids))
+
+    def iterate_owners(self) -> Iterator[Owner]:
+        """Yield each owner that needs a table. Adding one may add further owners."""
+        self.attributes_start = len(self.nodes)
+        yield from (owner for owner in self.owners if not owner.is_object)
+        finished_count, self._is_in_object = len(self.owners), True
+        for position, owner in enumerate(self.owners):
+            cls = type(owner.root)
+            # A library's loader applies its state_dict only when the next iteration starts.
+            is_loader = instances.is_input_source(cls) and is_installed_module(cls.__module__)
+            if not is_loader if owner.is_object else position >= finished_count:
+                yield owner
+
+    def add_table(self, owner: Owner, values: Fields) -> AttributeTable:
+        members = owner.members.values()
+        self._owner_ids = owner_ids = set(map(id, members))
+        self._owner_packages = set(map(instances.get_package, set(map(type, members)))) - {"torch"}
+        items = []
+        for value in values.values():
+            roll_back = self.create_savepoint()
+            try:
+                items.append(self._add_value(value))
+            except RecursionError:  # A digest has no depth limit, so a change is still named.
+                roll_back()
+                self._owner_ids, self._is_in_instance = owner_ids, False
+                items.append(self.add_reference(value))
+        node = Composite("dict", items, self._add_values(values, values))
+        self._owner_ids = set()
+        index = self.references[id(owner.root)][0]
+        self.tables.append(table := AttributeTable(index, self._append_node(node, None)))
+        return table
+
+    def add_reference(self, value: Any) -> tuple[int]:
+        """Add a node that stands for the new process's object with the same origin."""
+        if id(value) not in self.opaque_references:
+            name = self._add_value(instances.classify_value(value, ())[1])
+            node = Composite("reference", [], [], name)
+            self.opaque_references[id(value)] = self._append_node(node, value)
+        return self.opaque_references[id(value)]
+
+    def create_savepoint(self) -> Callable[[], None]:
+        """Return a function that removes what is added from now on."""
+        parts: list[Any] = [self.nodes, self.objects, self.owners, self.tables, self.addresses]
+        parts += [self.references, self.opaque_references, self._cycles]
+        lengths = list(map(len, parts))
+
+        def roll_back() -> None:
+            for part, length in zip(parts, lengths, strict=True):
+                while len(part) > length:
+                    part.pop() if type(part) is list else part.popitem()
+
+        return roll_back
 
     def _add_values(self, values: Iterable[Any], keys: Iterable[Any]) -> list[Value]:
         added: list[Value] = []
@@ -146,7 +214,7 @@ class Graph:
         if type(node) is Array:
             self.addresses[reference[0]] = address
             self.references[identity] = reference
-        elif type(node) is Composite and node.kind not in _IMMUTABLE_KINDS:
+        elif type(node) is Composite and node.kind not in IMMUTABLE_KINDS:
             self.references[identity] = reference
         else:
             # Whether equal immutable values are one object is up to the interpreter.
@@ -159,7 +227,7 @@ class Graph:
                 node: Any = self.nodes[reference[0]]
                 node.detail = containers.NESTED_FACTORY
 
-    def _append_node(self, node: Node, value: object) -> Value:
+    def _append_node(self, node: Node, value: object) -> tuple[int]:
         for cycle in self._cycles.pop(id(value), ()) if self._cycles else ():
             cycle.detail = len(self.nodes)
         self.nodes.append(node)
@@ -172,9 +240,10 @@ class Graph:
         is_instance = (
             instances.classify_value(ancestor, ())[0] == "instance"
             and cls.__hash__ in (None, object.__hash__)
-            and not hasattr(cls, "state_dict")
+            and (self._is_in_object or not hasattr(cls, "state_dict"))
         )
-        if self._owner_ids or not (is_instance or cls in (list, *containers.MAPPINGS.values())):
+        is_in_estimator = self._owner_ids and len(self.nodes) < self.attributes_start
+        if is_in_estimator or not (is_instance or cls in (list, *containers.MAPPINGS.values())):
             raise UnsupportedValueError("the value contains itself")
         self._cycles.setdefault(id(ancestor), []).append(node := Composite("cycle", []))
         return self._append_node(node, None)
@@ -185,23 +254,19 @@ class Graph:
         if self._attributes and (detached := self._attributes.detach_activation(value)) is not None:
             return self._add_value(detached)
         if reference := self.opaque_references.get(identity):
-            self.opaque_indexes += reference
             return reference
         kind, type_name = instances.classify_value(value, self._owner_packages)
-        is_cycle = identity in self.references or identity in self._owner_ids
-        if kind != "enum" and is_cycle:
+        if kind != "enum" and (identity in self.references or identity in self._owner_ids):
             kind = "reference"
-        elif is_pure_data(value):
+        elif kind != "instance" and self._is_pure_data(value):
             kind = "instance"
+        if kind == "reference":
+            return self.add_reference(value)
         if kind == "instance":
             self.references[identity] = _IN_PROGRESS
         node = self._describe_instance(kind, type_name, value)
         if kind == "instance":
             self.references[identity] = (len(self.nodes),)
-        elif kind in ("reference", "unsaved"):
-            self.opaque_indexes.append(len(self.nodes))
-            if kind == "reference":
-                self.opaque_references[identity] = (len(self.nodes),)
         return self._append_node(node, value)
 
     def _describe_instance(self, kind: str, type_name: str, value: Any) -> Composite:
@@ -212,9 +277,22 @@ class Graph:
         # Like a module, an estimator holds compiled helpers, and a pytree static functions.
         if type_name.startswith("sklearn.") or jax_values.is_pytree_class(type(value)):
             self._owner_ids = outer_ids | {id(value)}
-        node = self._describe_container(kind, *instances.split_instance(kind, value), type_name)
+        if kind == "instance":
+            fields = self._read_fields(value)
+            node = self._describe_container(kind, fields, fields.values(), type_name)
+        else:
+            node = self._describe_container(
+                kind, (), instances.list_arguments(kind, value), type_name
+            )
         self._owner_ids, self._is_in_instance = outer_ids, was_in_instance
         return node
+
+    def _read_fields(self, instance: object) -> Fields:
+        fields = instances.get_fields(instance)
+        deleted_names = self.list_deleted_names(instance, fields)
+        if self.select_fields:
+            fields = self.select_fields(instance, fields)
+        return fields | {instances.DELETED_FIELD: deleted_names} if deleted_names else fields
 
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
@@ -237,8 +315,10 @@ class Graph:
         value_type: Any = type(value)
         if kind := containers.CONTAINERS.get(value_type):
             keys, items, detail = containers.split_container(kind, value)
-            mode = None if value is self._attribute_table else self._packing_mode
-            if not (packed := mode and packing.pack_entries(kind, keys, items, mode)):
+            if self._is_in_object and detail == containers.CUSTOM_FACTORY:
+                detail = value.default_factory
+            packed = self._may_pack and packing.pack_entries(kind, keys, items, self._mode)
+            if not packed:
                 return self._describe_container(kind, keys, items, detail)
             data, objects = packed
             paths = self._add_values(objects, objects)
@@ -256,6 +336,9 @@ class Graph:
         if scalar := encode_scalar(value):
             return scalar
         if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
+            is_torch = self._attributes and issubclass(value_type, self._attributes.OWNER_CLASSES)
+            if self._is_in_object and not (is_torch and self.is_initial(value)):
+                raise UnsupportedValueError("it is saved by its fields")
             return self._describe_state_dict_object(value)
         if isinstance(value, tuple) and hasattr(value_type, "_fields"):
             self.classes[name := containers.get_namedtuple_name(value)] = value_type
@@ -268,7 +351,7 @@ class Graph:
         may_reduce = self._is_reducing or package == "sklearn" or is_data
         if may_reduce and (reduction := reductions.split_object(value)):
             return self._describe_reduction(reduction)
-        if is_in_state and (kind in ("instance", "enum", "value") or is_pure_data(value)):
+        if is_in_state and (kind in ("instance", "enum", "value") or self._is_pure_data(value)):
             return self._describe_instance(kind.replace("reference", "instance"), type_name, value)
         raise UnsupportedValueError(
             f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "
@@ -300,27 +383,16 @@ class Graph:
         parts: Any = self._modules.split_object(value) if self._modules else None
         if parts is None:
             parts = "object", [value.state_dict()]
-        node = self._describe_parts(*parts)
+        select_fields, self.select_fields = self.select_fields, None
+        try:
+            node = self._describe_parts(*parts)
+        finally:
+            self.select_fields = select_fields
         node.detail = class_name
         if node.kind == "object":
-            self.owners.append((value, {"": value}))
-        elif self._include_attributes:
-            node.items += self._add_attributes(value)
+            self.owners.append(Owner(value))
+        elif self._mode != "digest":
+            self.owners.append(owner := self._attributes.TorchOwner(value))
+            if node.kind == "module" and not self._is_target:
+                node.items.append(self._add_value(owner.describe_export()))
         return node
-
-    def _add_attributes(self, root: Any) -> list[Value]:
-        owners = self._attributes.list_owners(root)
-        parts = self._attributes.split_attributes(root, owners)
-        self.owners.append((root, owners))
-        self._attribute_table = parts[0]  # It is never packed, because it may hold settings.
-        outer = self._owner_ids, self._owner_packages
-        classes = set(map(type, owners.values()))
-        self._owner_ids = outer[0].union(map(id, owners.values()))
-        self._owner_packages = outer[1].union(map(instances.get_package, classes)) - {"torch"}
-        if self._is_target:  # Gives each submodule a key path, in case a step refers to it.
-            parts.append(
-                {key: owner for key, owner in owners.items() if hasattr(owner, "_modules")}
-            )
-        added = self._add_values(parts, [None] * len(parts))
-        self._owner_ids, self._owner_packages = outer
-        return added

@@ -1,13 +1,94 @@
-"""Reads snapshots of format version 1."""
+"""Reads snapshots of format versions 1 and 2."""
 
+from collections.abc import Iterable, Iterator
 from typing import Any
 
-from stepmark.state.snapshot.format import Array, Composite, Structure, StructureV1
-from stepmark.state.snapshot.paths import index_paths
-from stepmark.state.snapshot.settings import encode_settings, list_settings
+import msgspec
+import xxhash
+
+from stepmark.state.snapshot.format import (
+    Array,
+    AttributeTable,
+    Composite,
+    Node,
+    Scalar,
+    Structure,
+    StructureV1,
+    Value,
+)
+from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.paths import ATTRIBUTES, index_paths, list_children
+from stepmark.state.snapshot.settings import PARENT_KINDS, Conflict
 
 
-def migrate_structure(old: StructureV1, initial_objects: dict[str, Any]) -> Structure:
+def migrate_structure(old: Structure | StructureV1, initial_objects: dict[str, Any]) -> Structure:
+    """Before version 3, all attributes of a module or optimizer were among its node's items."""
+    structure = old if isinstance(old, Structure) else _migrate_version_1(old, initial_objects)
+    node: Any
+    for index, node in enumerate(structure.nodes if initial_objects else ()):
+        if node.kind in ("module", "optimizer") and len(node.items) > 3:
+            values, deleted = (structure.nodes[item[0]] for item in node.items[2:4])
+            assert isinstance(values, Composite) and isinstance(deleted, Composite)
+            entries = dict(zip(values.keys, values.items, strict=True))
+            values.keys = [key for key in entries if "<export>." not in str(key)]
+            values.items = [entries[key] for key in values.keys]
+            table = AttributeTable(index, node.items[2], list(map(str, deleted.items)))
+            structure.attributes.append(table)
+    return structure
+
+
+def apply_new_settings(structure: Structure, graph: Graph, root: Value) -> list[Conflict]:
+    """Replace the saved scalars that differ in `graph`, the new process's initial state.
+
+    Before version 3, a snapshot has digests of its own initial scalars in place of an outline.
+    """
+    data, conflicts = structure.settings, []
+    earlier = {data[i : i + 8]: data[i + 8 : i + 16] for i in range(0, len(data), 16)}
+    changed = {
+        path: scalar
+        for path, scalar, _, _ in _list_settings(graph.nodes, root, graph.tables)
+        if earlier.get(_hash_value(path)) not in (None, _hash_value(scalar))
+    }
+    for path, saved, node, index in _list_settings(structure.nodes, structure.state):
+        if path in changed and saved != changed[path]:
+            if _hash_value(saved) == earlier[_hash_value(path)]:
+                node.items[index] = changed[path]
+            else:
+                conflicts.append(Conflict(path, changed[path]))
+        elif path.removesuffix("lr") + "initial_lr" in changed:
+            is_scheduled = _hash_value(saved) != earlier.get(_hash_value(path))
+            conflicts += [Conflict(path, saved)] if is_scheduled else []
+    return conflicts
+
+
+def _list_settings(
+    nodes: list[Node], root: Value, tables: Iterable[AttributeTable] = ()
+) -> Iterator[tuple[str, Any, Composite, int]]:
+    """Yield each scalar's key path and value, and the node and index that hold it."""
+    pending, visited = [("", root)], set()
+    for path, value in pending:
+        if type(value) is not tuple or value in visited:
+            continue
+        visited.add(value)
+        node = nodes[value[0]]
+        if type(node) is not Composite or node.kind not in PARENT_KINDS or node.packed:
+            continue
+        for index, (child_path, child) in enumerate(list_children(nodes, node, path)):
+            scalar = nodes[child[0]] if type(child) is tuple else child
+            if type(scalar) is Scalar or type(child) is not tuple:
+                yield child_path, scalar, node, index
+            else:
+                pending.append((child_path, child))
+        pending += [
+            (path + ATTRIBUTES, table.values) for table in tables if (table.owner,) == value
+        ]
+
+
+def _hash_value(value: object) -> bytes:
+    return xxhash.xxh3_64_digest(msgspec.msgpack.encode(value))
+
+
+def _migrate_version_1(old: StructureV1, initial_objects: dict[str, Any]) -> Structure:
     """Version 1 has no variables, and relies on refilling whatever is at a node's key path.
 
     Its `constant_paths` name the initial objects that a variable still reads.
@@ -37,9 +118,9 @@ def migrate_structure(old: StructureV1, initial_objects: dict[str, Any]) -> Stru
                 is_slice = getattr(base, "nbytes", 0) > getattr(value, "nbytes", 0)
                 node.has_new_memory = is_slice and not node.has_new_memory
     changed_keys = {id(old.nodes[index]): keys for index, keys in old.changed_fields.items()}
-    settings = encode_settings(
-        (path, scalar, node, index)
-        for path, scalar, node, index in list_settings(old.nodes, old.state)
+    settings = b"".join(
+        _hash_value(path) + _hash_value(scalar)
+        for path, scalar, node, index in _list_settings(old.nodes, old.state)
         if id(node) in changed_keys and node.keys[index] not in changed_keys[id(node)]
     )
     callables = {

@@ -6,7 +6,7 @@ A resumed job runs the same code up to there, so it finds its own object under e
 import functools
 import sys
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -16,10 +16,18 @@ from stepmark.state.codec.containers import CUSTOM_FACTORY
 from stepmark.state.codec.instances import get_class_name
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_address
-from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Node, Value
+from stepmark.state.snapshot.attributes import AttributeTracker, JobContext
+from stepmark.state.snapshot.format import (
+    STATE_DICT_KINDS,
+    Array,
+    AttributeTable,
+    Composite,
+    Node,
+    Value,
+)
 from stepmark.state.snapshot.graph import Graph
-from stepmark.state.snapshot.paths import ATTRIBUTES, index_paths
-from stepmark.state.snapshot.settings import encode_settings, list_settings
+from stepmark.state.snapshot.paths import ATTRIBUTES, SUBMODULES, index_paths, join_attribute_path
+from stepmark.state.snapshot.settings import encode_outline
 from stepmark.state.torch.callables import list_hooks
 
 _WRAPPER_FLAG = "_wrapped_by_lr_sched"
@@ -28,9 +36,15 @@ _WRAPPER_FLAG = "_wrapped_by_lr_sched"
 class Target:
     """The graph of a live state that a restore may write into."""
 
-    def __init__(self, state: object) -> None:
-        self.graph = Graph(is_target=True)
+    def __init__(self, state: object, mode: str = "target", *, has_attributes: bool = True) -> None:
+        self.graph = Graph(mode)
         self.root = self.graph.add_root("state", state)
+        for owner in self.graph.iterate_owners() if has_attributes else ():
+            members = owner.members.items()
+            # A step may come to refer to a submodule, which then needs an origin.
+            submodules = {key: item for key, item in members if key and "_modules" in vars(item)}
+            extra = {SUBMODULES: submodules} if submodules else {}
+            self.graph.add_table(owner, owner.read_attributes() | extra)
 
     def list_objects(self, *, open_objects: bool = False) -> dict[str, Any]:
         """Return the objects whose identity matters, by key path."""
@@ -38,7 +52,7 @@ class Target:
         return {
             path: graph.objects[index]
             for path, index in index_paths(
-                graph.nodes, self.root, open_objects=open_objects
+                graph.nodes, self.root, graph.tables, open_objects=open_objects
             ).items()
             if id(graph.objects[index]) in graph.references
             or graph.nodes[index].kind in ("reference", "global")
@@ -49,10 +63,9 @@ class Origins:
     """Create it before any restore. `program` identifies the job's arguments and code."""
 
     @suspend_garbage_collection()
-    def __init__(self, state: object, program: str = "") -> None:
-        self.target = Target(state)
+    def __init__(self, state: object, program: str = "", job: JobContext | None = None) -> None:
+        self.target = Target(state, "initial")
         self.program = program
-        self.settings = encode_settings(list_settings(self.target.graph.nodes, self.target.root))
         self.classes = self.target.graph.classes
         self.objects: dict[str, Any] = {}
         # By id: the origin, the address of an array's data, and what keeps the id unique.
@@ -71,6 +84,21 @@ class Origins:
             for location, module in self._list_submodules(self.target.graph)
             if (origin := self.find_path(module)) is not None
         }
+        graph = self.target.graph
+        self.attributes = AttributeTracker(graph, self.find_path, job or JobContext())
+        encode = functools.lru_cache(None, typed=True)(functools.partial(encode_outline, graph))
+        self.outlines = {"": encode(self.target.root)} | {
+            path: encode(value, graph.attributes_start)
+            for path, value in self.list_attributes(graph)
+        }
+
+    def list_attributes(self, graph: Graph) -> Iterator[tuple[str, Value]]:
+        """Yield the key path and the value of each attribute in the tables of `graph`."""
+        for table in graph.tables:
+            origin = self.find_path(graph.objects[table.owner]) or ""
+            node: Any = graph.nodes[table.values[0]]
+            for key, value in zip(node.keys, node.items, strict=True):
+                yield join_attribute_path(origin, graph.get_object(key)), value
 
     def add_object(self, origin: str, value: Any) -> None:
         """An ndarray is known by its id and address alone, because any reference prevents `resize`.
@@ -112,7 +140,7 @@ class Origins:
 
     def match_replacements(self, graph: Graph, root: Value) -> None:
         """Let a new module or state_dict object take the origin of the one that it replaced."""
-        list_paths = functools.cache(lambda: index_paths(graph.nodes, root).items())
+        list_paths = functools.cache(lambda: index_paths(graph.nodes, root, graph.tables).items())
         required = {i: graph.objects[i] for i, n in enumerate(graph.nodes) if requires_target(n)}
         claimed = set(map(self.find_path, required.values()))
         for index, value in required.items():
@@ -128,10 +156,10 @@ class Origins:
                         self._transfer_origins({f"{origin}{ATTRIBUTES}/step": step})
                     break
             else:
-                raise create_missing_target_error(graph.nodes, root, index)
+                raise create_missing_target_error(graph.nodes, root, graph.tables, index)
         for index in graph.function_indexes:
             if graph.nodes[index].kind != "global" and self.find_path(graph.objects[index]) is None:
-                raise create_missing_target_error(graph.nodes, root, index)
+                raise create_missing_target_error(graph.nodes, root, graph.tables, index)
         replacements = {}
         for location, module in self._list_submodules(graph):
             origin, cls = self._submodules.get(location, ("", None))
@@ -147,19 +175,19 @@ class Origins:
     def _list_submodules(self, graph: Graph) -> list[tuple[tuple[str | None, str], Any]]:
         """A restore loads each into the initial one at its root's origin and its prefix."""
         return [
-            ((self.find_path(root), prefix), owner)
-            for root, members in graph.owners
-            for prefix, owner in members.items()
-            if id(owner) not in graph.references and "_modules" in vars(owner)
+            ((self.find_path(owner.root), prefix), member)
+            for owner in graph.owners
+            for prefix, member in owner.members.items()
+            if id(member) not in graph.references and "_modules" in vars(member)
         ]
 
     def list_owners(self, graph: Graph) -> dict[str, Any]:
         """Return the objects of the state that may have hooks or code, by origin."""
         owners = {
-            f"{self.find_path(root)}/{prefix}".rstrip("./"): owner
-            for root, members in graph.owners
-            for prefix, owner in members.items()
-            if type(owner).__name__ != "Parameter"
+            f"{self.find_path(owner.root)}/{prefix}".rstrip("./"): member
+            for owner in graph.owners
+            for prefix, member in owner.members.items()
+            if type(member).__name__ != "Parameter"
         }
         for index in graph.addresses:
             node, value = graph.nodes[index], graph.objects[index]
@@ -185,6 +213,8 @@ class Origins:
             identity: entry
             for identity, entry in self._entries.items()
             if identity in graph.references
+            or identity in graph.unchanged_ids
+            or identity in self.attributes.opaque_objects
             or callable(entry[2])
             or identity in graph.opaque_references
         }
@@ -207,9 +237,11 @@ def requires_target(node: Node) -> bool:
     )
 
 
-def create_missing_target_error(nodes: list[Node], root: Value, index: int) -> UsageError:
+def create_missing_target_error(
+    nodes: list[Node], root: Value, tables: list[AttributeTable], index: int
+) -> UsageError:
     node: Any = nodes[index]
-    paths = [path for path, found in index_paths(nodes, root).items() if found == index]
+    paths = [path for path, found in index_paths(nodes, root, tables).items() if found == index]
     location = f"state key {paths[0]!r}" if paths else "a state_dict or the cursor"
     is_mapping = node.kind == "defaultdict"
     name = "defaultdict with a custom default_factory" if is_mapping else f"{node.detail} object"

@@ -1,18 +1,27 @@
 """Key paths such as `model/layers[0]/weight`. Distinct locations have distinct paths."""
 
 import re
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from stepmark.state.codec.scalars import decode_scalar
-from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Node, Scalar, Value
+from stepmark.state.snapshot.format import (
+    STATE_DICT_KINDS,
+    Array,
+    AttributeTable,
+    Composite,
+    Node,
+    Scalar,
+    Value,
+)
 
 _RESERVED_CHARACTERS = re.compile(r"[/\[<]")
 # Shared containers can have exponentially many paths. Only the first few are followed.
 _MAX_VISITS = 16
 ATTRIBUTES = "<attributes>"
-# Only the module nodes of a restore target have this item.
-_SUBMODULES_INDEX = 4
+SUBMODULES = "<submodules>"
+"""In the attribute table of a restore's target, the key that gives each submodule a key path."""
 
 
 def join_path(path: str, key: object) -> str:
@@ -21,10 +30,16 @@ def join_path(path: str, key: object) -> str:
     return f"{path}[{key!r}]"
 
 
+def join_attribute_path(owner_path: str, name: str) -> str:
+    return join_path(owner_path + ATTRIBUTES, name)
+
+
 def list_children(
     nodes: list[Node], node: Node, path: str, *, include_inline: bool = True
 ) -> Iterator[tuple[str, Value]]:
     """Yield the key path and value of each child of `node`."""
+    if isinstance(node, Composite) and node.kind == "defaultdict" and type(node.detail) is tuple:
+        yield f"{path}<factory>", node.detail
     if isinstance(node, Array):
         if node.grad is not None:
             yield f"{path}<grad>", node.grad
@@ -35,8 +50,6 @@ def list_children(
         if node.kind in STATE_DICT_KINDS:
             paths = (path, f"{path}<runtime>", f"{path}{ATTRIBUTES}")
             yield from zip(paths, node.items, strict=False)
-            if len(node.items) > _SUBMODULES_INDEX:
-                yield f"{path}<submodules>{ATTRIBUTES}", node.items[_SUBMODULES_INDEX]
             return
         for key, item in zip(node.keys or range(len(node.items)), node.items, strict=False):
             if include_inline or type(item) is tuple:
@@ -65,7 +78,13 @@ def get_first_paths(paths: dict[str, int]) -> dict[int, str]:
     return {index: path for path, index in reversed(paths.items())}
 
 
-def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -> dict[str, int]:
+def index_paths(
+    nodes: list[Node],
+    root: Value,
+    tables: Iterable[AttributeTable] = (),
+    *,
+    open_objects: bool = False,
+) -> dict[str, int]:
     """Map each key path at which a restore may write into an existing object to its node index.
 
     Inside modules and optimizers only tensors and plain attributes qualify. Inside other state_dict
@@ -73,15 +92,19 @@ def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -
     object's own arrays and containers, which it may clear before it reads them.
     """
     paths: dict[str, int] = {}
-    visit_counts = [0] * len(nodes)
+    visit_counts: Counter[tuple[int, object]] = Counter()
+    table_indexes = {table.owner: table.values[0] for table in tables}
+    owners: list[tuple[str, int]] = []
 
     def visit_node(path: str, index: int, kinds: tuple[str, ...] | None) -> None:
         node = nodes[index]
         if kinds is None or node.kind in kinds:
             paths.setdefault(path, index)
-        if (type(node) is Array and node.grad is None) or visit_counts[index] >= _MAX_VISITS:
+        if (type(node) is Array and node.grad is None) or visit_counts[index, kinds] >= _MAX_VISITS:
             return
-        visit_counts[index] += 1
+        visit_counts[index, kinds] += 1
+        if index in table_indexes:
+            owners.append((path, index))
         if node.kind in ("module", "optimizer"):
             kinds = ("tensor", "parameter", "DTensor")
         elif node.kind == "object" and not open_objects:
@@ -92,4 +115,13 @@ def index_paths(nodes: list[Node], root: Value, *, open_objects: bool = False) -
 
     if isinstance(root, tuple):
         visit_node("", root[0], None)
+    prefixes: dict[int, tuple[str, ...]] = {}
+    for path, index in owners:  # An attribute may add an owner, or lead back to its own.
+        if not path.startswith(prefixes.setdefault(index, ())):
+            prefixes[index] += (path + ATTRIBUTES,)
+            table, table_path = nodes[table_indexes[index]], path + ATTRIBUTES
+            renamed = {join_path(table_path, SUBMODULES): path + SUBMODULES + ATTRIBUTES}
+            for child_path, child in list_children(nodes, table, table_path, include_inline=False):
+                if type(child) is tuple:
+                    visit_node(renamed.get(child_path, child_path), child[0], None)
     return paths

@@ -1,41 +1,46 @@
 """Restores a snapshot into the objects of a new process, or reads it as plain data."""
 
 import contextlib
+import itertools
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
-
-import msgspec
 
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state.codec.generators import set_global_states
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_buffer_address
 from stepmark.state.snapshot.builder import Builder, match_targets
-from stepmark.state.snapshot.capture import group_regions
 from stepmark.state.snapshot.format import (
     Array,
-    Composite,
-    Node,
+    AttributeTable,
+    Scalar,
     Structure,
     Value,
     decode_structure,
+    list_child_indexes,
+    list_reachable,
 )
-from stepmark.state.snapshot.migration import migrate_structure
+from stepmark.state.snapshot.migration import apply_new_settings, migrate_structure
 from stepmark.state.snapshot.origins import (
     Origins,
     Target,
     create_missing_target_error,
     requires_target,
 )
-from stepmark.state.snapshot.paths import index_paths
+from stepmark.state.snapshot.paths import index_paths, join_attribute_path
 from stepmark.state.snapshot.saved_variables import SavedVariables
-from stepmark.state.snapshot.settings import find_new_settings, list_settings
+from stepmark.state.snapshot.settings import Conflict, Edit, Merge, Outliner
+from stepmark.state.torch.schedulers import resolve_conflicts
 from stepmark.state.variables.declarations import Declarations
 
 
 class Restore:
-    """Restores `state` in place, and then the global generators."""
+    """Restores `state` in place, and then the global generators.
+
+    Attributes:
+        lost_names: The undeclared attributes that steps had changed, and that lack their values.
+    """
 
     @suspend_garbage_collection()
     def __init__(
@@ -46,69 +51,135 @@ class Restore:
         origins: Origins,
         saved_variables: SavedVariables,
     ) -> None:
-        self._origins = origins
+        self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
         with _report_corruption():
-            self.structure = structure = _read_structure(buffer, origins.objects)
+            self.structure = structure = migrate_structure(
+                decode_structure(buffer), origins.objects
+            )
             self._builder = builder = Builder(structure, origins.classes)
-            # In version 2, the nodes of the variables follow those of the global generators.
-            self._node_count = _get_index(structure.global_generators) + 1
-            self._sources = _locate_regions(structure, buffer, self._node_count)
             saved_variables.locate_objects(structure, state, origins)
-            self._restore_state(state, thread_count)
-            if structure.changes:
-                sources = _locate_regions(structure, buffer, len(structure.nodes))
-                sources = dict(sources.items() - self._sources.items())
-                targets = match_targets(structure, origins.objects)
-                builder.build_nodes(len(structure.nodes), sources, targets, thread_count)
-                saved_variables.apply_changes(builder.get_object)
+            self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
+            if self._targets.get(root := _get_index(structure.state)) is not state:
+                kind = structure.nodes[root].kind
+                raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {kind}")
+            owners = origins.target.graph.owners
+            initial = {id(owner.root): (type(owner), owner.read_attributes()) for owner in owners}
+            conflicts = self._merge_settings() if origins.program != structure.program else []
+            self._build_nodes(state)
+            self._load_attributes(state, initial)
+            saved_variables.apply_changes(builder.get_object)
+            resolve_conflicts(conflicts, origins.objects)
             set_global_states(builder.get_object(structure.global_generators))
             self.cursor = builder.get_object(structure.cursor)
 
-    def _restore_state(self, state: object, thread_count: int) -> None:
-        structure, origins, nodes = self.structure, self._origins, self.structure.nodes
-        targets = match_targets(structure, origins.objects)
-        if targets.get(root := _get_index(structure.state)) is not state:
-            kind = nodes[root].kind
-            raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {kind}")
-        if origins.program != structure.program:
-            initial = list_settings(origins.target.graph.nodes, origins.target.root)
-            self._builder.replace_settings(find_new_settings(structure, initial))
-        inner_paths = {}
-        if any(node.kind == "object" for node in nodes):
-            outside = index_paths(nodes, structure.state)
-            paths = index_paths(nodes, structure.state, open_objects=True)
-            inner_paths = {
-                index: path for path, index in paths.items() if outside.get(path) != index
-            }
-            # load_state_dict must get copies, because it may clear the object before it reads them.
-            for index in inner_paths.keys() - outside.values():
-                targets.pop(index, None)
-        for index in range(self._node_count):
-            if index not in targets and requires_target(nodes[index]):
-                raise create_missing_target_error(nodes, structure.state, index)
-        self._builder.build_nodes(self._node_count, self._sources, targets, thread_count)
-        if inner_paths:
-            self._follow_objects(Target(state), inner_paths, thread_count)
+    def _merge_settings(self) -> list[Conflict]:
+        structure, target = self.structure, self._origins.target
+        if not structure.outlines:
+            return apply_new_settings(structure, target.graph, target.root)
+        merge = Merge(target.graph, Outliner(structure.nodes, self._read_bytes))
+        merge.merge_root("", structure.outlines[""], target.root, structure.state, 0)
+        new_values = dict(self._origins.list_attributes(target.graph))
+        for table in structure.attributes:
+            node: Any = structure.nodes[table.values[0]]
+            for position, (key, saved) in enumerate(zip(node.keys, node.items, strict=True)):
+                name = key if type(key) is str else self._read_bytes(key).decode()
+                path = join_attribute_path(structure.origins.get(table.owner, ""), name)
+                if path in structure.outlines and path in new_values:
+                    values = structure.outlines[path], new_values[path], saved
+                    for value in merge.merge_root(path, *values, target.graph.attributes_start):
+                        merge.edits.setdefault(table.values[0], Edit()).replaced[position] = value
+        self._builder.edits = merge.edits
+        return merge.conflicts
 
-    def _follow_objects(self, live: Target, inner_paths: dict[int, str], thread_count: int) -> None:
-        """`load_state_dict` decides which memory an object uses, and its aliases follow it."""
-        structure, builder = self.structure, self._builder
-        inner_structure = msgspec.structs.replace(structure, origins=inner_paths)
-        targets = match_targets(inner_structure, live.list_objects(open_objects=True))
-        regions = enumerate(group_regions(live.graph))
-        live_regions = {member: index for index, region in regions for member in region.members}
-        saved_regions = {i: n.region for i, n in enumerate(structure.nodes) if type(n) is Array}
-        if _has_object_aliases(live.graph.nodes, live.root, live_regions) or _has_object_aliases(
-            structure.nodes, structure.state, saved_regions
-        ):
-            unclaimed_ids = live.graph.references.keys() | live.graph.opaque_references.keys()
-            unclaimed_ids -= set(map(id, targets.values()))
-            outer = {i: v for i, v in enumerate(builder.objects) if id(v) in unclaimed_ids}
-            builder.restart(inner_structure)
-            builder.build_nodes(self._node_count, self._sources, outer | targets, thread_count)
-        else:
-            for index, value in targets.items():
-                builder.objects[index] = value
+    def _read_bytes(self, value: Value) -> bytes:
+        node: Any = self.structure.nodes[_get_index(value)]
+        if type(node) is Array:
+            start = self.structure.regions[node.region][0] + node.offset
+            return bytes(self._buffer[start : start + node.shape[0]])
+        return node.data if type(node) is Scalar else self._read_bytes(node.items[0])
+
+    def _build_nodes(self, state: object) -> None:
+        """The attributes of objects come last, because `load_state_dict` may overwrite them."""
+        structure, nodes, targets = self.structure, self.structure.nodes, dict(self._targets)
+        for index, node in enumerate(nodes):
+            if index not in targets and requires_target(node):
+                raise create_missing_target_error(
+                    nodes, structure.state, structure.attributes, index
+                )
+        tables = list(
+            itertools.takewhile(lambda t: nodes[t.owner].kind != "object", structure.attributes)
+        )
+        end_index = 1 + max(
+            [_get_index(structure.global_generators), *(t.values[0] for t in tables)]
+        )
+        inner_paths, copied_indexes = _list_inner_nodes(structure, tables)
+        regions = {index: node.region for index, node in enumerate(nodes) if type(node) is Array}
+        refilled = {r for i, r in regions.items() if i < end_index and i not in copied_indexes}
+        # load_state_dict must get copies, because it may clear the object before it reads them.
+        for index in copied_indexes.union(i for i, r in regions.items() if r not in refilled):
+            targets.pop(index, None)
+        sources = _locate_regions(structure, self._buffer, range(end_index))
+        self._builder.build_nodes(range(end_index), sources, targets, self._thread_count)
+        if inner_paths or end_index < len(nodes):
+            roots = [table.values for table in structure.attributes[len(tables) :]]
+            owned = list_reachable(nodes, roots, lambda i: i >= end_index or i in inner_paths)
+            self._build_remaining_nodes(state, inner_paths, owned, regions)
+
+    def _build_remaining_nodes(
+        self, state: object, inner_paths: dict[int, str], owned: set[int], regions: dict[int, int]
+    ) -> None:
+        """Give each node one object, although `load_state_dict` may have made copies.
+
+        A node in `owned` is in a saved attribute, and gets its initial object or a new one. For
+        any other, `load_state_dict` has decided which memory it uses, and its aliases follow.
+        """
+        nodes, objects = self.structure.nodes, self._builder.objects
+        end_index, built = len(objects), dict(objects)
+        if inner_paths:
+            live_objects = Target(state).list_objects(open_objects=True)
+            objects |= match_targets(nodes, inner_paths, live_objects)
+        built_regions = {region for index, region in regions.items() if index < end_index}
+        inner_regions = {region for index, region in regions.items() if index in inner_paths}
+        outer_regions = {r for i, r in regions.items() if i < end_index and i not in inner_paths}
+        owned_regions = inner_regions & {regions[index] for index in owned & regions.keys()}
+        kept_regions = built_regions - owned_regions - (inner_regions & outer_regions)
+        arrays = {index for index, region in regions.items() if region not in kept_regions}
+        owned |= {i for i in arrays if regions[i] in owned_regions} | {
+            *range(end_index, len(nodes))
+        }
+        targets = match_targets(nodes, {index: index for index in objects.keys() - owned}, objects)
+        targets |= {index: self._targets[index] for index in owned & self._targets.keys()}
+
+        def is_outdated(index: int) -> bool:
+            children = () if index in inner_paths else list_child_indexes(nodes[index])
+            return (
+                index in owned
+                or index in arrays
+                or any(objects[i] is not built[i] for i in children)
+            )
+
+        sources = _locate_regions(self.structure, self._buffer, arrays)
+        indexes = filter(is_outdated, range(len(nodes)))  # It sees each child's new object.
+        self._builder.build_nodes(indexes, sources, targets, self._thread_count)
+
+    def _load_attributes(
+        self, state: object, initial: dict[int, tuple[Any, dict[str, Any]]]
+    ) -> None:
+        """`initial` has the Owner class and the attributes of each object, by id."""
+        tracker, builder, loaded = self._origins.attributes, self._builder, []
+        self.lost_names: list[str] = []
+        for index, target in self._targets.items():
+            node: Any = self.structure.nodes[index]
+            if node.kind == "instance":
+                tracker.mark_changed(target, map(builder.get_object, node.keys))
+        for table in self.structure.attributes:
+            create_owner, values = initial[id(root := builder.objects[table.owner])]
+            loaded.append((owner := create_owner(root), table, values))
+            saved = builder.get_object(table.values)
+            self.lost_names += tracker.load_table(owner, table, saved, values)
+        if loaded:
+            graph = Target(state, has_attributes=False).graph
+            self.lost_names += tracker.finish_restore(graph, loaded)
 
 
 def restore_state(
@@ -123,48 +194,38 @@ def restore_state(
 def read_state(buffer: memoryview, builder_class: type[Builder] = Builder) -> object:
     """Return the saved state as new objects. An object with `state_dict` appears as that dict."""
     with _report_corruption():
-        structure = _read_structure(buffer, {})
+        structure = migrate_structure(decode_structure(buffer), {})
         # Later nodes belong to the cursor and the global generators, which may need torch.
         node_count = _get_index(structure.state) + 1
         builder = builder_class(structure, None)
-        del structure.nodes[node_count:]
-        builder.build_nodes(node_count, _locate_regions(structure, buffer, node_count), {}, 1)
+        del structure.nodes[node_count:], structure.attributes[:]
+        indexes = range(node_count)
+        builder.build_nodes(indexes, _locate_regions(structure, buffer, indexes), {}, 1)
         return builder.get_object(structure.state)
-
-
-def _read_structure(buffer: memoryview, initial_objects: dict[str, Any]) -> Structure:
-    saved = decode_structure(buffer)
-    return saved if isinstance(saved, Structure) else migrate_structure(saved, initial_objects)
 
 
 def _get_index(value: Value) -> int:
     return value[0] if type(value) is tuple else -1
 
 
-def _locate_regions(structure: Structure, buffer: memoryview, node_count: int) -> dict[int, int]:
-    """Return the address of each region that the first `node_count` nodes use."""
-    address, nodes = get_buffer_address(buffer), structure.nodes[:node_count]
+def _locate_regions(
+    structure: Structure, buffer: memoryview, indexes: Iterable[int]
+) -> dict[int, int]:
+    """Return the address of each region that the nodes at `indexes` use."""
+    address, nodes = get_buffer_address(buffer), map(structure.nodes.__getitem__, indexes)
     return {n.region: address + structure.regions[n.region][0] for n in nodes if type(n) is Array}
 
 
-def _has_object_aliases(nodes: list[Node], root: Value, regions: dict[int, int]) -> bool:
-    """Whether a node or a region is both inside and outside the state_dict objects."""
-    outside: set[Value] = {root}
-    inside: set[Value] = set()
-    # In reverse post-order every parent precedes its children.
-    for index in reversed(range(len(nodes))):
-        if isinstance(node := nodes[index], Composite):
-            if (index,) in outside:
-                (inside if node.kind == "object" else outside).update(node.items)
-            if (index,) in inside:
-                inside.update(node.items)
-    inside_indexes = {value[0] for value in inside if isinstance(value, tuple)}
-    inside_regions = {regions[index] for index in inside_indexes if index in regions}
-    return any(
-        value[0] in inside_indexes or regions.get(value[0]) in inside_regions
-        for value in outside
-        if isinstance(value, tuple)
-    )
+def _list_inner_nodes(
+    structure: Structure, tables: list[AttributeTable]
+) -> tuple[dict[int, str], set[int]]:
+    """Return the key paths of the nodes in objects' state_dicts, and the nodes with no other."""
+    if not any(node.kind == "object" for node in structure.nodes):
+        return {}, set()
+    outside = index_paths(structure.nodes, structure.state, tables)
+    paths = index_paths(structure.nodes, structure.state, tables, open_objects=True)
+    inner_paths = {index: path for path, index in paths.items() if outside.get(path) != index}
+    return inner_paths, inner_paths.keys() - outside.values()
 
 
 @contextlib.contextmanager

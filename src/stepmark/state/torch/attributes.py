@@ -1,27 +1,51 @@
 """The plain attributes of modules, their parameters and optimizers. This module imports torch."""
 
 import contextlib
-import dis
 import functools
-import inspect
 import weakref
+from collections.abc import Iterable
 from types import SimpleNamespace
 from typing import Any
 
 import torch
 
 from stepmark.state.codec.instances import get_package
-from stepmark.state.codec.placeholders import UnsavedValue
+from stepmark.state.snapshot.owners import Owner
 from stepmark.state.torch.ddp import get_hook_state, prepare_wrapper, replay_usage
 
-_MODULE_FIELDS = frozenset(vars(torch.nn.Module()))
-# The first pass of a `transformers` model with output_hidden_states installs hooks and sets this
-# flag. Neither is saved, so a resumed job installs them again.
-_ON_DEMAND_HOOK_FLAG = "_output_capturing_hooks_installed"
-_OPTIMIZER_FIELDS = frozenset({"state", "param_groups", "defaults"})
+OWNER_CLASSES = (torch.nn.Module, torch.optim.Optimizer)
+_EXCLUDED_NAMES = {
+    "Module": (
+        *vars(torch.nn.Module()),
+        "_compiled_call_impl",
+        # The first pass of a `transformers` model with output_hidden_states installs hooks and
+        # sets this flag. Neither is saved, so a resumed job installs them again.
+        "_output_capturing_hooks_installed",
+    ),
+    "RNNBase": ("_flat_weights", "_flat_weight_refs"),
+    "ScriptModule": ("_c", "_concrete_type"),
+    "OptimizedModule": ("_forward",),
+    "DistributedDataParallel": (
+        *("_has_rebuilt_buckets", "_lazy_init_ran", "_static_graph_delay_allreduce_enqueued"),
+        *("_comm_hooks", "_accum_grad_hooks", "_delay_grad_buffer", "_delay_grad_views"),
+    ),
+    "Optimizer": (
+        *("state", "param_groups"),
+        *(
+            f"_optimizer_{method}_{phase}_hooks"
+            for method in ("step", "state_dict", "load_state_dict")
+            for phase in ("pre", "post")
+        ),
+    ),
+    "ZeroRedundancyOptimizer": (
+        *("_all_params", "_all_state_dicts", "_buckets", "_is_trainable_mask"),
+        *("_bucket_assignments_per_rank_cache", "_device_to_params_per_rank_cache"),
+        *("_index_to_param_cache", "_param_to_index_cache", "_param_to_rank_cache"),
+        "_partition_parameters_cache",
+    ),
+}
+"""By class of PyTorch, the attributes that are saved elsewhere, or describe this process."""
 _wrappers: weakref.WeakKeyDictionary[Any, weakref.ref[Any]] = weakref.WeakKeyDictionary()
-# The attribute names of each module or optimizer when it was first seen.
-_initial_names: weakref.WeakKeyDictionary[Any, frozenset[str]] = weakref.WeakKeyDictionary()
 
 
 def register_wrapper(parent: torch.nn.Module, _name: str, child: torch.nn.Module | None) -> None:
@@ -33,7 +57,58 @@ def register_wrapper(parent: torch.nn.Module, _name: str, child: torch.nn.Module
         _wrappers[child] = weakref.ref(parent)
 
 
-def list_owners(root: Any) -> dict[str, Any]:
+class TorchOwner(Owner):
+    """An optimizer, or a module with its submodules and parameters."""
+
+    is_object = False
+
+    def __init__(self, root: Any) -> None:
+        self.root, self.members = root, _list_members(root)
+
+    def read_attributes(self) -> dict[str, Any]:
+        return {
+            prefix + key: value
+            for prefix, member in self.members.items()
+            if (fields := member.__dict__)
+            for excluded_names in [_get_excluded_names(type(member))]  # type: ignore[arg-type]
+            for key, value in fields.items()
+            if key not in excluded_names and not key.startswith("_torchdynamo")
+            if type(value) is not torch.ScriptMethod  # TorchScript caches it at its first call.
+        }
+
+    def write_attributes(self, values: dict[str, Any], deleted_names: Iterable[str]) -> None:
+        for name, value in values.items():
+            member, key = self._find_member(name)
+            vars(member)[key] = value
+        for member, key in map(self._find_member, deleted_names):
+            vars(member).pop(key, None)
+        for member in self.members.values():
+            replay_usage(member)
+
+    def loads_attribute(self, name: str) -> bool:
+        default = torch.nn.Module.get_extra_state
+        return getattr(type(self._find_member(name)[0]), "get_extra_state", default) is not default
+
+    def describe_export(self) -> dict[str, Any]:
+        """Return what an export of weights needs besides the state_dict. Each snapshot has it."""
+        values: dict[str, Any] = {}
+        for prefix, member in self.members.items():
+            if "require_backward_grad_sync" in member.__dict__:  # It marks a DDP wrapper.
+                values[f"{prefix}require_backward_grad_sync"] = None
+            if hasattr(type(member), "save_pretrained"):
+                with contextlib.suppress(AttributeError, TypeError):
+                    config = member.config.to_json_string(use_diff=False)
+                    values[f"{prefix}<export>.config"] = config
+        return values
+
+    def _find_member(self, qualified_name: str) -> tuple[Any, str]:
+        end = len(qualified_name)
+        while qualified_name[:end] not in self.members or end == len(qualified_name):
+            end = qualified_name.rfind(".", 0, end - 1) + 1
+        return self.members[qualified_name[:end]], qualified_name[end:]
+
+
+def _list_members(root: Any) -> dict[str, Any]:
     """Return the objects that have attributes, by the prefix of their qualified names."""
     if not isinstance(root, torch.nn.Module):
         return {"": root}
@@ -52,99 +127,13 @@ def list_owners(root: Any) -> dict[str, Any]:
             owners[f"{prefix}<usage>."] = usage
         if (hook_state := get_hook_state(owner)) is not None:
             owners[f"{prefix}<hook>."] = SimpleNamespace(state=hook_state)
-        if hasattr(type(owner), "save_pretrained"):  # An export of weights includes config.json.
-            with contextlib.suppress(AttributeError, TypeError):
-                config = owner.config.to_json_string(use_diff=False)
-                owners[f"{prefix}<export>."] = SimpleNamespace(config=config)
     return owners
-
-
-def split_attributes(root: Any, owners: dict[str, Any]) -> list[Any]:
-    """Return the values by qualified name, and the deleted names."""
-    values = _read_attributes(owners)
-    initial_names = _initial_names.setdefault(root, frozenset(values))
-    return [values, tuple(sorted(initial_names.difference(values)))]
-
-
-def select_module_fields(module: Any) -> dict[str, Any]:
-    """Return the fields of one module, without those that describe this process."""
-    names = ("training", "_parameters", "_buffers", "_modules")
-    return {name: vars(module).get(name) for name in names} | _read_attributes({"": module})
-
-
-def load_attributes(root: Any, values: dict[str, Any], deleted_names: tuple[str, ...]) -> None:
-    owners = list_owners(root)
-    # An initial attribute that the snapshot never had comes from changed code, and stays.
-    added_names = _read_attributes(owners).keys() - values.keys() - _initial_names.get(root, set())
-    for name in (*added_names, *deleted_names):
-        owner, key = _find_owner(owners, name)
-        vars(owner).pop(key, None)
-    for name, value in values.items():
-        owner, key = _find_owner(owners, name)
-        if type(value) is not UnsavedValue or not _has_extra_state(owner):
-            vars(owner)[key] = value
-    for owner in owners.values():
-        replay_usage(owner)
-
-
-def _find_owner(owners: dict[str, Any], qualified_name: str) -> tuple[Any, str]:
-    end = len(qualified_name)
-    while qualified_name[:end] not in owners or end == len(qualified_name):
-        end = qualified_name.rfind(".", 0, end - 1) + 1
-    return owners[qualified_name[:end]], qualified_name[end:]
-
-
-def _has_extra_state(owner: object) -> bool:
-    default = torch.nn.Module.get_extra_state
-    return getattr(type(owner), "get_extra_state", default) is not default
-
-
-def _read_attributes(owners: dict[str, Any]) -> dict[str, Any]:
-    values = {}
-    for prefix, owner in owners.items():
-        if fields := owner.__dict__:
-            cls: Any = type(owner)
-            excluded = _get_excluded_names(cls)
-            for key, value in fields.items():
-                if key not in excluded and not (key[:1] == "_" and _is_internal(cls, key)):
-                    values[prefix + key] = value
-    # A TorchScript module caches each method at its first call.
-    return {name: value for name, value in values.items() if type(value) is not torch.ScriptMethod}
 
 
 @functools.lru_cache(maxsize=1024)
 def _get_excluded_names(cls: type) -> frozenset[str]:
-    if issubclass(cls, torch.optim.Optimizer):
-        return _OPTIMIZER_FIELDS
-    return (
-        _MODULE_FIELDS | {_ON_DEMAND_HOOK_FLAG} if issubclass(cls, torch.nn.Module) else frozenset()
-    )
-
-
-@functools.lru_cache(maxsize=4096)
-def _is_internal(cls: type, private_name: str) -> bool:
-    """Whether PyTorch's own methods assign the attribute.
-
-    Those of DistributedDataParallel, RNNs and compiled modules describe this process. Those of
-    ParameterList and ParameterDict describe their contents, and are saved.
-    """
-    return private_name.startswith("_torchdynamo") or any(
-        private_name in _list_assigned_names(base)
-        for base in cls.__mro__
-        if get_package(base) == "torch" and base.__module__ != "torch.nn.modules.container"
-    )
-
-
-@functools.cache
-def _list_assigned_names(cls: type) -> frozenset[str]:
-    methods = (inspect.unwrap(value) for value in vars(cls).values() if inspect.isfunction(value))
-    return frozenset(
-        instruction.argval
-        for method in methods
-        if inspect.isfunction(method)
-        for instruction in dis.get_instructions(method)
-        if instruction.opname == "STORE_ATTR"
-    )
+    names = (base.__name__ for base in cls.__mro__ if get_package(base) == "torch")
+    return frozenset().union(*(_EXCLUDED_NAMES.get(name, ()) for name in names))
 
 
 def detach_activation(value: Any) -> torch.Tensor | None:

@@ -44,7 +44,7 @@ def describe_callables(owners: dict[str, Any]) -> dict[str, str]:
             # The attribute table of a module or optimizer refers to its functions.
             if not hasattr(cls, "zero_grad"):
                 for field in getattr(owner, "__dict__", {}).values():
-                    items = field[:64] if type(field) in (list, tuple) else [field]
+                    items = field if type(field) in (list, tuple) else [field]
                     callables += [item for item in items if type(item) in _FUNCTION_TYPES]
         if callables:
             descriptions[path] = ", ".join(map(_describe_callable, callables))

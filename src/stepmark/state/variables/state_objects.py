@@ -26,15 +26,15 @@ class StateObjects:
     def __init__(self, graph: Graph, origins: Origins) -> None:
         self.lost_alias_count = 0
         self._graph, self._origins = graph, origins
-        self._owner_ids = {id(owner) for _, members in graph.owners for owner in members.values()}
+        self._owner_ids = {id(item) for owner in graph.owners for item in owner.members.values()}
         # A restore refills the parameter groups too, although they have no nodes.
         self._group_paths = {
-            id(group): f"{origins.find_path(root)}<group {index}>"
-            for root, _ in graph.owners
-            for index, group in enumerate(getattr(root, "__dict__", {}).get("param_groups", ()))
-            if graph.nodes[graph.references[id(root)][0]].kind == "optimizer"
+            id(group): f"{origins.find_path(owner.root)}<group {index}>"
+            for owner in graph.owners
+            if graph.nodes[graph.references[id(owner.root)][0]].kind == "optimizer"
+            for index, group in enumerate(vars(owner.root).get("param_groups", ()))
         }
-        self._ids = self._owner_ids.union(
+        self._ids = (self._owner_ids | graph.unchanged_ids).union(
             identity
             for identity, (index,) in graph.references.items()
             if graph.nodes[index].kind not in _CONSTANT_KINDS
@@ -44,7 +44,7 @@ class StateObjects:
         return id(value) in self._ids
 
     def list_classes(self) -> list[type]:
-        owners = (owner for _, members in self._graph.owners for owner in members.values())
+        owners = (member for owner in self._graph.owners for member in owner.members.values())
         return [*self._graph.classes.values(), *map(type, owners)]
 
     def list_unsaved_objects(self) -> Iterator[tuple[str, Any]]:

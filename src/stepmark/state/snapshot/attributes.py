@@ -1,0 +1,342 @@
+"""Saves and restores the attributes of modules, optimizers and other objects with `state_dict`.
+
+A snapshot omits an attribute that no step has changed, so a resume keeps the new process's value.
+The same holds for the fields of the instances inside an attribute. See journal/attributes.md.
+"""
+
+import contextlib
+import io
+from collections.abc import Callable, Collection, Iterable, Iterator
+from typing import Any, NamedTuple
+
+from stepmark.state.codec import instances
+from stepmark.state.codec.containers import CONTAINERS, SET_KINDS
+from stepmark.state.codec.placeholders import UnsavedValue
+from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scalar, list_reachable
+from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
+from stepmark.state.snapshot.owners import Owner
+from stepmark.state.snapshot.paths import SUBMODULES, join_attribute_path
+from stepmark.state.sources import is_installed_module
+from stepmark.state.variables.declarations import Declarations
+from stepmark.state.variables.digest import Digester
+from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class, is_output_file
+
+FindPath = Callable[[Any], str | None]
+_MISSING = object()
+# What a value contains: a mutable container, an instance, or anything else, such as an array.
+_HAS_CONTAINER, _HAS_INSTANCE, _HAS_OTHER = 1, 2, 4
+_FLAGS = (
+    dict.fromkeys([*CONTAINERS.values(), "bytearray"], _HAS_CONTAINER)
+    | dict.fromkeys([*IMMUTABLE_KINDS, "enum", "global"], 0)
+    | {"instance": _HAS_INSTANCE, "cycle": _HAS_INSTANCE}
+)
+
+
+class JobContext(NamedTuple):
+    """`list_verified_objects` returns the objects that the loader's resume verifies."""
+
+    is_job_module: Callable[[str], bool] = lambda name: not is_installed_module(name)
+    declarations: Declarations = Declarations()
+    list_verified_objects: Callable[[], Iterable[object]] = tuple
+
+
+class _Fingerprint(NamedTuple):
+    origin: str | None
+    digest: int | None
+
+
+class _Baseline(NamedTuple):
+    values: list[Any]
+    """Each immutable value or _Fingerprint that counts as unchanged."""
+    ids: Collection[int] = ()
+    """Of the mutable objects in the initial value."""
+
+
+class _Reader:
+    """The digests of attribute values at one moment. An object in `state_ids` is not traversed."""
+
+    def __init__(
+        self, job: JobContext, find_path: FindPath, state_ids: set[int], function_ids: set[int]
+    ) -> None:
+        self._digester = Digester(job.is_job_module)
+        self._exempt_ids = set(map(id, job.list_verified_objects()))
+        self._find_path, self._state_ids = find_path, state_ids
+        self._function_ids = function_ids
+        # Each entry keeps its value alive, so that the id stays unique.
+        self._fingerprints: dict[int, tuple[_Fingerprint, object]] = {}
+
+    def is_exempt(self, value: object) -> bool:
+        return id(value) in self._exempt_ids or is_exempt_class(type(value))  # type: ignore[arg-type]
+
+    def compute_fingerprint(self, value: object) -> _Fingerprint:
+        if id(value) not in self._fingerprints:
+            digest = self.compute_digest(value, uses_origins=True)
+            self._fingerprints[id(value)] = _Fingerprint(self._find_path(value), digest), value
+        return self._fingerprints[id(value)][0]
+
+    def compute_digest(self, value: object, *, uses_origins: bool = False) -> int | None:
+        """Return None if a change cannot be ruled out."""
+
+        def identify(item: Any) -> object:
+            if id(item) in self._exempt_ids:
+                return "exempt"
+            if id(item) in self._state_ids or (uses_origins and id(item) in self._function_ids):
+                return "state", uses_origins and self._find_path(item)
+            return _get_file_position(item) if type(item) in _FILE_TYPES else None
+
+        self._digester.has_unreadable_iterator = False
+        digest = self._digester.compute_digest(value, identify)
+        return None if self._digester.has_unreadable_iterator else digest
+
+    def is_unchanged(self, value: object, baseline: _Baseline) -> bool:
+        for expected in baseline.values:
+            if value is expected or (
+                type(expected) is _Fingerprint
+                and expected.digest is not None
+                and expected.origin == self._find_path(value)
+                and expected == self.compute_fingerprint(value)
+            ):
+                return True
+        return False
+
+
+_FILE_TYPES = frozenset({io.FileIO, io.BufferedReader, io.BufferedRandom, io.TextIOWrapper})
+
+
+def _get_file_position(file: Any) -> tuple[str, int] | None:
+    """Without a position, the digest treats an input file as an unreadable iterator."""
+    with contextlib.suppress(OSError, AttributeError):
+        return None if is_output_file(file) else (str(file.name), file.tell())
+    return None
+
+
+class AttributeTracker:
+    """Created before any restore, from the graph of the initial state."""
+
+    def __init__(self, graph: Graph, find_path: FindPath, job: JobContext) -> None:
+        self._find_path, self._job = find_path, job
+        self.opaque_objects = {i: graph.objects[n] for i, (n,) in graph.opaque_references.items()}
+        object_indexes = list_reachable(
+            graph.nodes,
+            [table.values for table in graph.tables if graph.nodes[table.owner].kind == "object"],
+            lambda index: index >= graph.attributes_start,
+        )
+        opaque = [graph.objects[i] for i in object_indexes if graph.nodes[i].kind == "reference"]
+        # Each snapshot refers to these, so that the check of the variables covers their closures.
+        self._functions = [value for value in opaque if isinstance(value, instances.CODE_TYPES)]
+        reader = self._create_reader(graph)
+        self._opaque_baselines = {id(v): _Baseline([reader.compute_fingerprint(v)]) for v in opaque}
+        # By origin and name. An attribute with None has changed, or is always saved.
+        self._baselines: dict[str | None, dict[str, _Baseline | None]] = {}
+        self._record_baselines(graph, reader)
+
+    def mark_all_changed(self) -> None:
+        self._baselines = {path: dict.fromkeys(names) for path, names in self._baselines.items()}
+
+    def is_declared(self, origin: str | None, name: str) -> bool:
+        return _get_variable_name(origin, name) in self._job.declarations.names
+
+    def add_tables(self, graph: Graph) -> None:
+        """Add the changed attributes to the graph of a snapshot."""
+        reader = self._create_reader(graph)
+
+        def select_fields(instance: object, fields: dict[str, Any]) -> dict[str, Any]:
+            return self._select_changed(self._find_path(instance), fields, reader, graph)
+
+        graph.select_fields = select_fields
+        for owner in graph.iterate_owners():
+            if not (owner.is_object and reader.is_exempt(owner.root)):
+                self._add_table(graph, owner, reader)
+        graph.select_fields = None  # The reference cycle would keep rebound arrays alive.
+        for function in self._functions:
+            graph.add_reference(function)
+
+    def list_deleted_names(self, holder: object, values: dict[str, Any]) -> list[str]:
+        return sorted(self._baselines.get(self._find_path(holder), {}).keys() - values.keys())
+
+    def mark_changed(self, holder: object, names: Iterable[str]) -> None:
+        """Call for restored attributes. Later snapshots save them whatever their values are."""
+        baselines = self._baselines.get(self._find_path(holder), {})
+        baselines.update(dict.fromkeys(baselines.keys() & names))
+
+    def load_table(
+        self, owner: Owner, table: AttributeTable, values: dict[str, Any], initial: dict[str, Any]
+    ) -> list[str]:
+        """Call after `load_state_dict`. `initial` has the attributes from before that.
+
+        Returns:
+            The attributes that the checkpoint lacks, and that `set_extra_state` has not assigned.
+        """
+        origin, loaded = self._find_path(owner.root), owner.read_attributes()
+        values = {name: v for name, v in values.items() if not self.is_declared(origin, name)}
+        changed_names = {*values, *table.deleted_names, *(table.digests or ())}
+        self.mark_changed(owner.root, changed_names)
+        assigned_names = {
+            name
+            for name in (*initial, *loaded)
+            if loaded.get(name, _MISSING) is not initial.get(name, _MISSING)
+        }
+        reader, lost_names = _Reader(self._job, self._find_path, set(), set()), []
+        for name in sorted(assigned_names - changed_names):
+            before, after = initial.get(name, _MISSING), loaded.get(name, _MISSING)
+            # With the initial object in place of an equal copy, its aliases remain valid.
+            if not owner.loads_attribute(name) or (
+                table.digests is None
+                and (digest := reader.compute_digest(before)) is not None
+                and digest == reader.compute_digest(after)
+            ):
+                values[name] = before
+        for name in [name for name, value in values.items() if type(value) is UnsavedValue]:
+            if owner.loads_attribute(name):
+                del values[name]
+                lost_names += [] if name in assigned_names else [name]
+        if table.digests is None:
+            deleted_names = [*table.deleted_names, *(n for n, v in values.items() if v is _MISSING)]
+            owner.write_attributes(values, deleted_names)
+        return self._select_undeclared(origin, lost_names)
+
+    def finish_restore(
+        self, graph: Graph, loaded: list[tuple[Owner, AttributeTable, dict[str, Any]]]
+    ) -> list[str]:
+        """Return the unsaved attributes that `load_state_dict` has not brought back.
+
+        Args:
+            graph: Of the restored state.
+            loaded: The owner, table and initial attributes of each call of `load_table`.
+        """
+        reader, lost_names = self._create_reader(graph), []
+        for owner, table, initial in loaded:
+            origin, values = self._find_path(owner.root), owner.read_attributes()
+            digests, baselines = table.digests or {}, self._baselines.get(origin, {})
+            assigned = {n: v for n, v in values.items() if v is not initial.get(n, _MISSING)}
+            names = [name for name in table.deleted_names if name in values] + [
+                name
+                for name, digest in digests.items()
+                if name not in (assigned if digest is None else values)
+                or (digest is not None and digest != reader.compute_digest(values[name]))
+            ]
+            lost_names += self._select_undeclared(origin, names)
+            for name, value in assigned.items():  # The next load_state_dict repeats its own work.
+                if baseline := baselines.get(name):
+                    baseline.values.append(reader.compute_fingerprint(value))
+        return lost_names
+
+    def _select_undeclared(self, origin: str | None, names: list[str]) -> list[str]:
+        variables = (_get_variable_name(origin, name) for name in names)
+        return [name for name in variables if not self._job.declarations.covers(name)]
+
+    def _create_reader(self, graph: Graph) -> _Reader:
+        ids = graph.list_state_ids() if graph.owners else set()
+        return _Reader(self._job, self._find_path, ids, set(map(id, self._functions)))
+
+    def _record_baselines(self, graph: Graph, reader: _Reader) -> None:
+        nodes, start = graph.nodes, graph.attributes_start
+        flags = _compute_flags(nodes, start)
+
+        def create_baseline(item: Any, compared_flags: int) -> _Baseline | None:
+            if type(item) is not tuple or not flags[item[0]]:
+                return _Baseline([graph.get_object(item)])
+            if item[0] < start or flags[item[0]] & ~compared_flags:
+                return None
+            indexes = list_reachable(nodes, [item], lambda index: index >= start, graph.tables)
+            ids = graph.references.keys() & {id(graph.objects[i]) for i in indexes if flags[i]}
+            for identity in owners.keys() & ids:
+                ids.update(map(id, owners[identity].members.values()))
+            return _Baseline([reader.compute_fingerprint(graph.get_object(item))], ids)
+
+        def record_node(holder: object, node: Any, compared_flags: int | None) -> None:
+            if (origin := self._find_path(holder)) is not None:
+                self._baselines[origin] = {
+                    name: None
+                    if compared_flags is None or self.is_declared(origin, name)
+                    else create_baseline(item, compared_flags)
+                    for name, item in zip(map(graph.get_object, node.keys), node.items, strict=True)
+                    if name != SUBMODULES
+                }
+
+        owners = {id(owner.root): owner for owner in graph.owners}
+        for table in graph.tables:
+            # A module's constant tensor may be random, and its weights are then trained for it.
+            other_flag = _HAS_OTHER if nodes[table.owner].kind == "object" else 0
+            root, node = graph.objects[table.owner], nodes[table.values[0]]
+            record_node(root, node, _HAS_CONTAINER | _HAS_INSTANCE | other_flag)
+        # A member of a set may have another origin in the next process, so it is saved whole.
+        sets = [(index,) for index in range(start, len(nodes)) if nodes[index].kind in SET_KINDS]
+        member_indexes = list_reachable(nodes, sets)
+        for index, node in enumerate(nodes):
+            if node.kind == "instance":
+                is_compared = index >= start and index not in member_indexes
+                record_node(graph.objects[index], node, _HAS_CONTAINER if is_compared else None)
+
+    def _select_changed(
+        self, origin: str | None, values: dict[str, Any], reader: _Reader, graph: Graph
+    ) -> dict[str, Any]:
+        baselines, changed = self._baselines.get(origin, {}), {}
+        for name, value in values.items():
+            if (baseline := baselines.get(name)) and reader.is_unchanged(value, baseline):
+                graph.unchanged_ids.update(baseline.ids)
+                continue
+            changed[name] = value
+            if baseline:
+                baselines[name] = None
+        return changed
+
+    def _add_table(self, graph: Graph, owner: Owner, reader: _Reader) -> None:
+        origin, values = self._find_path(owner.root), owner.read_attributes()
+        deleted_names = self.list_deleted_names(owner.root, values)
+        if self._job.declarations.names:
+            values = {name: v for name, v in values.items() if not self.is_declared(origin, name)}
+        changed = self._select_changed(origin, values, reader, graph)
+        # Only load_state_dict can keep attributes consistent with a file or another unsaved value.
+        is_saved = not (owner.is_object and any(map(_is_iterator, values.values())))
+        if is_saved:
+            first_index, roll_back = len(graph.nodes), graph.create_savepoint()
+            graph.add_table(owner, changed).deleted_names = deleted_names
+            for index in range(first_index, len(graph.nodes)):
+                if self._is_unsaved(graph, index, reader, owner.is_object):
+                    graph.nodes[index].kind, is_saved = "unsaved", not owner.is_object
+            if not is_saved:
+                roll_back()
+        if not is_saved:
+            table = graph.add_table(owner, {})
+            table.deleted_names = deleted_names
+            table.digests = {
+                name: reader.compute_digest(value)
+                for name, value in changed.items()
+                if not (reader.is_exempt(value) or is_output_file(value) or is_clock_reading(value))
+            }
+
+    def _is_unsaved(self, graph: Graph, index: int, reader: _Reader, is_in_object: bool) -> bool:
+        """The check of the variables names the changes behind the references of a module."""
+        kind, value = graph.nodes[index].kind, graph.objects[index]
+        if kind != "reference":
+            return kind == "unsaved"
+        if self._find_path(value) is None:
+            return is_in_object  # A module's may still take the origin of one that it replaced.
+        if id(value) in graph.references:  # It closes a cycle.
+            return False
+        if is_in_object and (baseline := self._opaque_baselines.get(id(value))):
+            return not reader.is_unchanged(value, baseline)
+        # An object that was saved by its contents at first has changed into an unsupported one.
+        is_code = instances.is_function(value) or hasattr(type(value), "named_modules")
+        return not (id(value) in self.opaque_objects or is_code)
+
+
+def _is_iterator(value: object) -> bool:
+    return issubclass(type(value), Iterator)
+
+
+def _get_variable_name(origin: str | None, name: str) -> str:
+    return f"state/{join_attribute_path(origin or '', name)}"
+
+
+def _compute_flags(nodes: list[Node], start_index: int) -> list[int]:
+    flags = [_HAS_OTHER] * start_index
+    for node in nodes[start_index:]:
+        combined = 0 if type(node) is Scalar else _FLAGS.get(node.kind, _HAS_OTHER)
+        if type(node) is Composite:
+            combined |= _HAS_CONTAINER if node.packed else 0
+            for child in (*node.keys, *node.items, node.detail):
+                combined |= flags[child[0]] if type(child) is tuple else 0
+        flags.append(combined)
+    return flags

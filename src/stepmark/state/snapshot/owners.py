@@ -1,0 +1,30 @@
+"""Reads and writes the attributes of an object with `state_dict`."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from stepmark.state.codec import instances
+
+
+class Owner:
+    """Modules and optimizers use a subclass.
+
+    Attributes:
+        members: The objects that hold the attributes, by the prefix of the attributes' names.
+    """
+
+    is_object = True
+
+    def __init__(self, root: Any) -> None:
+        self.root = root
+        self.members: dict[str, Any] = {"": root}
+
+    def read_attributes(self) -> dict[str, Any]:
+        return instances.get_fields(self.root)
+
+    def write_attributes(self, values: dict[str, Any], deleted_names: Iterable[str]) -> None:
+        instances.set_fields(self.root, values | {instances.DELETED_FIELD: deleted_names})
+
+    def loads_attribute(self, _name: str) -> bool:
+        """Whether the object's own code may restore that attribute from the `state_dict`."""
+        return True
