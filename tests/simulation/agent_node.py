@@ -51,10 +51,10 @@ class AgentNode(Node):
     def send_from_worker(self, message) -> None:
         self.call_later(self._pipe_seconds, self._handle_worker_message, message)
 
-    def kill_worker(self) -> None:
+    def kill_worker(self, exit_code: int = -signal.SIGKILL) -> None:
         if self.worker.is_alive:
             self.worker.kill()
-            self.call_later(self._pipe_seconds + 0.001, self._handle_exit)
+            self.call_later(self._pipe_seconds + 0.001, self._handle_exit, exit_code)
 
     def kill(self) -> None:
         super().kill()
@@ -72,11 +72,11 @@ class AgentNode(Node):
         if isinstance(message, ProgressMessage):
             self._tick()
 
-    def _handle_exit(self) -> None:
+    def _handle_exit(self, exit_code: int) -> None:
         step, has_standby = self.worker.read_progress().step, self.machine.standby_is_ready
         self.worker = WorkerProcess(self, has_standby)
         now, successor = self.read_clock(), LOADED if has_standby else None
-        self._execute(self.machine.handle_worker_exit(now, -signal.SIGKILL, step, successor))
+        self._execute(self.machine.handle_worker_exit(now, exit_code, step, successor))
 
     def _execute(self, actions) -> None:
         machine, transfers = self.machine, self.transfers

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import signal
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -44,12 +45,22 @@ class Settings:
     """The deviation of a step's log duration. With None, speeds neither differ nor are reported."""
     rank_weights: dict[int, float] = field(default_factory=dict)
     upload_seconds: float = 0.02
+    checkpoint_cost_seconds: float = 0.0
+    """What workers report. It sets the automatic interval."""
     segment_bytes: int = 16
     has_common_content: bool = False
     has_deltas: bool = True
     """False models a state whose blocks all change between checkpoints."""
     options: dict[str, object] = field(default_factory=dict)
     """Fields of JobConfig."""
+
+
+class StepError(NamedTuple):
+    """Fails each step for which applies(host, rank, step) is true."""
+
+    cause: str
+    applies: Callable[[Host, int, int], bool]
+    exit_code: int = -signal.SIGSEGV
 
 
 class Event(NamedTuple):
@@ -85,6 +96,9 @@ class Cluster:
         self.events: list[Event] = []
         self.sessions: dict[int, dict] = {}
         """The members of the exchange, by generation and rank."""
+        self.step_errors: list[StepError] = []
+        self.store_outages: list[list[Host]] = []
+        """For each outage, the hosts that cannot read the dataset."""
         self._host_numbers = itertools.count()
         counts = {
             "storage": settings.storage_nodes,

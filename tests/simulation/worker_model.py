@@ -9,7 +9,7 @@ from operator import add, or_
 
 import msgspec
 
-from stepmark.protocol.agent import Assignment, Failure, Snapshot, VariableReport
+from stepmark.protocol.agent import Assignment, Failure, Snapshot, StoreOutage, VariableReport
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress, StepTotals
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -146,11 +146,13 @@ class Session:
 
     def _run_step(self) -> Iterator[None]:
         cluster, machine = self._cluster, self._machine
+        yield from self._wait_for_store()
         batch = self._loader.fetch_batch()
         while self.worker.hangs_in_next_step:
             yield
         start_time, seconds = cluster.loop.now, self._draw_work_seconds()
         yield from self._wait_until(lambda _: False, seconds)
+        yield from self._inject_error()
         gradient = job.compute_gradient(self._rank, self._state, batch)
         total = yield from self._run_collective(gradient)
         sample = (1, seconds, 0.0, cluster.loop.now - start_time - seconds)
@@ -163,6 +165,27 @@ class Session:
             self._reference_states.append(self._state)
             encoded = msgspec.msgpack.encode(self._reference_states)
             self._send(ReferenceDigests(self._generation, machine.pending.attempt, encoded))
+
+    def _wait_for_store(self) -> Iterator[None]:
+        def is_unreachable() -> bool:
+            return any(self.worker.host in hosts for hosts in self._cluster.store_outages)
+
+        if is_unreachable():
+            self._send(StoreOutage(self._generation, "503"))
+            while is_unreachable():
+                yield from self._wait_until(lambda _: False, self._cluster.rng.random())
+            self._send(StoreOutage(self._generation, ""))
+
+    def _inject_error(self) -> Iterator[None]:
+        worker, step = self.worker, self._machine.step
+        for error in self._cluster.step_errors:
+            if not error.applies(worker.host, self._rank, step):
+                continue
+            if error.cause == "exit":
+                worker.agent.kill_worker(error.exit_code)
+            else:
+                self._send(Failure(self._generation, error.cause, step, "injected error"))
+            yield from self._wait_until(lambda _: False)
 
     def _draw_work_seconds(self) -> float:
         settings, rng = self._cluster.settings, self._cluster.rng
@@ -242,6 +265,7 @@ class Session:
             held=action.held,
             final=action.final,
             input_fingerprint={},
+            cost_seconds=self._cluster.settings.checkpoint_cost_seconds,
             local=action.local,
             has_reference_step=not action.final,
         )

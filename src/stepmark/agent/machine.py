@@ -10,12 +10,14 @@ from stepmark.agent.step_window import StepWindow
 from stepmark.agent.worker_state import WorkerState, describe_exit
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import (
+    EXTERNAL_KILL,
     AgentDirective,
     AgentReport,
     Assignment,
     Failure,
     RewriteResult,
     Snapshot,
+    StoreOutage,
     Upload,
     VariableReport,
 )
@@ -64,7 +66,7 @@ class AgentMachine:
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
         self._variables: VariableReport | None = None
-        self._progress_text = ""
+        self._progress_text = self._store_error = ""
         self._progress = Progress()
         self._steps = StepWindow(sample_seconds)
         self._progress_time = self._snapshot_time = 0.0
@@ -86,7 +88,7 @@ class AgentMachine:
         if directive.generation > current.generation:
             self._progress_time = now
             self.buffers.enter_generation()
-            self._progress_text = ""
+            self._progress_text = self._store_error = ""
             if self._failure and self._failure.cause != "replay":
                 self._failure = None
         if directive.assignment:
@@ -112,6 +114,10 @@ class AgentMachine:
                 self._failure = self._failure or message
             case VariableReport():
                 self._variables = message
+            case StoreOutage():
+                self._store_error = message.error
+                if not message.error:  # The wait must not count as a stall afterwards.
+                    self._progress_time = now
             case ReferenceDigests() if upload and upload.snapshot.attempt == message.attempt:
                 self.buffers.set_reference(message.encoded)
             case Snapshot() if directive.assignment and is_permitted(directive, message):
@@ -130,7 +136,8 @@ class AgentMachine:
         self._killed_import_count = 0 if worker.ready else self._killed_import_count + 1
         is_external = -exit_code in EXTERNAL_SIGNALS
         if worker.assigned_generation == generation > 0 and not worker.killed:
-            failure = Failure(generation, "exit", step, message)
+            error_type = EXTERNAL_KILL if is_external else f"exit code {exit_code}"
+            failure = Failure(generation, "exit", step, message, error_type=error_type)
             self._failure = self._failure or failure
         elif self._killed_import_count >= (KILLED_IMPORT_LIMIT if is_external else 1):
             self._load_error = self._load_error or f"{message} while importing the job"
@@ -270,6 +277,7 @@ class AgentMachine:
             rewrite=self._rewrite_result,
             idle_seconds=self.idle_seconds,
             step_times=self._steps.times,
+            store_error=self._store_error,
             variables=self._variables,
         )
         return [Publish(report)]

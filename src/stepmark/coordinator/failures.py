@@ -1,6 +1,7 @@
 """Decides from the ranks' reports whether a generation has failed, and which ranks caused it."""
 
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from stepmark.coordinator.assignment import Link
@@ -13,10 +14,11 @@ ATTRIBUTION_SECONDS = 0.3
 """An error may be the effect of a peer's death, which is reported a moment later."""
 LIVENESS_REPORT_COUNT = 2
 """Reports that show an agent to be alive after an error. The first may have been in flight."""
-EXIT_LIMIT_FACTOR = 4
 MINORITY_WAIT_FACTOR = 10
 TRANSIENT_STALL_TIMEOUTS = 8
 """A stall that ends by itself is assumed to last up to this many failure timeouts."""
+STORE_OUTAGE_TIMEOUTS = 12
+"""If others wait this long for a rank that cannot reach its store, its machine may be at fault."""
 BACKOFF_FACTOR = 4.0
 STARTUP_TIMEOUT_SECONDS = 300.0
 COMPUTE_TIMEOUT_SECONDS = 600.0
@@ -31,11 +33,13 @@ class FailureDiagnosis:
     ranks: tuple[int, ...]
     message: str
     stops_job: bool = False
+    failures: dict[int, Failure] = field(default_factory=dict)
+    """By rank, if the job or a machine may be at fault. attribution.py decides which."""
 
 
 @dataclass
 class FailureHistory:
-    """What a coordinator remembers from one generation to the next."""
+    """What adapts a coordinator's timeouts. Unlike the failure log, it is not stored."""
 
     evicted: set[int] = field(default_factory=set)
     broken_links: dict[Link, float] = field(default_factory=dict)
@@ -63,7 +67,14 @@ def choose_stall_timeout(config: JobConfig, shortest: float, rollback_seconds: f
 
 
 class FailureDetector:
-    def __init__(self, config: JobConfig, history: FailureHistory, generation: int) -> None:
+    def __init__(
+        self,
+        config: JobConfig,
+        history: FailureHistory,
+        generation: int,
+        failed_steps: Collection[int] = (),
+    ) -> None:
+        """A failure at one of failed_steps is diagnosed once every rank has failed or waits."""
         self.lagging_ranks: tuple[int, ...] = ()
         """The ranks that others have been waiting for."""
         self.suspected_ranks: tuple[int, ...] = ()
@@ -71,6 +82,7 @@ class FailureDetector:
         self._config = config
         self._history = history
         self._generation = generation
+        self._failed_steps = failed_steps
         self._failure_times: dict[int, float] = {}
         self._counters_at_failure: list[int] = []
         self._repeated_wait = 0.0
@@ -109,7 +121,7 @@ class FailureDetector:
         for rank in failures:
             self._failure_times.setdefault(rank, now)
         self._counters_at_failure = self._counters_at_failure or [r.counter for r in reports]
-        order = ("replay", "fatal", "exit", "exception", "exchange")
+        order = ("replay", "fatal", "input", "exit", "exception", "exchange")
         rank = min(
             failures,
             key=lambda r: (
@@ -118,7 +130,7 @@ class FailureDetector:
                 self._failure_times[r],
             ),
         )
-        failure, limit = failures[rank], self._config.restart_limit
+        failure = failures[rank]
         message = f"rank {rank} at step {failure.step}: {failure.message}"
         is_settled = now - min(self._failure_times.values()) >= ATTRIBUTION_SECONDS
         if failure.cause not in ("fatal", "exit") and not is_settled:
@@ -129,14 +141,25 @@ class FailureDetector:
             if self._may_be_dead(reports, failure.peer_rank):
                 return None  # Its next reports, its disconnection or its timeout decide.
             return self._record_link_failure(now, reports, rank, failure.peer_rank, message)
-        self._history.counts[failure.cause, failure.step] += 1
-        count = self._history.counts[failure.cause, failure.step]
-        if failure.cause == "exit" and count > 1:  # The machine may be at fault: try a spare.
-            self._history.evicted.add(reports[rank].info.process_id)
-        if count >= (limit if failure.cause == "exception" else EXIT_LIMIT_FACTOR * limit):
-            message = f"{count} failures at the same step; the last on {message}"
-            return FailureDiagnosis(failure.cause, (rank,), message, stops_job=True)
-        return FailureDiagnosis(failure.cause, (rank,), message)
+        if failure.step in self._failed_steps and any(
+            self._may_still_fail(reports, r) for r in range(len(reports)) if r not in failures
+        ):
+            return None  # Otherwise a bug of all ranks would seem to follow the fastest machine.
+        similar = {
+            other.peer_rank if other.peer_rank in range(len(reports)) else other_rank: other
+            for other_rank, other in failures.items()
+            if other.cause == failure.cause
+        }
+        return FailureDiagnosis(failure.cause, tuple(sorted(similar)), message, failures=similar)
+
+    def _may_still_fail(self, reports: list[AgentReport], rank: int) -> bool:
+        report = reports[rank]
+        stall_timeout = TRANSIENT_STALL_TIMEOUTS * self._config.failure_timeout
+        return self._may_be_dead(reports, rank) or (
+            not _is_blocked(report)
+            and min(report.idle_seconds, report.stalled_seconds) < stall_timeout
+            and report.stalled_seconds < COMPUTE_TIMEOUT_SECONDS
+        )
 
     def _may_be_dead(self, reports: list[AgentReport], rank: int) -> bool:
         """On a loaded machine, a killed agent's connection may close long after its worker's."""
@@ -166,7 +189,8 @@ class FailureDetector:
             work_seconds = redo_seconds - max(delay, waits[0]) + compute_seconds
             timeout = self._get_timeout(report, work_seconds + history.recovery_seconds)
             timeout += compute_seconds
-            if progress.activity == "stepping" and history.counts["straggler", progress.step]:
+            is_stepping = progress.activity == "stepping" and not report.store_error
+            if is_stepping and history.counts["straggler", progress.step]:
                 repeated_wait = max(repeated_wait, delay)
             if delay >= minimum_delay:
                 lagging.append(rank)
@@ -213,6 +237,8 @@ class FailureDetector:
             timeout = max(timeout, ALL_RANKS_TIMEOUT_SECONDS)
         elif progress.activity != "stepping":
             timeout = max(timeout, STARTUP_TIMEOUT_SECONDS)
+        if report.store_error:
+            timeout = max(timeout, STORE_OUTAGE_TIMEOUTS * config.failure_timeout)
         timeout *= self._get_backoff("straggler", report)
         return max(timeout, 2 * self._history.longest_tolerated_wait)
 

@@ -10,7 +10,9 @@ from stepmark.coordinator.assignment import (
     choose_environment,
     find_refusal,
 )
+from stepmark.coordinator.attribution import Quarantine
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.failure_recorder import FailureRecorder
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.launches import is_recovery
 from stepmark.coordinator.spares import get_slowness, list_busy_machines
@@ -18,6 +20,7 @@ from stepmark.coordinator.trial import is_trial_resume
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
+from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 
 
@@ -27,13 +30,18 @@ class _Candidates(NamedTuple):
     refusals: list[str]
     usable: list[AgentReport]
     """The agents that are not refused, although their workers may still be loading."""
+    quarantines: dict[str, Quarantine]
+    """Of the machines whose agents are left out."""
 
 
 class GroupFormation:
-    def __init__(self, context: CoordinatorContext, history: FailureHistory) -> None:
+    def __init__(
+        self, context: CoordinatorContext, history: FailureHistory, recorder: FailureRecorder
+    ) -> None:
         self.message = ""
         self._context = context
         self._history = history
+        self._recorder = recorder
         self._refusal_time: float | None = None
         self._loading_time: float | None = None
 
@@ -42,10 +50,12 @@ class GroupFormation:
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""
         config, history = self._context.config, self._history
-        agents, environment, refusals, usable = self._find_candidates(record, excluded)
+        agents, environment, refusals, usable, quarantines = self._find_candidates(record, excluded)
         eligible_agents = [report for report in usable if report.environment is not None]
         if len(eligible_agents) < record.world_size:
             self._describe_missing_agents(now, record, agents, refusals)
+            if self.message and quarantines:
+                self.message = _describe_quarantines(quarantines)
             return {}
         busy = list_busy_machines(self._context, record)
         is_loading = len(eligible_agents) < len(usable)
@@ -59,6 +69,9 @@ class GroupFormation:
         checkpoint = record.get_newest_checkpoint()
         process_ids = self._choose_ranks(now, record, eligible_agents)
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
+        fingerprint = record.input_fingerprint
+        if checkpoint is None:
+            fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
         evicted, history.evicted = history.evicted, set()
         recovers = is_recovery(self._context, record)
         is_test = is_trial_resume(record) or config.refuse_lost_variables
@@ -69,7 +82,7 @@ class GroupFormation:
                 {peer: addresses[peer] for peer in get_peer_ranks(rank, record.world_size)},
                 checkpoint.step if checkpoint else None,
                 environment,
-                record.input_fingerprint,
+                fingerprint,
                 restart_worker=process_id in evicted,
                 checkpoint_generation=checkpoint.generation if checkpoint else None,
                 reference=checkpoint.parts[rank].reference if checkpoint else b"",
@@ -96,11 +109,19 @@ class GroupFormation:
             for process_id, report in self._context.registry.agents.items()
             if process_id not in excluded and report.job_id in (0, record.job_id)
         ]
+        machines = {report.info.machine for report in agents}
+        quarantines = self._recorder.create_attribution(record).list_quarantines()
+        blocking = {
+            name: q for name, q in quarantines.items() if q.is_blocking and name in machines
+        }
+        agents = [report for report in agents if report.info.machine not in blocking]
         allowed = () if is_recovery(self._context, record) else self._context.config.allowed_changes
         environment = choose_environment(record, agents, allowed)
         refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
         usable = [report for report in agents if not refusals[report.info.process_id]]
-        return _Candidates(agents, environment, list(filter(None, refusals.values())), usable)
+        return _Candidates(
+            agents, environment, list(filter(None, refusals.values())), usable, blocking
+        )
 
     def _choose_ranks(
         self, now: float, record: ControlRecord, eligible_agents: list[AgentReport]
@@ -114,6 +135,7 @@ class GroupFormation:
             history.list_broken_links(now),
             list_busy_machines(self._context, record),
             partial(get_slowness, record),
+            self._recorder.create_attribution(record).assess_machines(),
         )
 
     def _describe_missing_agents(
@@ -136,3 +158,11 @@ class GroupFormation:
         timeout = self._context.config.failure_timeout if usable_count else 0.0
         if self._refusal_time is not None and now - self._refusal_time >= timeout:
             raise MismatchError(refusals[0])
+
+
+def _describe_quarantines(quarantines: dict[str, Quarantine]) -> str:
+    failed = next(iter(quarantines.values())).last_failure
+    return (
+        f"waiting for a spare, or for the quarantine of {join_names(quarantines)} to end; "
+        f"rank {failed.rank} last failed there at step {failed.step}: {failed.error_type}"
+    )

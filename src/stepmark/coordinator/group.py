@@ -15,7 +15,6 @@ from stepmark.quorum.record import ControlRecord
 
 PROGRESS_EVENT_SECONDS = 5.0
 SUSPICION_HEARTBEATS = 2.5
-RESTART_FACTOR = 8
 
 
 def _get_snapshot_step(reports: list[AgentReport]) -> int:
@@ -31,10 +30,13 @@ class RankGroup:
         record: ControlRecord,
         assignments: dict[int, Assignment],
         allocate_attempt: Callable[[], int],
+        failed_steps: Collection[int] = (),
     ) -> None:
         self.assignments = assignments
         self.checkpoints = Checkpoints(context, now, record, allocate_attempt)
-        self.detector = FailureDetector(context.config, history, record.version.generation)
+        self.detector = FailureDetector(
+            context.config, history, record.version.generation, failed_steps
+        )
         self.trial = TrialRestore(context.config, record)
         self.stopped_agents = StoppedAgents(context, assignments)
         self.reports: list[AgentReport] = []
@@ -70,8 +72,7 @@ class RankGroup:
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
         latency = self._context.costs.latency_seconds
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
-        diagnosis = self.detector.check(now, reports, now - rollback_time)
-        return diagnosis and self._limit_restarts(diagnosis)
+        return self.detector.check(now, reports, now - rollback_time)
 
     def choose_awaited_agents(self, now: float) -> list[int]:
         """Return the silent agents that do not count as lost yet."""
@@ -119,18 +120,6 @@ class RankGroup:
             may_commit=not is_trial,
             is_local_due=is_local_due,
         )
-
-    def _limit_restarts(self, diagnosis: FailureDiagnosis) -> FailureDiagnosis:
-        """A crash that depends on the clock strikes at another step each time."""
-        committed, counts = self.checkpoints.committed, self._history.counts
-        key = ("restart", committed.step if committed else self._start_step)
-        counts[key] += diagnosis.cause in ("exit", "exception")
-        if diagnosis.stops_job or counts[key] < RESTART_FACTOR * self._context.config.restart_limit:
-            return diagnosis
-        message = (
-            f"{counts[key]} failures without a new checkpoint; the last on {diagnosis.message}"
-        )
-        return FailureDiagnosis(diagnosis.cause, diagnosis.ranks, message, stops_job=True)
 
     def _is_ending(self) -> bool:
         """Whether only a step that is discarded runs. If it fails, the manifest is unverified."""

@@ -1,8 +1,12 @@
 """The intervals between checkpoints and between local snapshots that lose the least time."""
 
+import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stepmark.protocol.config import JobConfig
+from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.record import ControlRecord
 
 MINIMUM_INTERVAL_SECONDS = 1.0
@@ -11,6 +15,8 @@ LATENCY_FACTOR = 3
 """Workers measure the cost against steps that overlap no checkpoint, so there must be some."""
 MINIMUM_COST_RATIO = 3
 """Below this ratio of the two costs, the commit after a failure outweighs the gain."""
+MINIMUM_GAP_COUNT = 2
+"""Two failures in quick succession are too often chance to show a rate."""
 
 
 class CheckpointCosts(NamedTuple):
@@ -32,6 +38,18 @@ def estimate_machine_loss_share(record: ControlRecord) -> float:
     return (record.machine_loss_count + 1) / (record.failure_count + 2)
 
 
+def estimate_seconds_between_failures(log: FailureLog) -> float:
+    """Return the least mean gap of the last 3 or more failures. It grows once they have ended."""
+    times = reversed(log.interruption_times[:-MINIMUM_GAP_COUNT])
+    return min(
+        (
+            (log.running_seconds - time) / count
+            for count, time in enumerate(times, MINIMUM_GAP_COUNT)
+        ),
+        default=math.inf,
+    )
+
+
 def choose_intervals(config: JobConfig, record: ControlRecord, costs: CheckpointCosts) -> Intervals:
     if config.checkpoint_steps or config.checkpoint_seconds:
         return Intervals(config.checkpoint_seconds, config.snapshot_seconds)
@@ -39,10 +57,15 @@ def choose_intervals(config: JobConfig, record: ControlRecord, costs: Checkpoint
         return Intervals(0.0, None)  # The first checkpoint measures the cost.
     cost, local_cost, latency = costs
     share, local_seconds = estimate_machine_loss_share(record), config.snapshot_seconds
+    observed_seconds = estimate_seconds_between_failures(record.failure_log)
+    if observed_seconds < config.seconds_between_failures:
+        config = replace(config, seconds_between_failures=observed_seconds)
+    # A checkpoint must commit before the next failure, whatever it costs.
+    max_seconds = min(MAX_CHECKPOINT_SECONDS, max(observed_seconds - latency, cost) / 2)
 
     def compute_checkpoint_seconds(share: float) -> float:
         best = max(LATENCY_FACTOR * latency, config.get_best_interval(cost / share))
-        return min(MAX_CHECKPOINT_SECONDS, max(MINIMUM_INTERVAL_SECONDS, best))
+        return max(MINIMUM_INTERVAL_SECONDS, min(max_seconds, best))
 
     if local_seconds is None and 0 < MINIMUM_COST_RATIO * local_cost <= cost:
         best = max(MINIMUM_INTERVAL_SECONDS, config.get_best_interval(local_cost / (1 - share)))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
+from stepmark.coordinator.failure_recorder import FailureRecorder
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.formation import GroupFormation
 from stepmark.coordinator.group import RankGroup
@@ -49,13 +50,15 @@ class Leader:
         history: FailureHistory,
         membership: Membership,
         operations: Operations,
+        recorder: FailureRecorder,
     ) -> None:
         assert proposer.committed
         self.record = proposer.committed
         """Always committed."""
         self.generation = proposer.generation
         self.group: RankGroup | None = None
-        self.formation = GroupFormation(context, history)
+        self.recorder = recorder
+        self.formation = GroupFormation(context, history, recorder)
         self.set_commit = SetCommit(context, self.record, self._allocate_attempt)
         self.rewrites = Rewrites(context, self.generation, self._allocate_attempt)
         self.moves = Moves(context, history, self.record)
@@ -94,6 +97,8 @@ class Leader:
     def advance(self, now: float) -> LeaderDecision:
         self._observe_commit(now)
         self._observe_storage(now)
+        is_running = bool(self.group and self.group.is_running and not self._outcome)
+        self.recorder.advance_clock(now, self.record, is_running)
         decision = LeaderDecision.CONTINUE
         try:
             if self._outcome is None and self.record.outcome is None:
@@ -145,9 +150,8 @@ class Leader:
             return LeaderDecision.RELEASE_LEADERSHIP if is_leaving else LeaderDecision.CONTINUE
         if diagnosis := group.observe(now):
             seconds = group.get_detection_seconds(diagnosis.ranks)
-            context.log_event(
-                "failure", step=group.step, detection_seconds=seconds, **vars(diagnosis)
-            )
+            nodes = [report.info for report in group.reports]
+            diagnosis = self.recorder.add_failure(record, diagnosis, nodes, group.step, seconds)
             if not diagnosis.stops_job:
                 return LeaderDecision.START_GENERATION
             self._end_job("failed", diagnosis.message, blocking=diagnosis.cause == "replay")
@@ -206,8 +210,15 @@ class Leader:
         if has_agents and not is_launch_recorded(context, record):
             return
         if assignments := self.formation.assign(now, record, self.draining):
+            failed_steps = self.recorder.create_attribution(record).list_failed_steps()
             self.group = RankGroup(
-                context, self._history, now, record, assignments, self._allocate_attempt
+                context,
+                self._history,
+                now,
+                record,
+                assignments,
+                self._allocate_attempt,
+                failed_steps,
             )
             context.log_event("assignment", step=self.group.step, workers=record.world_size)
 
@@ -266,8 +277,11 @@ class Leader:
             record = self.rewrites.update_record(record)
         record = self._operations.update_record(record)
         has_garbage = self.rewrites.has_garbage or (group and group.checkpoints.has_garbage)
-        if record is self.record and not has_garbage and not proposer.needs_confirming_write(nodes):
+        is_changed = record is not self.record or self.recorder.needs_write(record)
+        if not (is_changed or has_garbage or proposer.needs_confirming_write(nodes)):
             return
+        is_ending = outcome is not None or self._context.info.process_id in self.draining
+        record = self.recorder.update_record(record, is_ending)
         self.rewrites.has_garbage = False
         open_attempts = self.rewrites.list_open_attempts()
         open_attempts += self.set_commit.list_open_attempts() if outcome is None else []

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.campaign import Campaign
 from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
+from stepmark.coordinator.failure_recorder import FailureRecorder
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.leader import Leader, LeaderDecision
 from stepmark.coordinator.membership import Membership
@@ -52,6 +53,7 @@ class CoordinatorMachine:
             info.process_id, priority, config, self.registry, self.proposer, rng, archived
         )
         self._history = FailureHistory()
+        self._recorder = FailureRecorder(context)
         self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
@@ -131,6 +133,7 @@ class CoordinatorMachine:
         missing_quorum = campaign.describe_missing_quorum()
         state: JobState = "waiting" if missing_quorum else "recovering" if record else "starting"
         counters = {f"{name}_count": float(n) for name, n in context.event_counts.items()}
+        counters["failure_count"] = self._recorder.log.total_count
         status = JobStatus(
             state="failed" if campaign.is_unrecoverable else state,
             message=campaign.message,
@@ -141,6 +144,8 @@ class CoordinatorMachine:
             last_commit_age_seconds=(
                 now + context.unix_time_offset - checkpoint.unix_time if checkpoint else None
             ),
+            failure_count=self._recorder.log.total_count,
+            failures_by_machine=self._recorder.log.counts_by_machine,
             record_sequence=record.version.sequence if record else 0,
             is_leader=self.proposer.is_proven(),
             has_quorum=self._has_quorum(now),
@@ -207,8 +212,9 @@ class CoordinatorMachine:
         context, proposer = self.context, self.proposer
         if self.leader is None or self.leader.generation != proposer.generation:
             self.leader = Leader(
-                context, proposer, self._history, self.membership, self._operations
+                context, proposer, self._history, self.membership, self._operations, self._recorder
             )
+            self._recorder.start_generation(now, self.leader.record)
             self.registry.job_id = self.leader.record.job_id
             context.generation = proposer.generation
             context.log_event(

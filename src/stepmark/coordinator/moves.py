@@ -5,6 +5,7 @@ carries it out and measures its result.
 """
 
 from stepmark.coordinator.assignment import DOWNLOAD_BYTES_PER_SECOND
+from stepmark.coordinator.attribution import count_failures
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.group import RankGroup
@@ -85,6 +86,7 @@ class Moves:
     ) -> list[NodeInfo]:
         excluded = draining.union(group.assignments, *self._history.list_broken_links(now))
         busy_machines = list_busy_machines(self._context, record)
+        failure_counts = count_failures(record.failure_log.entries)
         return [
             report.info
             for process_id, report in self._context.registry.agents.items()
@@ -92,5 +94,6 @@ class Moves:
             and report.worker_is_ready
             and (report.job_id, report.environment) == (record.job_id, group.environment)
             and report.info.machine not in busy_machines
+            and failure_counts[report.info.machine] < 2
             and not report.info.is_in_local_cluster
         ]

@@ -10,6 +10,9 @@ from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfi
 from stepmark.protocol.text import get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
 
+STORE_STALL_SECONDS = 1.0
+REPORTED_FAILURE_COUNT = 3
+
 
 def add_leader_status(
     status: JobStatus, now: float, context: CoordinatorContext, leader: Leader
@@ -23,6 +26,9 @@ def add_leader_status(
     machines = {info.machine for info in draining}
     busy_machines = {info.machine for info in draining if info.process_id in busy}
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
+    quarantines = leader.recorder.create_attribution(leader.record).list_quarantines()
+    for report in group.reports if group else ():  # Without a spare, it may have kept a rank.
+        quarantines.pop(report.info.machine, None)
     return replace(
         status.add_variables(leader.record),
         state=state,
@@ -36,6 +42,7 @@ def add_leader_status(
         snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
         redundancy=None if leader.rewrites.import_count else leader.rewrites.redundancy,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
+        quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
         draining=tuple(sorted(busy_machines)),
         drained=tuple(sorted(machines - busy_machines)),
     )
@@ -85,6 +92,12 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         return (
             ("waiting", leader.formation.message) if leader.formation.message else (preparing, "")
         )
+    stalled = [
+        r for r in group.reports if r.store_error and r.stalled_seconds >= STORE_STALL_SECONDS
+    ]
+    if stalled:
+        machines = join_names({report.info.machine for report in stalled})
+        return "waiting", f"waiting for the dataset's store on {machines}: {stalled[0].store_error}"
     if not group.is_running:
         blocked = [r.progress_text for r in group.reports if r.progress_text and r.restoring]
         progress_text = next(
@@ -98,7 +111,13 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         )
     if ranks := group.list_lagging_ranks():
         return "running", f"waiting for rank {join_names(ranks)}"
-    return "running", group.checkpoints.last_error
+    return "running", group.checkpoints.last_error or _describe_repeated_failures(leader)
+
+
+def _describe_repeated_failures(leader: Leader) -> str:
+    step = leader.record.get_committed_step()
+    count = sum(entry.committed_step == step for entry in leader.recorder.log.entries)
+    return f"{count} failures since the last checkpoint" if count >= REPORTED_FAILURE_COUNT else ""
 
 
 def _list_busy_processes(context: CoordinatorContext, leader: Leader) -> set[int]:

@@ -22,6 +22,9 @@ from stepmark.quorum.record import (
 )
 from stepmark.transport.sockets import Address
 
+EXTERNAL_KILL = "killed"
+"""The error type of a worker that another process or the kernel has ended."""
+
 
 class Holder(Struct, frozen=True, array_like=True):
     node_id: int
@@ -245,10 +248,21 @@ class RewriteResult(Struct, frozen=True, array_like=True):
 
 class Failure(Struct, frozen=True, tag=True):
     generation: int
-    cause: Literal["exit", "exception", "exchange", "fatal", "replay"]
+    cause: Literal["exit", "exception", "input", "exchange", "fatal", "replay"]
     step: int
     message: str
     peer_rank: int = NOT_WAITING
+    error_type: str = ""
+    """The exception's class, or how the process ended."""
+    input_fingerprint: dict[str, str] = {}
+    """With an input error, if the input was open."""
+
+
+class StoreOutage(Struct, frozen=True, tag=True):
+    """The worker's remote reads fail with error. It is empty once they succeed again."""
+
+    generation: int
+    error: str
 
 
 class VariableReport(Struct, frozen=True, tag=True):
@@ -292,4 +306,5 @@ class AgentReport(Struct, frozen=True, tag=True):
     idle_seconds: float = math.inf
     """The time since the worker or its descendants last used a CPU."""
     step_times: StepTimes | None = None
+    store_error: str = ""
     variables: VariableReport | None = None

@@ -89,6 +89,10 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     redundancy: int | None = None
     storage_nodes_per_disk: int | None = None
     waiting_for_ranks: tuple[int, ...] = ()
+    failure_count: int = 0
+    failures_by_machine: dict[str, int] = field(default_factory=dict)
+    quarantined: dict[str, float] = field(default_factory=dict)
+    """The remaining seconds of each machine."""
     record_sequence: int = 0
     is_leader: bool = False
     has_quorum: bool = False

@@ -4,7 +4,14 @@ import math
 
 from msgspec import Struct
 
-from stepmark.protocol.agent import Assignment, Failure, Permit, Snapshot, VariableReport
+from stepmark.protocol.agent import (
+    Assignment,
+    Failure,
+    Permit,
+    Snapshot,
+    StoreOutage,
+    VariableReport,
+)
 from stepmark.protocol.config import AgentMemory, NodeConfig
 
 
@@ -70,5 +77,11 @@ class ProgressMessage(Struct, frozen=True, tag=True):
 
 
 WorkerMessage = (
-    WorkerLoaded | Snapshot | ReferenceDigests | Failure | ProgressMessage | VariableReport
+    WorkerLoaded
+    | Snapshot
+    | ReferenceDigests
+    | Failure
+    | StoreOutage
+    | ProgressMessage
+    | VariableReport
 )

@@ -15,6 +15,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from stepmark.quorum.electorate import Electorate
+from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.speeds import Speeds
 
 
@@ -191,6 +192,7 @@ class ControlRecord(Struct, frozen=True):
     launch_ids: tuple[int, ...] = ()
     """Of the launchers that take part in it."""
     lost_variables: tuple[LostVariable, ...] = ()
+    failure_log: FailureLog = field(default_factory=FailureLog)
 
     def list_electorates(self) -> list[Electorate]:
         current = Electorate(self.voters, self.witnesses)
@@ -208,6 +210,9 @@ class ControlRecord(Struct, frozen=True):
         """Return the newest checkpoint if the newest launch has committed it."""
         newest = self.get_newest_checkpoint()
         return newest if newest and newest.generation >= self.launch_generation > 0 else None
+
+    def get_committed_step(self) -> int:
+        return self.checkpoints[-1].step if self.checkpoints else 0
 
     def iterate_objects(self) -> Iterator[StoredObject]:
         """Yield every live object. A base that several checkpoints share is yielded for each."""

@@ -17,7 +17,7 @@ from contextlib import contextmanager
 import msgspec
 
 from stepmark.data.sampler_version import select_sampler_version
-from stepmark.errors import StepmarkError
+from stepmark.errors import DataError, StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.process import bind_to_parent
@@ -30,6 +30,7 @@ from stepmark.worker.program import Program
 from stepmark.worker.rank_variables import explain_missing_group, set_rank, withhold_rank
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import Session
+from stepmark.worker.store_outages import start_outage_reports
 from stepmark.worker.worker import run_function
 
 PRELOADED_MODULES = {"numpy": "numpy.random", "torch": "torch._dynamo"}
@@ -91,6 +92,7 @@ def _run_generation(session: Session) -> None:
     with session.cleanup:
         session.set_activity("starting")
         try:
+            start_outage_reports(session)
             is_resume = session.assignment.start_step is not None
             select_sampler_version(session.assignment.input_fingerprint if is_resume else None)
             with explain_missing_group():
@@ -110,8 +112,13 @@ def _create_failure(session: Session, error: BaseException) -> Failure:
     if isinstance(error, StepReplayError):
         origin = session.assignment.rank if error.is_origin else NOT_WAITING
         return Failure(generation, "replay", step, str(error), origin)
+    error_type = type(error).__name__
+    if isinstance(error, DataError):
+        origin = session.assignment.rank if error.origin_rank is None else error.origin_rank
+        fingerprint = session.input_fingerprint
+        return Failure(generation, "input", step, message, origin, error_type, fingerprint)
     is_starting = session.page.read().activity == "starting"
     if isinstance(error, StepmarkError) or (is_starting and is_usage_exit(error)):
         return Failure(generation, "fatal", step, message)
     print(message, file=sys.stderr)
-    return Failure(generation, "exception", step, message)
+    return Failure(generation, "exception", step, message, error_type=error_type)

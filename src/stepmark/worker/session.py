@@ -56,6 +56,8 @@ class Session:
         self.hashers = StepHashers(config.job.replay_check)
         self.cost = CostEstimator(directive.cost_seconds)
         self.timer = StepTimer()
+        self.input_fingerprint: dict[str, str] = {}
+        """Empty until the input is open."""
         self.machine = WorkerMachine(
             config.job, assignment.start_step, lambda: link.directive, time.monotonic
         )

@@ -57,7 +57,7 @@ class StepLoop(Generic[BatchT]):
             is_input_changed=replay.is_input_changed or not session.config.job.replay_check,
         )
         session.cleanup.callback(source.close)
-        fingerprint = self._open_source(context)
+        session.input_fingerprint = fingerprint = self._open_source(context)
         session.index_exchange.close()
         replay.open_log(fingerprint)
         if assignment.start_step is not None:
@@ -143,7 +143,7 @@ class StepLoop(Generic[BatchT]):
         fingerprint = self._source.get_fingerprint()
         session.machine.step_count = step_count = self._source.get_step_count()
         self._compare_with_first_rank({**fingerprint, "step count": str(step_count)})
-        if assignment.start_step is not None and (
+        if (assignment.start_step is not None or assignment.input_fingerprint) and (
             differences := describe_differences(
                 assignment.input_fingerprint, fingerprint, session.accepted_changes
             )

@@ -15,7 +15,7 @@ from tests.cluster.harness import (
 
 
 class Machines(Control):
-    def __init__(self, directory):
+    def __init__(self, directory, host_count=5):
         super().__init__(directory / "control")
         self.root = directory
         self.processes = {}
@@ -24,11 +24,11 @@ class Machines(Control):
         # All of 127.0.0.0/8 is loopback. The pid keeps concurrent test processes apart.
         high, low = divmod(os.getpid(), 256)
         first = high // 256 * 8 % 240 + 2
-        self.hosts = [f"127.{high % 256}.{low}.{first + index}" for index in range(5)]
+        self.hosts = [f"127.{high % 256}.{low}.{first + index}" for index in range(host_count)]
         self.connection_options = ["--join", ",".join(self.hosts), "--token-file", self.token_file]
 
-    def start(self, indexes, *options, has_target=True, job="jobs.py:train"):
-        target = [f"{JOB_DIRECTORY}/{job}", "--workers", WORKERS] if has_target else []
+    def start(self, indexes, *options, has_target=True, job="jobs.py:train", workers=WORKERS):
+        target = [f"{JOB_DIRECTORY}/{job}", "--workers", workers] if has_target else []
         for index in indexes:
             host = self.hosts[index]
             own = ["--dir", self.root / "{host}", "--host", host, "--bind", host]

@@ -3,6 +3,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.intervals import CheckpointCosts, choose_intervals
 from stepmark.protocol.config import JobConfig
+from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.record import Checkpoint, ControlRecord, Version
 
 RECORD = ControlRecord(1, Version(1, 1), 1, (1, 2, 3), checkpoints=(Checkpoint(1, 1, 1, 0.0, ()),))
@@ -30,3 +31,20 @@ def test_intervals(options, cost, failures, expected):
 def test_commit_that_waited_for_a_long_step_keeps_the_interval_within_its_limit():
     costs = CheckpointCosts(1.0, latency_seconds=500.0)
     assert choose_intervals(JobConfig(), RECORD, costs).checkpoint_seconds == 600.0
+
+
+@pytest.mark.parametrize(
+    ("times", "running_seconds", "costs", "expected"),
+    [
+        ((12, 24), 24, CheckpointCosts(0.026), 23.7),
+        ((12, 24, 36), 36, CheckpointCosts(0.026), 1.0),
+        ((12, 24, 36), 3612, CheckpointCosts(0.026), 9.7),
+        ((12, 24, 36), 30_000, CheckpointCosts(0.026), 23.7),
+        ((9_000, 50_000, 50_012, 50_024), 50_024, CheckpointCosts(0.026), 1.0),
+        ((12, 24, 36), 36, CheckpointCosts(1.0, latency_seconds=5.0), 3.5),
+    ],
+)
+def test_interval_follows_a_burst_of_failures_and_recovers(times, running_seconds, costs, expected):
+    log = FailureLog(running_seconds=running_seconds, interruption_times=times)
+    intervals = choose_intervals(JobConfig(), replace(RECORD, failure_log=log), costs)
+    assert round(intervals.checkpoint_seconds, 1) == expected

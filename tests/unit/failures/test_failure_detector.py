@@ -194,25 +194,6 @@ def test_exit_of_a_peer_explains_an_exchange_error():
     assert (diagnosis.cause, diagnosis.ranks, history.broken_links) == ("exit", (1,), {})
 
 
-@pytest.mark.parametrize(
-    ("cause", "limit"), [("exception", 3), ("exit", 12), ("fatal", 1), ("replay", 1)]
-)
-def test_repeated_failure_at_one_step_stops_the_job(cause, limit):
-    history, reports = FailureHistory(), [create_report(0, failure=Failure(3, cause, STEP, "text"))]
-    for count in range(1, limit + 1):
-        detector = create_detector(history)
-        diagnosis = detector.check(0, reports, 1) or detector.check(1, reports, 2)
-        assert diagnosis.stops_job == (count == limit)
-    assert f"rank 0 at step {STEP}: text" in diagnosis.message
-
-
-def test_second_exit_at_one_step_moves_the_rank():
-    history, report = FailureHistory(), create_report(0, failure=Failure(3, "exit", STEP, "text"))
-    for expected in (set(), {report.info.process_id}):
-        assert create_detector(history).check(0, [report], 1).cause == "exit"
-        assert history.evicted == expected
-
-
 def test_failure_of_an_older_generation_is_ignored():
     reports = [create_report(0, failure=Failure(GENERATION - 1, "exit", STEP, "killed"))]
     assert create_detector().check(0, reports, 1) is None

@@ -1,0 +1,133 @@
+"""Maintains the failure log. Nothing else writes it."""
+
+import dataclasses
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.attribution import Attribution, is_single_host
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.failures import FailureDiagnosis
+from stepmark.quorum.failure_log import FailedRank, FailureEntry, FailureLog
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ControlRecord
+
+RETENTION_TIMEOUTS = 720
+"""An entry expires after this many failure timeouts, once a checkpoint has passed its step."""
+ENTRY_LIMIT_FACTOR = 16
+"""Entries per attempt of restart_limit. It exceeds the factors in attribution.py."""
+MAX_RANKS_PER_ENTRY = 32
+MAX_INTERRUPTIONS = 16
+MAX_COUNTED_MACHINES = 256
+
+
+class FailureRecorder:
+    def __init__(self, context: CoordinatorContext) -> None:
+        self.log = FailureLog()
+        """It is ahead of the record's until the next write."""
+        self._context = context
+        self._clock = 0.0
+
+    def start_generation(self, now: float, record: ControlRecord) -> None:
+        """Continue the record's log if another leader has written it."""
+        if record.failure_log.generation > self.log.generation:
+            self.log = record.failure_log
+            if self.log.leader_machine:
+                self._count_failure([self.log.leader_machine])
+        self.log, self._clock = replace(self.log, generation=record.version.generation), now
+
+    def advance_clock(self, now: float, record: ControlRecord, is_running: bool) -> None:
+        log, seconds, self._clock = self.log, now - self._clock, now
+        retention_seconds = RETENTION_TIMEOUTS * self._context.config.failure_timeout
+        self.log = replace(
+            log,
+            elapsed_seconds=log.elapsed_seconds + seconds,
+            running_seconds=log.running_seconds + seconds * is_running,
+            entries=tuple(
+                entry
+                for entry in log.entries
+                if log.elapsed_seconds - entry.elapsed_seconds < retention_seconds
+                or any(failed.step >= record.get_committed_step() for failed in entry.ranks)
+            ),
+        )
+
+    def add_failure(
+        self,
+        record: ControlRecord,
+        diagnosis: FailureDiagnosis,
+        nodes: Sequence[NodeInfo],
+        step: int,
+        detection_seconds: float,
+    ) -> FailureDiagnosis:
+        """Log the failure, and return it with the decision whether it stops the job.
+
+        nodes has the agent of each rank.
+        """
+        context = self._context
+        machines = list(dict.fromkeys(nodes[rank].machine for rank in diagnosis.ranks))
+        if diagnosis.cause == "input" and is_single_host(context.registry.agents.values()):
+            diagnosis = dataclasses.replace(diagnosis, cause="fatal", stops_job=True)
+        self._count_failure(machines)
+        self._add_entry(diagnosis, nodes, step, record.get_committed_step())
+        attribution = self.create_attribution(record)
+        if reason := attribution.describe_job_failure({node.machine for node in nodes}):
+            message = f"{reason}; the last on {diagnosis.message}"
+            diagnosis = dataclasses.replace(diagnosis, message=message, stops_job=True)
+        context.log_event(
+            "failure",
+            step=step,
+            detection_seconds=detection_seconds,
+            cause=diagnosis.cause,
+            ranks=diagnosis.ranks,
+            machines=machines,
+            message=diagnosis.message,
+            stops_job=diagnosis.stops_job,
+        )
+        for machine, quarantine in attribution.list_quarantines().items():
+            if machine in machines and not diagnosis.stops_job:
+                context.log_event(
+                    "quarantine", machine=machine, seconds=quarantine.remaining_seconds
+                )
+        return diagnosis
+
+    def create_attribution(self, record: ControlRecord) -> Attribution:
+        config, agents = self._context.config, self._context.registry.agents.values()
+        return Attribution(config, self.log, agents, record.get_committed_step())
+
+    def needs_write(self, record: ControlRecord) -> bool:
+        return self.log.total_count != record.failure_log.total_count
+
+    def update_record(self, record: ControlRecord, is_ending: bool) -> ControlRecord:
+        """is_ending says that this leader's end is planned."""
+        leader_machine = "" if is_ending else self._context.info.machine
+        return replace(record, failure_log=replace(self.log, leader_machine=leader_machine))
+
+    def _add_entry(
+        self, diagnosis: FailureDiagnosis, nodes: Sequence[NodeInfo], step: int, committed_step: int
+    ) -> None:
+        """Of many ranks, the entry keeps those that also failed last time."""
+        log, cause = self.log, diagnosis.cause
+        previous = {failed.rank for entry in log.entries[-1:] for failed in entry.ranks}
+        ranks, fingerprint = [], dict[str, str]()
+        for rank in sorted(diagnosis.ranks, key=lambda r: r not in previous)[:MAX_RANKS_PER_ENTRY]:
+            failed = FailedRank(rank, nodes[rank].machine, nodes[rank].launch_id, step, cause)
+            if failure := diagnosis.failures.get(rank):
+                failed = replace(failed, step=failure.step, error_type=failure.error_type or cause)
+                fingerprint = fingerprint or failure.input_fingerprint
+            ranks.append(failed)
+        entry = FailureEntry(cause, tuple(ranks), log.elapsed_seconds, committed_step, fingerprint)
+        entry_limit = ENTRY_LIMIT_FACTOR * self._context.config.restart_limit
+        self.log = replace(log, entries=(*log.entries, entry)[-entry_limit:])
+
+    def _count_failure(self, machines: Sequence[str]) -> None:
+        """A failure during a recovery interrupts no step, so it adds no interruption time."""
+        log, counts = self.log, dict(self.log.counts_by_machine)
+        for machine in machines:
+            counts[machine] = counts.pop(machine, 0) + 1
+        times = sorted({*log.interruption_times, log.running_seconds})
+        self.log = replace(
+            log,
+            total_count=log.total_count + 1,
+            counts_by_machine=dict(list(counts.items())[-MAX_COUNTED_MACHINES:]),
+            interruption_times=tuple(times[-MAX_INTERRUPTIONS:]),
+        )
