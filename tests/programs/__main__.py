@@ -1,4 +1,4 @@
-"""Prints the outcome of each program. Exits with 1 unless all are identical or refused."""
+"""Prints the outcome of each program. Exits with 1 unless all are as expected."""
 
 import argparse
 import sys
@@ -9,14 +9,14 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from fnmatch import fnmatch
 from pathlib import Path
 
-from tests.programs.comparison import Outcome, compare_runs
+from tests.programs.comparison import Outcome, check_program
 from tests.programs.program import list_programs
 
 
 def report_outcome(program, directory):
     start_time = time.monotonic()
     try:
-        outcome = compare_runs(program, directory)
+        outcome = check_program(program, directory)
     except Exception as error:
         outcome = Outcome("failed", repr(error))
     seconds, detail = time.monotonic() - start_time, " ".join(outcome.detail.split())

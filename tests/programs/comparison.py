@@ -1,5 +1,6 @@
 """Compares a program's two runs, and classifies the outcome."""
 
+import json
 import pickle
 import re
 from collections import deque
@@ -7,7 +8,8 @@ from dataclasses import dataclass
 from itertools import zip_longest
 
 import stepmark
-from tests.programs.runs import InterruptedRun, JobEnded, UninterruptedRun
+from stepmark.protocol.lost_variables import REFUSAL_REASON
+from tests.programs.runs import InterruptedRun, JobEnded, RelaunchedRun, UninterruptedRun
 
 STACK_FRAME = re.compile(r'^  File ".*\n(    .*\n)*', re.MULTILINE)
 
@@ -15,15 +17,16 @@ STACK_FRAME = re.compile(r'^  File ".*\n(    .*\n)*', re.MULTILINE)
 @dataclass(frozen=True)
 class Outcome:
     kind: str
-    """`identical`, `refused`, `wrongly refused`, `silently different`, or else `failed`.
+    """`identical`, `named`, `refused`, `wrongly refused`, `silently different`, or else `failed`.
 
-    A refusal is wrong if its message contains none of the program's `refusal_names`.
+    A program is named if a resume is refused with exactly its `changed_names`.
+    Another refusal is wrong if its message contains none of the program's `refusal_names`.
     """
     detail: str
 
     @property
     def is_accepted(self):
-        return self.kind in ("identical", "refused")
+        return self.kind in ("identical", "named", "refused", "outside the contract")
 
 
 def iterate_leaves(value, path):
@@ -58,6 +61,12 @@ def list_exceptions(run):
     return [e["message"] for e in run.read_events("failure") if e["cause"] == "exception"]
 
 
+def parse_variable_names(message):
+    if REFUSAL_REASON in message:
+        return json.loads(re.search(r"process_local=(\[.*\])", message)[1])
+    return re.findall(r"Error: .*'(\w+)'.*\n.* only an earlier step binds", message)
+
+
 def classify_exit(run):
     """A program's own exception is no refusal. Names in paths and stack frames do not count."""
     message = run.get_status().message if run.read_events("outcome") else run.read_log()
@@ -67,9 +76,23 @@ def classify_exit(run):
         re.search(rf"(?<!\w){re.escape(n)}(?!\w)", text) for n in run.program.refusal_names
     )
     detail = f"the {run.directory.name} run exited with {run.process.returncode}: {message}"
+    if run.process.returncode == 1 and (names := parse_variable_names(message)):
+        is_expected = set(names) == set(run.program.changed_names)
+        return Outcome("named" if is_expected else "wrongly refused", json.dumps(names))
     if run.process.returncode != 1 or list_exceptions(run):
         return Outcome("failed", detail)
     return Outcome("refused" if is_named else "wrongly refused", detail)
+
+
+def find_refusal(program, directory):
+    run = RelaunchedRun(program, directory / "relaunched")
+    try:
+        run.run_to_end()
+    except JobEnded:
+        return classify_exit(run)
+    finally:
+        run.kill()
+    return Outcome("failed", "no resume was refused")
 
 
 def compare_runs(program, directory):
@@ -91,3 +114,22 @@ def compare_runs(program, directory):
             detail = f"{resumes}; expected {expected!r:.150}, got {actual!r:.150}"
             return Outcome("silently different", detail)
     return Outcome("identical", resumes)
+
+
+def check_program(program, directory):
+    """A program with `changed_names` or a `limit` must be identical once it is corrected."""
+    if program.changed_names:
+        outcome = find_refusal(program, directory)
+    else:
+        outcome = compare_runs(program, directory)
+    if program.limit:
+        is_unseen = outcome.kind == "silently different" or "replay check failed" in outcome.detail
+        outcome = Outcome("outside the contract" if is_unseen else "failed", outcome.detail)
+    if outcome.kind not in ("named", "outside the contract"):
+        return outcome
+    corrected = compare_runs(
+        program.create_corrected_copy(directory / "source"), directory / "corrected"
+    )
+    if corrected.kind != "identical":
+        return Outcome("failed", f"the corrected program is {corrected.kind}: {corrected.detail}")
+    return outcome

@@ -162,6 +162,20 @@ class InterruptedRun(UninterruptedRun):
         return wait_until(check_condition, self.read_log, TIMEOUT_SECONDS)
 
 
+class RelaunchedRun(InterruptedRun):
+    """Every restart is a new launch, which refuses a checkpoint that lacks a variable."""
+
+    def run_to_end(self):
+        self.set_breakpoint(0)
+        self.launch_job()
+        for step in self.program.fault_steps:
+            self.kill_job(step)
+        self.set_breakpoint(float("inf"))
+        self.wait_for_exit(0)
+        self.launch_job()
+        self.wait_for_exit(0)
+
+
 def is_alive(process):
     with suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
