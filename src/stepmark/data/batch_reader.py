@@ -2,14 +2,16 @@
 
 import threading
 from collections.abc import Iterator, Set
+from concurrent.futures import CancelledError
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import msgspec
 
 from stepmark.data.batch import Batch
 from stepmark.data.cursor import Cursor
-from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
+from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draws
 from stepmark.data.layout import IntArray
 from stepmark.data.prefetch import Prefetcher
 from stepmark.data.source import UNKNOWN_STEP_COUNT
@@ -64,20 +66,23 @@ class BatchReader:
         self._stream_cursor = start.stream
         self._is_synchronous = start.is_synchronous
         has_user_code = schedule.transform is not None or schedule.source.has_user_code
-        self._watched_names = GENERATOR_NAMES if has_user_code else frozenset()
-        """The global generators that no step is known to draw from."""
+        self._watched_names = GENERATOR_NAMES if has_user_code else _NO_NAMES
+        self._changed_names = GENERATOR_NAMES if start.is_synchronous else _NO_NAMES
+        """Generators that are checked for each call of user code, instead of once per batch."""
+        self._requested_step = start.step
+        self._request_event = threading.Event()
         stream, cancelled = self._create_stream()
         self._agree_on_progress(0, stream.is_exhausted())
-        self._start_prefetcher(self._generate_items(stream, start.step, cancelled), cancelled)
+        self._requested_step -= 1  # The job's code runs again before the first fetch_batch.
+        self._start_prefetcher(stream, cancelled)
 
     def fetch_batch(self) -> Batch:
         if self.next_step == self.step_count:
             raise UsageError(f"fetch_batch was called after all {self.next_step} steps")
-        item = self.prefetcher.fetch_item()
-        if item.drawn_names:
-            item = self._handle_draws(item)
-        else:
-            self._advance_cursor(item)
+        self._requested_step = self.next_step
+        if self._changed_names or self.next_step == 0:
+            self._request_event.set()
+        item = self._fetch_item()
         epoch = self._agree_on_progress(item.epoch, item.is_last)
         return Batch(self.next_step - 1, epoch, item.ids, item.records)
 
@@ -97,6 +102,8 @@ class BatchReader:
 
     def close(self) -> None:
         """Stop prefetching, and release the window and the prefetched batches."""
+        self._cancelled.set()
+        self._request_event.set()
         self.prefetcher.close()
         self.prefetcher = Prefetcher(iter(()), 0, threading.Event())
 
@@ -117,57 +124,69 @@ class BatchReader:
 
     def _create_stream(self) -> tuple[RecordStream, threading.Event]:
         cursor, cancelled = self.get_cursor(), threading.Event()
-        stream = self._schedule.source.create_stream(cursor.position, cursor.stream, cancelled)
+        with self._create_monitor(self._watched_names, cursor.step, cancelled):
+            stream = self._schedule.source.create_stream(cursor.position, cursor.stream, cancelled)
         return stream, cancelled
 
-    def _start_prefetcher(self, items: Iterator[_Item], cancelled: threading.Event) -> None:
+    def _start_prefetcher(self, stream: RecordStream, cancelled: threading.Event) -> None:
         depth = 0 if self._is_synchronous else self._schedule.prefetch
-        self.prefetcher = Prefetcher(items, depth, cancelled)
+        items = self._generate_items(stream, self.next_step, cancelled)
+        self.prefetcher, self._cancelled = Prefetcher(items, depth, cancelled), cancelled
 
-    def _handle_draws(self, item: _Item) -> _Item:
-        """Find out whether the loader or a concurrent step drew, and start the next batches."""
-        self.prefetcher.close()
-        if self.next_step == 0 or not self._schedule.prefetch:  # No step ran at the same time.
-            self._is_synchronous = True
-            self._advance_cursor(item)
-            stream, cancelled = self._create_stream()
-        else:
-            stream, cancelled = self._create_stream()
-            drawn_names, item = item.drawn_names, self._read_item(stream, cancelled)
-            if item.drawn_names:
-                raise UsageError(
-                    f"the loader's transform or dataset drew from the global generator of "
-                    f"{min(item.drawn_names)} for step {self.next_step}. It runs ahead of the "
-                    "steps, so a resume would not repeat that draw; use the transform's rng "
-                    "argument, or pass prefetch=0"
-                )
-            self._watched_names -= drawn_names
-            self._advance_cursor(item)
-        self._start_prefetcher(self._generate_items(stream, self.next_step, cancelled), cancelled)
+    def _fetch_item(self) -> _Item:
+        """If a generator changed during a batch, compute it again to find out who drew."""
+        while (item := self.prefetcher.fetch_item()).drawn_names:
+            self.prefetcher.close()
+            if self.next_step == 0 or not self._schedule.prefetch:  # No step ran at the same time.
+                self._is_synchronous, self._changed_names = True, GENERATOR_NAMES
+                break
+            self._changed_names |= item.drawn_names
+            self._start_prefetcher(*self._create_stream())
+        self._advance_cursor(item)
+        if item.drawn_names:
+            self._start_prefetcher(*self._create_stream())
         return item
 
     def _generate_items(
         self, stream: RecordStream, first_step: int, cancelled: threading.Event
     ) -> Iterator[_Item]:
-        """End after a change of a watched generator."""
-        for _ in range(first_step, self.step_count):
-            item = self._read_item(stream, cancelled)
+        """End after a change of a generator that is not attributed."""
+        for step in range(first_step, self.step_count):
+            item = self._read_item(stream, step, cancelled)
             yield item
             if item.drawn_names:
                 return
 
-    def _read_item(self, stream: RecordStream, cancelled: threading.Event) -> _Item:
+    def _read_item(self, stream: RecordStream, step: int, cancelled: threading.Event) -> _Item:
         schedule, epoch = self._schedule, stream.get_epoch()
-        count, drawn_names = schedule.settings.batch_size, _NO_NAMES
-        # The retries of a file system's client may draw from `random`.
-        chunk = None if schedule.source.has_user_code else stream.read_chunk(count)
-        if chunk is None or schedule.transform is not None:
-            with record_draws(() if self._is_synchronous else self._watched_names) as drawn_names:
-                chunk = chunk or stream.read_chunk(count)
-                if schedule.transform is not None:
-                    chunk = transform_chunk(
-                        schedule.transform, chunk, schedule.transform_seed, cancelled
-                    )
+        call_names = self._changed_names
+        if step == 0:  # User code may draw for it, but not at the same time as the job's code.
+            call_names = self._watched_names
+            while call_names and not self._wait_for_request(0, cancelled, threading.TIMEOUT_MAX):
+                pass
+        with (
+            record_draws(self._watched_names - call_names, counts_import=True) as drawn_names,
+            self._create_monitor(call_names, step, cancelled) as monitor,
+        ):
+            chunk = stream.read_chunk(schedule.settings.batch_size)
+            if (transform := schedule.transform) is not None:
+                chunk = transform_chunk(transform, chunk, schedule.transform_seed, cancelled)
+        drawn_names |= monitor.unattributed_names
         ids, _, records = chunk
         next_epoch, cursor = stream.get_epoch(), stream.get_cursor()
         return _Item(epoch, ids, records, next_epoch, cursor, stream.is_exhausted(), drawn_names)
+
+    def _create_monitor(
+        self, names: Set[str], step: int, cancelled: threading.Event
+    ) -> DrawMonitor:
+        wait_for_request = partial(self._wait_for_request, step, cancelled)
+        return DrawMonitor(names, step, wait_for_request, self._is_synchronous)
+
+    def _wait_for_request(self, step: int, cancelled: threading.Event, timeout: float) -> bool:
+        if timeout:
+            self._request_event.clear()
+            if self._requested_step < step and not cancelled.is_set():
+                self._request_event.wait(timeout)
+        if cancelled.is_set():
+            raise CancelledError
+        return self._requested_step >= step

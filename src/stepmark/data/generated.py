@@ -7,6 +7,7 @@ import numpy as np
 import xxhash
 
 from stepmark.data.arguments import check_integer
+from stepmark.data.global_draws import call_user_code
 from stepmark.data.layout import MAX_BLOCK_COUNT, IntArray, Layout, compute_starts, divide_up
 from stepmark.errors import UsageError
 
@@ -101,5 +102,7 @@ def compute_layout(dataset: Dataset) -> Layout:
         ),
         block_starts=block_starts,
         block_bytes=0,
-        create_reader=lambda cancelled: lambda ids, segments: dataset.read_records(ids.copy()),
+        create_reader=lambda cancelled: (
+            lambda ids, segments: call_user_code(dataset.read_records, ids.copy())
+        ),
     )

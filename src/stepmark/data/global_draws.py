@@ -1,24 +1,113 @@
-"""Notices draws from the global generators of `random`, NumPy and PyTorch."""
+"""Notices draws from the global generators of `random`, NumPy and PyTorch.
 
+A generator's state does not tell which thread drew. A call of user code has drawn nothing if it,
+or a repetition of it, left the state unchanged. See journal/never-guess-input-and-worker.md.
+"""
+
+import pickle
 import random
 import sys
-from collections.abc import Collection, Iterator
+import time
+from collections.abc import Callable, Collection, Iterator, Set
 from contextlib import contextmanager
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 
+from stepmark.errors import UsageError
+
+ResultT = TypeVar("ResultT")
+
 GENERATOR_NAMES = frozenset({"random", "numpy.random", "torch"})
+_CONFIRMATION_COUNT = 3
+"""A library's thread may draw between steps too, so one change is no reason to refuse a job."""
 
 
 @contextmanager
-def record_draws(names: Collection[str]) -> Iterator[set[str]]:
-    """Fill the yielded set with those of `names` that any thread has drawn from in the block."""
+def record_draws(names: Collection[str], counts_import: bool = False) -> Iterator[set[str]]:
+    """Fill the yielded set with those of `names` that any thread has drawn from in the block.
+
+    With `counts_import`, an import of PyTorch counts too, because a draw may have followed it.
+    """
     initial_states, drawn_names = {name: _read_state(name) for name in names}, set[str]()
     yield drawn_names
-    drawn_names.update(
-        name for name, state in initial_states.items() if state and state != _read_state(name)
-    )
+    for name, state in initial_states.items():
+        if (state or counts_import) and state != _read_state(name):
+            drawn_names.add(name)
+
+
+@dataclass
+class DrawMonitor:
+    """Checks each call of user code while the batch of `step` is computed.
+
+    Attributes:
+        wait_for_request: Takes a timeout, and returns whether the loop is waiting for this batch.
+        is_synchronous: The batch is computed between steps, so a transform or dataset may draw.
+        unattributed_names: Generators that changed during a call that was not repeated.
+    """
+
+    names: Set[str]
+    step: int
+    wait_for_request: Callable[[float], bool]
+    is_synchronous: bool
+    unattributed_names: set[str] = field(default_factory=set)
+
+    def __enter__(self) -> "DrawMonitor":
+        self._token = _monitor.set(self if self.names else None)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        _monitor.reset(self._token)
+
+    def check_call(
+        self, function: Callable[..., ResultT], arguments: tuple[Any, ...], is_tokenizer: bool
+    ) -> ResultT:
+        start_time = time.monotonic()
+        exclusive_call_count = int(self.wait_for_request(0))  # No step ran during these calls.
+        pickled = _pickle_arguments(arguments)  # The function may modify them.
+        with record_draws(self.names) as names:
+            result = function(*arguments)
+        may_draw = self.step == 0 and not is_tokenizer
+        while names and pickled and not may_draw and exclusive_call_count < _CONFIRMATION_COUNT:
+            exclusive_call_count += self.wait_for_request(time.monotonic() - start_time)
+            with record_draws(names) as names:
+                function(*pickle.loads(pickled))
+        if names and exclusive_call_count and not may_draw:
+            subject, advice = (
+                ("tokenize", "it must be deterministic")
+                if is_tokenizer
+                else ("transform or dataset", "use the transform's rng argument, or prefetch=0")
+            )
+            raise UsageError(
+                f"the loader's {subject} drew from the global generator of {min(names)} for step "
+                f"{self.step}. It runs ahead of the steps, so a resume would not repeat that "
+                f"draw; {advice}"
+            )
+        self.unattributed_names |= names
+        return result
+
+
+_monitor: ContextVar[DrawMonitor | None] = ContextVar("draw_monitor", default=None)
+
+
+def call_user_code(
+    function: Callable[..., ResultT], *arguments: Any, is_tokenizer: bool = False
+) -> ResultT:
+    """A tokenizer must never draw, because it runs ahead of the steps even without prefetch."""
+    monitor = _monitor.get()
+    if monitor is None or (monitor.is_synchronous and not is_tokenizer):
+        return function(*arguments)
+    return monitor.check_call(function, arguments, is_tokenizer)
+
+
+def _pickle_arguments(arguments: tuple[Any, ...]) -> bytes | None:
+    try:
+        return pickle.dumps(arguments, pickle.HIGHEST_PROTOCOL)
+    except Exception:  # A record's __reduce__ may raise anything.
+        return None
 
 
 def _read_state(name: str) -> object:

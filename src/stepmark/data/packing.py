@@ -19,6 +19,7 @@ import xxhash
 from msgspec.structs import replace
 
 from stepmark.data.compositions import PackedDataset
+from stepmark.data.global_draws import call_user_code
 from stepmark.data.layout import divide_up
 from stepmark.data.mixing import MixedSource
 from stepmark.data.permutation import derive_key
@@ -36,7 +37,7 @@ class PackedSource(RecordSource):
     def __init__(self, dataset: PackedDataset, documents: MixedSource) -> None:
         self.dataset = dataset
         self.documents = documents
-        self.has_user_code = documents.has_user_code
+        self.has_user_code = documents.has_user_code or dataset.tokenize is not None
         self.fingerprint = (
             f"packed(sequence_length={dataset.sequence_length}, separator_token="
             f"{dataset.separator_token}, pad_token={dataset.pad_token}) {documents.fingerprint}"
@@ -184,7 +185,8 @@ class _PackedStream(RecordStream):
         if (tokenize := self._dataset.tokenize) is not None:
             try:
                 # The first record is tokenized twice, and tokenize may modify its argument.
-                record = tokenize(record if self._read_token_count else copy.deepcopy(record))
+                record = record if self._read_token_count else copy.deepcopy(record)
+                record = call_user_code(tokenize, record, is_tokenizer=True)
             except Exception as error:
                 error.add_note(f"in tokenize of record id {record_id}")
                 raise

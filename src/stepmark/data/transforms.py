@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from stepmark.data.global_draws import call_user_code
 from stepmark.data.permutation import create_record_generators
 from stepmark.data.streams import Chunk
 from stepmark.errors import DataError
@@ -25,7 +26,7 @@ def transform_chunk(
         if cancelled.is_set():
             raise CancelledError
         try:
-            results.append(transform(record, rng))
+            results.append(call_user_code(transform, record, rng))
         except Exception as error:
             index = len(results)
             error.add_note(f"in transform of record id {ids[index]}, epoch {epochs[index]}")

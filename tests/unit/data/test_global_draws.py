@@ -2,14 +2,15 @@
 
 import random
 import threading
+from collections import Counter
 
 import numpy as np
 import pytest
 
-from stepmark.data import GeneratedDataset, Loader
+from stepmark.data import GeneratedDataset, JsonlDataset, Loader, PackedDataset
 from stepmark.errors import UsageError
 from stepmark.state import restore_state
-from tests.unit.data.support import create_context
+from tests.unit.data.support import create_context, write_jsonl_shards
 from tests.unit.state.helpers import take_snapshot
 
 STEP_COUNT = 6
@@ -88,4 +89,91 @@ def test_draw_of_a_concurrent_step_keeps_the_prefetch(tmp_path, draw_number):
 
     results, _ = run_steps(open_loader(tmp_path, transform=wait_for_step), 0, None, run_step)
     assert [records for records, _ in results] == [[step] for step in range(STEP_COUNT)]
-    assert [step for step in threads if threads[step] is threading.current_thread()] == [1]
+    assert [step for step in threads if threads[step] is threading.current_thread()] == []
+
+
+class OverlappingSteps:
+    """Each step draws during the first call of user code for the next step's record."""
+
+    def __init__(self, draw_number):
+        self.call_counts = Counter()
+        self._draw_number = draw_number
+        self._barrier = threading.Barrier(2, timeout=60)
+        self._step = 0
+
+    def wait_for_draw(self, record_id):
+        self.call_counts[record_id] += 1
+        if record_id and self.call_counts[record_id] == 1:
+            self._barrier.wait()
+            self._barrier.wait()
+
+    def run_step(self):
+        self._step += 1
+        if self._step < STEP_COUNT:
+            self._barrier.wait()
+            self._draw_number()
+            self._barrier.wait()
+
+
+def create_records(ids, is_picklable):
+    return [{"id": index, "data": b"" if is_picklable else memoryview(b"")} for index in ids]
+
+
+@pytest.mark.parametrize("is_picklable", [True, False])
+def test_draws_of_every_step_are_not_attributed_to_the_transform(
+    tmp_path, draw_number, is_picklable
+):
+    def pop_id(record, rng):
+        steps.wait_for_draw(record["id"])
+        return record.pop("id"), rng.random()
+
+    steps = OverlappingSteps(draw_number)
+    loader = open_loader(tmp_path, lambda ids: create_records(ids, is_picklable), transform=pop_id)
+    expected = open_loader(tmp_path, transform=lambda record, rng: (record, rng.random()))
+    results, _ = run_steps(loader, 0, None, steps.run_step)
+    assert results == run_steps(expected, 0, None, lambda: None)[0]
+    assert all(steps.call_counts[record_id] > 1 for record_id in range(1, STEP_COUNT))
+
+
+@pytest.mark.parametrize(
+    ("location", "is_picklable"), [("transform", True), ("transform", False), ("generate", True)]
+)
+def test_late_draw_is_refused_although_the_steps_use_that_generator(
+    tmp_path, draw_number, location, is_picklable
+):
+    def crop_long_record(record, _rng=None):
+        record_id = record["id"] if location == "transform" else record[0]
+        steps.wait_for_draw(record_id)
+        return [draw_number()] if record_id == 4 else []
+
+    steps = OverlappingSteps(draw_number)
+    options = {
+        "generate": lambda ids: create_records(ids, is_picklable),
+        location: crop_long_record,
+    }
+    with pytest.raises(UsageError, match=r"global generator of \S+ for step 4.*prefetch=0"):
+        run_steps(open_loader(tmp_path, **options), 0, None, steps.run_step)
+
+
+@pytest.mark.parametrize("prefetch", [0, 8])
+def test_late_draw_of_a_tokenizer_is_refused(tmp_path, draw_number, prefetch):
+    def crop_long_document(record):
+        return [int(10 * draw_number())] if record["id"] == 90 else [1]
+
+    packed = PackedDataset(JsonlDataset(write_jsonl_shards(tmp_path, [99])), 4, crop_long_document)
+    with pytest.raises(UsageError, match="tokenize drew from the global generator"):
+        list(Loader(packed, 10, epochs=None, max_steps=5, shuffle=False, prefetch=prefetch))
+
+
+def test_draws_of_a_file_system_client_are_not_refused(tmp_path):
+    class RetryingDataset(JsonlDataset):
+        max_read_ahead_records = 0
+
+        def take_records(self, window, offsets):
+            if offsets[0] > 2:
+                random.random()
+            return super().take_records(window, offsets)
+
+    dataset = RetryingDataset(write_jsonl_shards(tmp_path, [STEP_COUNT]))
+    loader = Loader(dataset, 1, shuffle=False, transform=lambda record, _: record["id"])
+    assert [batch.records for batch in loader] == [[step] for step in range(STEP_COUNT)]

@@ -133,7 +133,7 @@ def test_close_does_not_wait_for_a_blocked_transform(tmp_path):
         released.wait()
 
     loader = open_loader(DATASET, tmp_path, transform=block_transform)
-    loader.start(0, None)
+    loader.start(1, None)
     entered.wait()
     loader.close()
     released.set()
