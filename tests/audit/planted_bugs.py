@@ -61,8 +61,8 @@ CORRUPT_BASES = replace(
 BUGS = {
     "unverified_base": PlantedBug(
         "coordinator/confirmation.py",
-        "in dict.fromkeys(objects):",
-        "in (o for o in objects if o.key[:2] == self._id):",
+        "dict.fromkeys(objects)",
+        "o for o in objects if o.key[:2] == self._id",
         "objects_verified",
         CORRUPT_BASES,
     ),
@@ -75,8 +75,8 @@ BUGS = {
     ),
     "unverified_share": PlantedBug(
         "coordinator/confirmation.py",
-        "in dict.fromkeys(objects):",
-        "in (o for o in objects if o.key.kind != 'share'):",
+        "dict.fromkeys(objects)",
+        "o for o in objects if o.key.kind != 'share'",
         "objects_verified",
         CORRUPT_BASES,
     ),

@@ -11,6 +11,7 @@ from stepmark.coordinator import local_sets
 from stepmark.coordinator.attempt import CheckpointAttempt
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.confirmation import HolderConfirmation
+from stepmark.coordinator.confirmation_round import ConfirmationRound
 from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
@@ -126,7 +127,7 @@ def plant_unread_fragments() -> AbstractContextManager:
             request, fragments=(), presence_only=request.fragments + request.presence_only
         )
 
-    return _wrap_method(HolderConfirmation, "_create_request", create_request)
+    return _wrap_method(ConfirmationRound, "_create_request", create_request)
 
 
 def plant_shared_base() -> AbstractContextManager:

@@ -42,14 +42,16 @@ class CheckpointAttempt:
         self._progress: tuple[int, ...] = ()
         self._progress_time = 0.0
 
-    def advance(self, now: float, record: ControlRecord, reports: list[AgentReport]) -> bool:
+    def advance(
+        self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
+    ) -> bool:
         """Return whether the manifest may be committed now. reports is indexed by rank."""
         if self.confirmation is None:
             self._collect_uploads(now, reports)
             if not self.uploads or self.is_local:
                 return False
-            self.confirmation = self._create_confirmation(record)
-        is_confirmed = self.confirmation.advance(now)
+            self.confirmation = self._create_confirmation()
+        is_confirmed = self.confirmation.advance(now, record, may_commit)
         if self.confirmation.error:
             raise AttemptFailed(self.confirmation.error)
         return is_confirmed
@@ -149,17 +151,14 @@ class CheckpointAttempt:
     def _list_objects(self) -> list[StoredObject]:
         return [o for u in self.uploads if u.prepared for o in u.prepared.list_objects()]
 
-    def _create_confirmation(self, record: ControlRecord) -> HolderConfirmation:
+    def _create_confirmation(self) -> HolderConfirmation:
         """Only the final checkpoint reads all output: in each one it would take quadratic time."""
         confirmation = HolderConfirmation(
             self._context, self._generation, self.number, self._list_objects()
         )
         if not self._context.config.accept_lost_output:
-            confirmation.add_committed_output(
-                record.iterate_output_objects(),
-                record.node_names,
-                check_data=self.uploads[0].snapshot.final,
-            )
+            confirmation.checks_output = True
+            confirmation.reads_output = self.uploads[0].snapshot.final
         return confirmation
 
     def _check_earlier_objects(self, record: ControlRecord, storage: StorageMap) -> None:

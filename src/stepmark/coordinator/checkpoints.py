@@ -111,7 +111,7 @@ class Checkpoints:
         is_open = not (permit and permit.due) and attempt.snapshot_time is None
         attempt.is_local = not due and (attempt.is_local or (is_open and is_local_due))
         try:
-            is_prepared = attempt.advance(now, record, reports) and may_commit
+            is_prepared = attempt.advance(now, record, reports, may_commit)
         except AttemptFailed as error:
             self._abort(now, error)
             return

@@ -1,29 +1,21 @@
-"""Has holders check, just before a commit, the objects that it names."""
+"""Has holders check, just before a commit, the objects that it names.
 
-from collections import Counter, defaultdict
+A commit needs two recent rounds: a read-back of the data, and after it a check of presence, which
+reads one block of each fragment. An age counts from the round's first request, on the leader's
+clock, so a pause or a late reply only adds to it. See journal/verified-commits.md.
+"""
+
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
 
+from stepmark.coordinator.confirmation_round import ConfirmationRound
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.errors import CorruptionError
-from stepmark.protocol.text import join_names
-from stepmark.quorum.messages import ConfirmFragments, FragmentsConfirmed
-from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, StoredObject
+from stepmark.quorum.messages import FragmentsConfirmed
+from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject
 
-STALL_TIMEOUTS = 2
-LOST_OUTPUT_ADVICE = "to continue without it, rerun with --accept-lost-output"
-
-
-@dataclass
-class _NodeCheck:
-    fragments: list[FragmentId] = field(default_factory=list)
-    """All must be intact."""
-    output_fragments: list[FragmentId] = field(default_factory=list)
-    """Of committed output, which only has to be readable."""
-    result: FragmentsConfirmed | None = None
-    read_count: int = 0
-    progress_time: float | None = None
-    """None until the advance() that follows the progress."""
+READ_BACK_AGE_TIMEOUTS = 24
+"""A read-back expires after this many failure timeouts, plus the time that a slow disk needs."""
+SLOW_DISK_BYTES_PER_SECOND = 10e6
+PRESENCE_AGE_TIMEOUTS = 1
 
 
 class HolderConfirmation:
@@ -34,104 +26,81 @@ class HolderConfirmation:
         attempt: int,
         objects: Iterable[StoredObject],
     ) -> None:
-        """Every fragment of objects is read from its disk, and must be intact."""
-        self.error: str | None = None
+        """Every fragment of objects must be intact."""
+        self.checks_output = self.reads_output = False
+        """Whether the presence check, and the read-back, also cover the committed output."""
         self._context = context
         self._id = (generation, attempt)
-        self._checks: dict[int, _NodeCheck] = defaultdict(_NodeCheck)
-        for stored in dict.fromkeys(objects):
-            for fragment, node_id in stored.list_fragments():
-                self._checks[node_id].fragments.append(fragment)
-        self._needed_counts: Counter[ObjectKey] = Counter()
-        """How many more fragments of each output object must be found."""
-        self._lost: set[FragmentId] = set()
-        self._reads_output = False
-        self._send_time = float("-inf")
+        self._objects = list(dict.fromkeys(objects))
+        self._round_count = 0
+        self._read_back: ConfirmationRound | None = None
+        self._presence: ConfirmationRound | None = None
+        self._read_back_deadline = self._presence_deadline = 0.0
 
-    def add_committed_output(
-        self, objects: Iterable[StoredObject], names: Mapping[int, str], check_data: bool
-    ) -> None:
-        """A node that lost its identity answers for it, as it does in a read."""
-        nodes = self._context.registry.storage
-        live_ids = {report.info.name: node_id for node_id, report in nodes.items()}
-        self._reads_output = check_data
-        for stored in objects:
-            self._needed_counts[stored.key] = stored.data_count
-            for fragment, holder in stored.list_fragments():
-                node_id = holder if holder in nodes else live_ids.get(names[holder], holder)
-                self._checks[node_id].output_fragments.append(fragment)
+    @property
+    def error(self) -> str | None:
+        return next((round_.error for round_ in self._list_rounds() if round_.error), None)
 
     def handle_reply(self, reply: FragmentsConfirmed) -> None:
-        check = self._checks.get(reply.node_id)
-        if (reply.generation, reply.attempt) != self._id or check is None or check.result:
-            return
-        if reply.lost is None:
-            if reply.read_count > check.read_count:
-                check.read_count, check.progress_time = reply.read_count, None
-            return
-        check.result = reply
-        self._lost.update(reply.lost)
-        self._needed_counts.subtract(f.key for f in check.output_fragments if f not in self._lost)
+        for round_ in self._list_rounds():
+            round_.handle_reply(reply)
 
-    def advance(self, now: float) -> bool:
-        """Return whether every holder has confirmed and is still the same live process.
-
-        Holders of committed output are waited for only until all of it is known to be readable.
-        """
-        config, registry = self._context.config, self._context.registry
-        is_send_due = now - self._send_time >= config.retry_seconds
-        if is_send_due:
-            self._send_time = now
-        is_output_found = max(self._needed_counts.values(), default=0) <= 0
-        is_complete, problems = True, {}
-        for node_id, check in self._checks.items():
-            if (report := registry.storage.get(node_id)) is None:
-                if check.fragments:
-                    self.error = "a storage node failed after it acknowledged a fragment"
-                continue
-            name, process_id = report.info.name, report.info.process_id
-            check.progress_time = now if check.progress_time is None else check.progress_time
-            is_stalled = now - check.progress_time > STALL_TIMEOUTS * config.failure_timeout
-            if check.result is None and not is_stalled:
-                is_complete &= is_output_found and not check.fragments
-                if is_send_due:
-                    self._context.send(process_id, self._create_request(check))
-            elif not check.fragments:
-                continue
-            elif check.result is None:
-                problems[node_id] = f"storage node {name} did not confirm its fragments"
-            elif not self._lost.isdisjoint(check.fragments):
-                problems[node_id] = f"a fragment on storage node {name} is corrupt or missing"
-            elif check.result.process_id != process_id:
-                self.error = f"storage node {name} restarted after it confirmed its fragments"
-        if is_complete:  # Only now, so that one aborted attempt finds all the damage.
-            for node_id, check in self._checks.items():
-                if check.fragments:
-                    registry.record_verification(now, node_id, node_id not in problems)
-            self.error = next(iter(problems.values()), self.error)
-        return is_complete and self.error is None
+    def advance(self, now: float, record: ControlRecord, may_commit: bool = True) -> bool:
+        """Return whether the objects may be committed at now. It says nothing of a later time."""
+        read_back = self._read_back or self._start_read_back(now, record)
+        if not (read_back.advance(now) and may_commit):
+            self._presence = None
+            return False
+        if now > self._read_back_deadline:
+            self._start_read_back(now, record).advance(now)
+            return False
+        if not (self._presence or self._start_presence_check(now, record)).advance(now):
+            return False
+        if now > self._presence_deadline:
+            self._start_presence_check(now, record).advance(now)
+            return False
+        return True
 
     def find_output_problem(self, segment: OutputSegment, names: Mapping[int, str]) -> str | None:
         """Say why segment cannot be read now. Raises CorruptionError if it never can."""
-        stored = segment.stored
-        if self._needed_counts[stored.key] <= 0:
-            return None
-        end = segment.offset + segment.size
-        subject = f"the output of rank {stored.key.rank}, bytes {segment.offset} to {end},"
-        lost = [node for fragment, node in stored.list_fragments() if fragment in self._lost]
-        if len(stored.holders) - len(lost) < stored.data_count:
-            raise CorruptionError(
-                f"{subject} is damaged beyond repair on {join_names(names[n] for n in lost)}; "
-                f"roll back to a checkpoint before it or, {LOST_OUTPUT_ADVICE}"
-            )
-        silent = (n for n in stored.holders if n in self._checks and not self._checks[n].result)
-        return (
-            f"{subject} is on unavailable storage nodes: {join_names(names[n] for n in silent)}; "
-            f"{LOST_OUTPUT_ADVICE}"
-        )
+        problems = [round_.find_output_problem(segment, names) for round_ in self._list_rounds()]
+        return next(filter(None, problems), None)
 
-    def _create_request(self, check: _NodeCheck) -> ConfirmFragments:
-        fragments, output = tuple(check.fragments), tuple(check.output_fragments)
-        if self._reads_output:
-            return ConfirmFragments(*self._id, fragments + output)
-        return ConfirmFragments(*self._id, fragments, presence_only=output)
+    def _list_rounds(self) -> list[ConfirmationRound]:
+        return list(filter(None, (self._read_back, self._presence)))
+
+    def _start_read_back(self, now: float, record: ControlRecord) -> ConfirmationRound:
+        objects = [*self._objects, *(record.iterate_output_objects() if self.reads_output else ())]
+        holders = {node_id for stored in objects for node_id in stored.holders}
+        read_seconds = sum(s.size for s in objects) / len(holders) / SLOW_DISK_BYTES_PER_SECOND
+        self._read_back_deadline = read_seconds + self._compute_deadline(
+            now, READ_BACK_AGE_TIMEOUTS, self._list_rounds()
+        )
+        self._read_back, self._presence = self._create_round(now, check_data=True), None
+        if self.reads_output:
+            self._read_back.add_committed_output(record, excluded_nodes=())
+        return self._read_back
+
+    def _start_presence_check(self, now: float, record: ControlRecord) -> ConfirmationRound:
+        """If the read-back covers the output, only a fragment that passes both rounds counts."""
+        read_back, *expired = self._list_rounds()
+        self._presence_deadline = self._compute_deadline(now, PRESENCE_AGE_TIMEOUTS, expired)
+        self._presence = self._create_round(now, check_data=False)
+        if self.checks_output:
+            self._presence.add_committed_output(record, read_back.find_silent_nodes())
+        return self._presence
+
+    def _create_round(self, now: float, check_data: bool) -> ConfirmationRound:
+        self._round_count += 1
+        round_id = (*self._id, self._round_count)
+        return ConfirmationRound(self._context, now, round_id, self._objects, check_data)
+
+    def _compute_deadline(
+        self, now: float, timeout_count: int, expired: list[ConfirmationRound]
+    ) -> float:
+        """A repetition also gets twice the duration of expired, or a slow disk would never pass."""
+        seconds = sum(
+            now - round_.start_time if round_.duration_seconds is None else round_.duration_seconds
+            for round_ in expired
+        )
+        return now + timeout_count * self._context.config.failure_timeout + 2 * seconds

@@ -88,7 +88,7 @@ class Rewrites:
     ) -> None:
         """agents lists the process ids that may get a task, in order of preference."""
         for process_id, task in list(self.tasks.items()):
-            if error := self._advance_task(now, process_id, task):
+            if error := self._advance_task(now, record, process_id, task):
                 self._fail(now, process_id, error)
         if not self._plans or not storage.can_store():
             return
@@ -131,7 +131,9 @@ class Rewrites:
     def _has_live_sources(self, task: _Task) -> bool:
         return self._live_keys.issuperset(source.key for source in task.rewrite.sources)
 
-    def _advance_task(self, now: float, process_id: int, task: _Task) -> str | None:
+    def _advance_task(
+        self, now: float, record: ControlRecord, process_id: int, task: _Task
+    ) -> str | None:
         report, key = self._context.registry.agents.get(process_id), task.rewrite.key
         if not self._has_live_sources(task):
             return "the object was retired"
@@ -144,7 +146,7 @@ class Rewrites:
                 return report.rewrite.error
             task.stored = stored
             task.confirmation = HolderConfirmation(self._context, *key[:2], [stored])
-        task.is_ready = task.confirmation.advance(now)
+        task.is_ready = task.confirmation.advance(now, record)
         return task.confirmation.error
 
     def _fail(self, now: float, process_id: int, error: str) -> None:

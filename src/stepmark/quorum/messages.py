@@ -87,6 +87,8 @@ class ConfirmFragments(Struct, frozen=True, tag=True):
     """Read in full and compared with their checksums."""
     presence_only: tuple[FragmentId, ...] = ()
     """Checked only for their name and size."""
+    round_number: int = 0
+    """Each round checks the disk again."""
 
 
 class FragmentsConfirmed(Struct, frozen=True, tag=True):
@@ -98,6 +100,7 @@ class FragmentsConfirmed(Struct, frozen=True, tag=True):
     """The fragments that are missing or corrupt; None while the check runs."""
     read_count: int = 0
     """Grows as long as the disk answers."""
+    round_number: int = 0
 
 
 MessageToStorage = StorageDirective | WriteRecord | ReadRecord | ConfirmFragments

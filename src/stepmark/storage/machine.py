@@ -148,6 +148,7 @@ class StorageMachine:
             self._info.process_id,
             lost if self._is_verified[request] else None,
             self.read_count,
+            request.round_number,
         )
         return [Reply(reply)]
 
