@@ -1,18 +1,24 @@
-"""Writes one module of a checkpoint as the files that PyTorch and transformers load."""
+"""Writes one module of a checkpoint as the files that PyTorch, transformers and PEFT load."""
 
 from typing import Any
 
 from stepmark.errors import UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
+from stepmark.export.pretrained_files import read_pretrained_files
 from stepmark.parts.layout import split_part
 from stepmark.reader.modules import ModuleWeights, UnwrappingBuilder
 from stepmark.reader.shards import merge_shards
 from stepmark.state import encode_safetensors, read_state
 from stepmark.state.snapshot.paths import join_path
+from stepmark.state.torch import pretrained
 
 WEIGHTS_NAME = "model.safetensors"
-CONFIG_NAME = "config.json"
+_REPLACED_NAMES = (
+    *(WEIGHTS_NAME, pretrained.ADAPTER_WEIGHTS_NAME),
+    *(pretrained.CONFIG_NAME, pretrained.GENERATION_CONFIG_NAME, pretrained.ADAPTER_CONFIG_NAME),
+)
+"""`from_pretrained` would combine these files of an earlier export with the new ones."""
 
 
 def export_weights(
@@ -32,12 +38,24 @@ def export_weights(
     with reader.hold_lease():
         directory = open_destination(url, overwrite)
         weights = merge_shards(read_module, *reader.list_ranks(rank))
-    encoded = encode_safetensors(weights, {"format": "pt"})
-    for name in (WEIGHTS_NAME, CONFIG_NAME):
+    files = read_pretrained_files(weights)
+    if files.refusal:
+        raise UsageError(
+            f"cannot export {key!r} for from_pretrained, because {files.refusal}; pass its value "
+            "in stepmark.load_state(RUN_DIRECTORY, merge=True) to the model's load_state_dict, "
+            "and save it with its library"
+        )
+    tensor_files = {
+        name: {saved: weights[source.replace("_orig_mod.", "")] for saved, source in keys.items()}
+        for name, keys in files.adapters.items()
+    } or {WEIGHTS_NAME: weights}
+    contents = {name: text.encode() for name, text in files.texts.items()}
+    for name, tensors in tensor_files.items():
+        contents[name] = encode_safetensors(tensors, {"format": "pt"})
+    for name in _REPLACED_NAMES:
         directory.delete(name)
-    if weights.config is not None:
-        directory.write(CONFIG_NAME, weights.config.encode())
-    directory.write(WEIGHTS_NAME, encoded)
+    for name, content in contents.items():
+        directory.write(name, content)
 
 
 def _find_modules(path: str, value: Any) -> dict[str, ModuleWeights]:

@@ -10,8 +10,8 @@ _DDP_ATTRIBUTE = "require_backward_grad_sync"
 
 
 class ModuleWeights(OrderedDict[str, Any]):
-    config: str | None = None
-    """The config.json of a transformers model."""
+    attributes: dict[str, Any]
+    """The plain attributes of the module and its submodules, by unwrapped name."""
 
     def __reduce__(self) -> Any:
         """`torch.load` accepts only known classes."""
@@ -32,8 +32,5 @@ class UnwrappingBuilder(Builder):
             return ".".join(parts)
 
         weights = ModuleWeights((unwrap_name(name), value) for name, value in state_dict.items())
-        configs = (
-            text for name, text in attributes.items() if unwrap_name(name) == "<export>.config"
-        )
-        weights.config = next(configs, None)
+        weights.attributes = {unwrap_name(name): value for name, value in attributes.items()}
         return weights

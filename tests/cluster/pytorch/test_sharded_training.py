@@ -57,7 +57,8 @@ def test_fsdp_example_is_bit_identical_and_loads_in_transformers(
     for directory, source in zip(exports, (clean, run), strict=True):
         run_command("export", directory, "--weights", "model", "--dir", source.cluster.run_dir)
     first, second = ({p.name: p.read_bytes() for p in export.iterdir()} for export in exports)
-    assert first == second and first.keys() == {"config.json", "model.safetensors"}
+    assert first == second
+    assert first.keys() == {"config.json", "generation_config.json", "model.safetensors"}
     model, report = model_class.from_pretrained(exports[0], output_loading_info=True)
     assert not any(report.values())
     assert model.lm_head.weight is model.model.embed_tokens.weight

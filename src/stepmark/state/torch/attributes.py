@@ -1,6 +1,5 @@
 """The plain attributes of modules, their parameters and optimizers. This module imports torch."""
 
-import contextlib
 import functools
 import weakref
 from collections.abc import Iterable
@@ -12,6 +11,7 @@ import torch
 from stepmark.state.codec.instances import get_package
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.torch.ddp import get_hook_state, prepare_wrapper, replay_usage
+from stepmark.state.torch.pretrained import describe_pretrained
 
 OWNER_CLASSES = (torch.nn.Module, torch.optim.Optimizer)
 _EXCLUDED_NAMES = {
@@ -95,10 +95,8 @@ class TorchOwner(Owner):
         for prefix, member in self.members.items():
             if "require_backward_grad_sync" in member.__dict__:  # It marks a DDP wrapper.
                 values[f"{prefix}require_backward_grad_sync"] = None
-            if hasattr(type(member), "save_pretrained"):
-                with contextlib.suppress(AttributeError, TypeError):
-                    config = member.config.to_json_string(use_diff=False)
-                    values[f"{prefix}<export>.config"] = config
+            if (files := describe_pretrained(member, prefix)) is not None:
+                values[f"{prefix}<export>.files"] = files
         return values
 
     def _find_member(self, qualified_name: str) -> tuple[Any, str]:
