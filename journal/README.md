@@ -36,6 +36,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [pytorch.md](pytorch.md) | DistributedDataParallel with exact sums |
 | [sharded-training.md](sharded-training.md) | FSDP2, DTensors and their step times |
 | [rank-variables.md](rank-variables.md) | torchrun's environment variables, and Accelerate |
+| [exported-weights.md](exported-weights.md) | Files for `from_pretrained`, and PEFT adapters |
 | [platforms.md](platforms.md) | CPython's object layout, and Python 3.15 |
 | [torch-loader.md](torch-loader.md) | Resuming another library's loader |
 | [command-timings.md](command-timings.md) | Commands on large runs |
