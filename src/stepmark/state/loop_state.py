@@ -139,7 +139,7 @@ class LoopState:
             print(f"warning: {message}", file=sys.stderr)
 
     def _read_state(self) -> Target:
-        target = Target(self._state)
+        target = Target(self._state, self._origins.create_graph("target"))
         self._origins.match_replacements(target.graph, target.root)
         return target
 

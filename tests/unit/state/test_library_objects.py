@@ -39,6 +39,7 @@ def test_sobol_engine_and_lazily_created_distribution_continue():
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit.*", "ignore::torch.jit.TracerWarning")
+@pytest.mark.skipif(not hasattr(torch.jit, "trace"), reason="this PyTorch has no TorchScript")
 def test_traced_module_continues():
     def create_job():
         torch.manual_seed(0)

@@ -1,5 +1,7 @@
 """The kinds of values that consist of a fixed list of parts, for capture, restore and export."""
 
+import array
+import io
 import sys
 from collections.abc import Callable
 from importlib import import_module
@@ -8,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stepmark.state.codec import jax_values, reductions
+from stepmark.state.codec.containers import CONTAINERS, is_bound_method
 from stepmark.state.codec.generators import GENERATORS, build_generator, split_generator
 from stepmark.state.codec.instances import get_class_name
 from stepmark.state.memory.ranges import LARGE_COPY_BYTES
@@ -35,6 +38,10 @@ def split_value(value: Any) -> tuple[str, list[Any]] | None:
         return kind, split_generator(kind, value)
     if cls is bytearray:
         return "bytearray", [bytes(value)]
+    if cls is array.array:
+        return "array", [value.typecode, value.tobytes()]
+    if cls in (io.BytesIO, io.StringIO) and not value.closed:
+        return cls.__name__, list(value.__getstate__())
     if cls is bytes and len(value) >= LARGE_COPY_BYTES:
         return "bytes", [np.frombuffer(value, np.uint8)]
     if cls is np.ndarray:
@@ -54,12 +61,33 @@ def _build_bytearray(_kind: str, parts: list[Any], target: Any) -> Any:
     return data
 
 
+def _build_typed_array(_kind: str, parts: list[Any], target: Any) -> Any:
+    values = array.array(*parts)
+    if target is None or target.typecode != values.typecode:
+        return values
+    target[:] = values
+    return target
+
+
+def _build_memory_file(kind: str, parts: list[Any], target: Any) -> Any:
+    file = getattr(io, kind)() if target is None else target
+    file.seek(0)  # BytesIO writes its new contents at the current position.
+    file.__setstate__(tuple(parts))
+    return file
+
+
+def _build_method(_kind: str, parts: list[Any], _target: Any) -> Any:
+    if type(parts[0]) not in CONTAINERS or not is_bound_method(method := getattr(*parts)):
+        raise ValueError(f"{parts[1]!r} is not a method of a container")
+    return method
+
+
 def _build_array(kind: str, parts: list[Any], target: Any) -> Any:
     dtype = "T" if kind == "strings" else "O"
-    array = np.fromiter(parts[1], object).astype(dtype).reshape(parts[0])
-    if target is None or target.shape != array.shape or not target.flags.writeable:
-        return array
-    target[...] = array
+    values = np.fromiter(parts[1], object).astype(dtype).reshape(parts[0])
+    if target is None or target.shape != values.shape or not target.flags.writeable:
+        return values
+    target[...] = values
     return target
 
 
@@ -77,6 +105,9 @@ CODECS = {
     "global generator": Codec(lambda *_: _GLOBAL_GENERATOR, read=lambda *_: None),
     "bytes": Codec(lambda _, parts, __: b"".join(parts)),
     "bytearray": Codec(_build_bytearray, "builtins:bytearray"),
+    "array": Codec(_build_typed_array, "array:array"),
+    **{kind: Codec(_build_memory_file, f"io:{kind}") for kind in ("BytesIO", "StringIO")},
+    "method": Codec(_build_method, read=lambda *_: None),
     "strings": Codec(_build_array, "numpy:ndarray"),
     "objects": Codec(_build_array, "numpy:ndarray"),
     "jax.Array": Codec(

@@ -52,6 +52,11 @@ def _get_container_detail(container: Any) -> object:
     return getattr(container, "__dict__", None) or None
 
 
+def is_bound_method(value: Any) -> bool:
+    """Whether it is a method of a container, such as `history.append`."""
+    return type(value) is types.BuiltinMethodType and type(value.__self__) in CONTAINERS
+
+
 def compute_sort_key(member: object) -> str:
     """Order the members of a set independently of hash randomization and insertion history."""
     if isinstance(member, frozenset):

@@ -11,6 +11,7 @@ reference   An object that existed before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
 """
 
+import copyreg
 import dataclasses
 import datetime
 import decimal
@@ -20,7 +21,7 @@ import functools
 import io
 import pathlib
 import types
-from collections import deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Collection, Iterator
 from typing import Any
 
@@ -40,6 +41,7 @@ _IMMUTABLE_CLASSES = {type(None), bool, int, float, complex, str, bytes, *_VALUE
 _INPUT_CLASSES = ("torch.utils.data:Dataset", "torch.utils.data:DataLoader")
 DELETED_FIELD = "<deleted>"
 """Lists the initial fields that a step has deleted."""
+MAX_LENGTH_FIELD = "<maxlen>"
 _CONTENTS_FIELD = "<contents>"
 _IS_OWN_DICT_FIELD = "<is own __dict__>"
 _LIBRARY_INSTANCES = (
@@ -119,7 +121,7 @@ def allocate_instance(name: str, classes: dict[str, Any]) -> Any:
     if isinstance(cls, type) and (
         is_plain_class(cls, name in classes) or has_default_pickling(cls)
     ):
-        return (find_mutable_base(cls) or object).__new__(cls)
+        return _find_builtin_base(cls).__new__(cls)
     return None
 
 
@@ -205,14 +207,22 @@ def get_package(cls: type) -> str:
 @functools.lru_cache(maxsize=1024)
 def _has_only_fields(cls: type) -> bool:
     """Whether the class has no base that keeps data elsewhere, such as Thread or ndarray."""
-    return all(
+    return is_python_class(cls) and all(
         base is object
-        or base in _MUTABLE_BASES
+        or base in (*_MUTABLE_BASES, types.SimpleNamespace)
         or base.__module__ in ("abc", "typing", "collections", "collections.abc")
         or get_package(base) == get_package(cls)
         or not is_installed_module(base.__module__)
         for base in cls.__mro__
     )
+
+
+def is_python_class(cls: type) -> bool:
+    """An instance that is larger than its slots has C fields."""
+    base = _find_builtin_base(cls)
+    slot_count = len(vars(copyreg)["_slotnames"](cls))
+    slot_count += (cls.__dictoffset__ > 0) + (cls.__weakrefoffset__ >= base.__basicsize__)
+    return not cls.__itemsize__ and cls.__basicsize__ <= base.__basicsize__ + 8 * slot_count
 
 
 def get_fields(instance: Any) -> dict[str, Any]:
@@ -229,10 +239,12 @@ def set_fields(instance: Any, fields: dict[str, Any]) -> None:
     deleted_names = fields.pop(DELETED_FIELD, ())
     if fields.pop(_IS_OWN_DICT_FIELD, False):
         object.__setattr__(instance, "__dict__", instance)
+    if MAX_LENGTH_FIELD in fields:
+        deque.__init__(instance, list(instance), fields.pop(MAX_LENGTH_FIELD))
     if (contents := fields.pop(_CONTENTS_FIELD, None)) is not None:
         base = find_mutable_base(type(instance))
         # A subclass may forbid these methods, and dict's would bypass an OrderedDict's order.
-        methods: Any = next(cls for cls in type(instance).__mro__ if _is_standard_container(cls))
+        methods = _find_builtin_base(type(instance))
         methods.clear(instance)
         if base is dict:
             for key, value in contents.items():
@@ -256,5 +268,6 @@ def find_mutable_base(cls: type) -> Any:
     return next((base for base in _MUTABLE_BASES if issubclass(cls, base)), None)
 
 
-def _is_standard_container(cls: type) -> bool:
-    return issubclass(cls, _MUTABLE_BASES) and cls.__module__ in ("builtins", "collections")
+def _find_builtin_base(cls: type) -> Any:
+    bases = (*_MUTABLE_BASES, OrderedDict, defaultdict, types.SimpleNamespace, object)
+    return next(base for base in cls.__mro__ if base in bases)

@@ -1,12 +1,12 @@
 """Tells the library objects that hold data from those that belong to this process."""
 
-import copyreg
+import enum
 import gc
 import io
 from typing import Any
 
 from stepmark.state.codec import instances
-from stepmark.state.codec.containers import CONTAINERS
+from stepmark.state.codec.containers import CONTAINERS, is_bound_method
 from stepmark.state.codec.generators import GENERATORS
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.memory.ranges import describe_array
@@ -42,7 +42,7 @@ class PureDataFinder:
             if type(value) not in CONTAINERS:
                 if _is_data_leaf(value):
                     continue
-                if not _has_only_attributes(value):
+                if not _is_traversed(value):
                     return False
             for item in gc.get_referents(value):
                 if not (id(item) in visited or item is type(value) or instances.is_immutable(item)):
@@ -54,19 +54,30 @@ class PureDataFinder:
 
 def _has_only_attributes(value: Any) -> bool:
     cls = type(value)
-    return instances.has_default_pickling(cls) and not _is_resource(value) and _is_python_class(cls)
+    return (
+        instances.has_default_pickling(cls)
+        and not _is_resource(value)
+        and instances.is_python_class(cls)
+    )
 
 
-def _is_python_class(cls: type) -> bool:
-    """An instance that is larger than its slots has C fields."""
-    base = instances.find_mutable_base(cls) or object
-    slot_count = len(vars(copyreg)["_slotnames"](cls))
-    slot_count += (cls.__dictoffset__ > 0) + (cls.__weakrefoffset__ >= base.__basicsize__)
-    return not cls.__itemsize__ and cls.__basicsize__ <= base.__basicsize__ + 8 * slot_count
+def _is_traversed(value: Any) -> bool:
+    cls: Any = type(value)
+    is_namedtuple = issubclass(cls, tuple) and hasattr(cls, "_fields")
+    return (
+        is_namedtuple
+        or instances.is_plain_class(cls, False)
+        or is_bound_method(value)
+        or _has_only_attributes(value)
+    )
 
 
 def _is_data_leaf(value: Any) -> bool:
     is_constant = instances.is_immutable(value) or instances.find_global_name(value)
-    if is_constant or instances.get_class_name(type(value)) in _TORCH_CONSTANTS:
+    if (
+        is_constant
+        or issubclass(type(value), enum.Enum)
+        or instances.get_class_name(type(value)) in _TORCH_CONSTANTS
+    ):
         return True
     return bool(type(value) in GENERATORS.values() or describe_array(value))

@@ -5,6 +5,7 @@ The same holds for the fields of the instances inside an attribute. See journal/
 """
 
 import contextlib
+import enum
 import io
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, NamedTuple
@@ -23,6 +24,7 @@ from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_clas
 
 FindPath = Callable[[Any], str | None]
 _MISSING = object()
+_FILE_TYPES = frozenset({io.FileIO, io.BufferedReader, io.BufferedRandom, io.TextIOWrapper})
 # What a value contains: a mutable container, an instance, or anything else, such as an array.
 _HAS_CONTAINER, _HAS_INSTANCE, _HAS_OTHER = 1, 2, 4
 _FLAGS = (
@@ -76,16 +78,20 @@ class _Reader:
 
     def compute_digest(self, value: object, *, uses_origins: bool = False) -> int | None:
         """Return None if a change cannot be ruled out."""
+        origins = []  # They show a change of identity, as when two equal buffers are swapped.
 
         def identify(item: Any) -> object:
             if id(item) in self._exempt_ids:
                 return "exempt"
             if id(item) in self._state_ids or (uses_origins and id(item) in self._function_ids):
                 return "state", uses_origins and self._find_path(item)
+            if uses_origins and not (callable(item) or issubclass(type(item), enum.Enum)):
+                origins.append(self._find_path(item))
             return _get_file_position(item) if type(item) in _FILE_TYPES else None
 
         self._digester.has_unreadable_iterator = False
         digest = self._digester.compute_digest(value, identify)
+        digest ^= hash(tuple(origins)) if uses_origins else 0
         return None if self._digester.has_unreadable_iterator else digest
 
     def is_unchanged(self, value: object, baseline: _Baseline) -> bool:
@@ -100,9 +106,6 @@ class _Reader:
         return False
 
 
-_FILE_TYPES = frozenset({io.FileIO, io.BufferedReader, io.BufferedRandom, io.TextIOWrapper})
-
-
 def _get_file_position(file: Any) -> tuple[str, int] | None:
     """Without a position, the digest treats an input file as an unreadable iterator."""
     with contextlib.suppress(OSError, AttributeError):
@@ -114,7 +117,11 @@ class AttributeTracker:
     """Created before any restore, from the graph of the initial state."""
 
     def __init__(self, graph: Graph, find_path: FindPath, job: JobContext) -> None:
-        self._find_path, self._job = find_path, job
+        # A digest must cover all fields that a snapshot would save, whatever __getstate__ omits.
+        classes = [*graph.classes.values(), *(type(owner.root) for owner in graph.owners)]
+        modules = {cls.__module__ for cls in classes if not issubclass(cls, enum.Enum)}
+        self._job = job._replace(is_job_module=lambda n: n in modules or job.is_job_module(n))
+        self._find_path = find_path
         self.opaque_objects = {i: graph.objects[n] for i, (n,) in graph.opaque_references.items()}
         object_indexes = list_reachable(
             graph.nodes,

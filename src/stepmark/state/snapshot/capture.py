@@ -186,9 +186,7 @@ def group_regions(graph: Graph) -> list[Region]:
 
 def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Graph, Structure]:
     """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
-    graph = Graph()
-    graph.is_initial = lambda value: origins.find_path(value) is not None
-    graph.list_deleted_names = origins.attributes.list_deleted_names
+    graph = origins.create_graph("snapshot")
     root = graph.add_root("state", state)
     saved_cursor = graph.add_root("cursor", cursor)
     generators = graph.add_root("global generators", get_global_states())

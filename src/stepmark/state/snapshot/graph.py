@@ -1,6 +1,8 @@
 """Converts live objects to the node table of the snapshot format."""
 
 import sys
+from array import ArrayType
+from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
@@ -20,6 +22,7 @@ from stepmark.state.sources import is_installed_module
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
 IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
 _IN_PROGRESS = (-1,)
+_BUFFER_TYPES = (bytearray, ArrayType)
 Fields = dict[str, Any]
 
 
@@ -53,7 +56,7 @@ class Graph:
         self.attributes_start = sys.maxsize
         # The ids of the objects in the attributes that a snapshot omits as unchanged.
         self.unchanged_ids: set[int] = set()
-        # A snapshot replaces these functions, to compare its instances with the initial ones.
+        # Origins replaces these functions, to compare the instances with the initial ones.
         self.is_initial: Callable[[Any], bool] = lambda _: True
         self.list_deleted_names: Callable[[Any, Fields], list[str]] = lambda *_: []
         self.select_fields: Callable[[Any, Fields], Fields] | None = None
@@ -71,7 +74,7 @@ class Graph:
         self._is_in_instance = False
         # The functions inside the state's instances. A restore takes them from the new process.
         self.function_indexes: list[int] = []
-        self._viewed_bytearrays: set[int] = set()
+        self._viewed_buffer_ids: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
         self._attributes: Any = None
@@ -104,6 +107,10 @@ class Graph:
     def iterate_owners(self) -> Iterator[Owner]:
         """Yield each owner that needs a table. Adding one may add further owners."""
         self.attributes_start = len(self.nodes)
+        member_ids = {id(member) for owner in self.owners for member in owner.members.values()}
+        for array in map(self.objects.__getitem__, self.addresses):
+            if type(array) is not np.ndarray and array.__dict__ and id(array) not in member_ids:
+                self.owners.append(self._attributes.TorchOwner(array))
         yield from (owner for owner in self.owners if not owner.is_object)
         finished_count, self._is_in_object = len(self.owners), True
         for position, owner in enumerate(self.owners):
@@ -238,7 +245,10 @@ class Graph:
         """A restore uses `ancestor` while it is still empty, so its hash must not read a field."""
         cls: Any = type(ancestor)
         is_instance = (
-            instances.classify_value(ancestor, ())[0] == "instance"
+            (
+                instances.classify_value(ancestor, ())[0] == "instance"
+                or self._is_pure_data(ancestor)
+            )
             and cls.__hash__ in (None, object.__hash__)
             and (self._is_in_object or not hasattr(cls, "state_dict"))
         )
@@ -292,6 +302,8 @@ class Graph:
         deleted_names = self.list_deleted_names(instance, fields)
         if self.select_fields:
             fields = self.select_fields(instance, fields)
+        if isinstance(instance, deque) and self._mode == "snapshot":
+            fields[instances.MAX_LENGTH_FIELD] = instance.maxlen
         return fields | {instances.DELETED_FIELD: deleted_names} if deleted_names else fields
 
     def _describe_array(self, array: Any) -> Node:
@@ -302,14 +314,16 @@ class Graph:
         if (base := array.base) is not None:
             while isinstance(base, np.ndarray | memoryview):
                 base = base.base if isinstance(base, np.ndarray) else base.obj
-            if type(base) is bytearray:
-                self._viewed_bytearrays.add(id(base))
-                self._check_bytearray(base)
+            if type(base) in _BUFFER_TYPES:
+                self._viewed_buffer_ids.add(id(base))
+                self._check_buffer(base)
         return describe_ndarray(array)
 
-    def _check_bytearray(self, value: bytearray) -> None:
-        if id(value) in self._viewed_bytearrays and id(value) in self.references:
-            raise UnsupportedValueError("the state holds both a bytearray and an array view of it")
+    def _check_buffer(self, value: object) -> None:
+        if id(value) in self._viewed_buffer_ids and id(value) in self.references:
+            raise UnsupportedValueError(
+                f"the state holds both a {type(value).__name__} and an array view of it"
+            )
 
     def _describe_object(self, value: Any) -> Node:
         value_type: Any = type(value)
@@ -329,8 +343,11 @@ class Graph:
         owner_ids = self._owner_ids
         if owner_ids and (id(value) in owner_ids or instances.is_input_source(value_type)):
             raise UnsupportedValueError("it is saved elsewhere")
-        if value_type is bytearray:
-            self._check_bytearray(value)
+        if value_type in _BUFFER_TYPES:
+            self._check_buffer(value)
+        # Digests of release 0.2.0 count it as a function.
+        if containers.is_bound_method(value) and self._is_in_instance and self._mode != "digest":
+            return self._describe_parts("method", [value.__self__, value.__name__])
         if parts := codecs.split_value(value):
             return self._describe_parts(*parts)
         if scalar := encode_scalar(value):

@@ -36,8 +36,10 @@ _WRAPPER_FLAG = "_wrapped_by_lr_sched"
 class Target:
     """The graph of a live state that a restore may write into."""
 
-    def __init__(self, state: object, mode: str = "target", *, has_attributes: bool = True) -> None:
-        self.graph = Graph(mode)
+    def __init__(
+        self, state: object, graph: Graph | None = None, *, has_attributes: bool = True
+    ) -> None:
+        self.graph = graph or Graph("target")
         self.root = self.graph.add_root("state", state)
         for owner in self.graph.iterate_owners() if has_attributes else ():
             members = owner.members.items()
@@ -64,7 +66,7 @@ class Origins:
 
     @suspend_garbage_collection()
     def __init__(self, state: object, program: str = "", job: JobContext | None = None) -> None:
-        self.target = Target(state, "initial")
+        self.target = Target(state, Graph("initial"))
         self.program = program
         self.classes = self.target.graph.classes
         self.objects: dict[str, Any] = {}
@@ -91,6 +93,13 @@ class Origins:
             path: encode(value, graph.attributes_start)
             for path, value in self.list_attributes(graph)
         }
+
+    def create_graph(self, mode: str) -> Graph:
+        """Return an empty graph that tells the initial objects from those of the loop."""
+        graph = Graph(mode)
+        graph.is_initial = lambda value: self.find_path(value) is not None
+        graph.list_deleted_names = self.attributes.list_deleted_names
+        return graph
 
     def list_attributes(self, graph: Graph) -> Iterator[tuple[str, Value]]:
         """Yield the key path and the value of each attribute in the tables of `graph`."""

@@ -28,6 +28,7 @@ from stepmark.state.snapshot.origins import (
     create_missing_target_error,
     requires_target,
 )
+from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import index_paths, join_attribute_path
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge, Outliner
@@ -173,7 +174,9 @@ class Restore:
             if node.kind == "instance":
                 tracker.mark_changed(target, map(builder.get_object, node.keys))
         for table in self.structure.attributes:
-            create_owner, values = initial[id(root := builder.objects[table.owner])]
+            create_owner, values = initial.get(
+                id(root := builder.objects[table.owner]), (Owner, {})
+            )
             loaded.append((owner := create_owner(root), table, values))
             saved = builder.get_object(table.values)
             self.lost_names += tracker.load_table(owner, table, saved, values)

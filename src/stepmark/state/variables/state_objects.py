@@ -9,7 +9,7 @@ from stepmark.state.memory.ranges import describe_array, get_layout
 from stepmark.state.snapshot.capture import Region, group_regions
 from stepmark.state.snapshot.format import Composite
 from stepmark.state.snapshot.graph import Graph
-from stepmark.state.snapshot.origins import Origins
+from stepmark.state.snapshot.origins import Origins, requires_target
 from stepmark.state.torch.callables import list_hooks
 
 _CONSTANT_KINDS = ("enum", "global")
@@ -52,6 +52,9 @@ class StateObjects:
         for (index,) in self._graph.opaque_references.values():
             if (origin := self._origins.find_path(value := self._graph.objects[index])) is not None:
                 yield origin, value
+        for node, value in zip(self._graph.nodes, self._graph.objects, strict=True):
+            if node.kind == "defaultdict" and requires_target(node):
+                yield f"{self._origins.find_path(value)}<factory>", value.default_factory
         for origin, owner in self._origins.list_owners(self._graph).items():
             for index, hook in enumerate(list_hooks(owner)):
                 module_name = str(getattr(getattr(hook, "func", hook), "__module__", ""))

@@ -1,0 +1,204 @@
+"""A changed argument reaches the state at any size, or the resume is refused."""
+
+import collections
+import enum
+import pathlib
+import types
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from stepmark.errors import MismatchError
+from stepmark.state import Origins, restore_state
+from tests.unit.state.helpers import LocalWorker, take_snapshot
+from tests.unit.state.test_packing import VALUES
+
+torch = pytest.importorskip("torch")
+schedulers = torch.optim.lr_scheduler
+
+
+def run_with_change(train, old, new, kill_steps=(1, 2), step_count=3):
+    """Run `train` with the argument `old`, and resume it with `new` after each of `kill_steps`."""
+
+    def run_generation(worker):
+        worker.program = "old" if worker.generation == 1 else "new"
+        return train(worker, old if worker.generation == 1 else new)
+
+    return LocalWorker(step_count, kill_steps).run_job(run_generation)
+
+
+@pytest.mark.parametrize("item_count", [10, 997, 2000])
+def test_new_rate_in_a_large_dict_is_applied(item_count):
+    def train(worker, rate):
+        config = {f"ü{index}": index for index in range(item_count)}
+        config |= {"lr": rate, "groups": [({"lr": rate, "count": 0},)], "count": 0}
+        for step in worker.steps({"config": config}):
+            config["count"] += 1
+            config["groups"][0][0]["count"] += 1
+            config[step] = step
+        return config
+
+    assert run_with_change(train, 0.1, 0.5) == LocalWorker(3).run_job(train, 0.5)
+
+
+def test_new_rate_beside_65536_other_scalars_is_applied():
+    def train(worker, rate):
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], rate)
+        state = {"table": [[0] * 1000 for _ in range(70)], "optimizer": optimizer}
+        for _ in worker.steps(state):
+            state["table"][-1][-1] += 1
+        return optimizer.param_groups[0]["lr"], state["table"][-1][-1]
+
+    assert run_with_change(train, 0.1, 0.5) == (0.5, 3)
+
+
+Mode = enum.Enum("Mode", ["FAST", "EXACT"])
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (lambda: [10, 20], lambda: [10, 30, 50]),
+        (lambda: collections.Counter([10, 20]), lambda: collections.Counter([10, 30])),
+        (lambda: {"a", "b"}, lambda: {"b", "c"}),
+        (lambda: None, lambda: (0.9, 0.99)),
+        (lambda: pathlib.Path("old"), lambda: pathlib.Path("new")),
+        (lambda: Mode.FAST, lambda: Mode.EXACT),
+        (lambda: torch.float32, lambda: torch.bfloat16),
+    ],
+)
+def test_new_value_of_another_type_or_length_is_applied(old, new):
+    def train(worker, create_value):
+        state = {"value": create_value(), "total": np.zeros(1)}
+        for _ in worker.steps(state):
+            state["total"] += 1
+        return state["value"], state["total"][0]
+
+    assert run_with_change(train, old, new) == (new(), 3)
+
+
+@settings(max_examples=150, derandomize=True, deadline=None, database=None)
+@given(VALUES, VALUES, st.sampled_from([0, 1100]))
+def test_any_plain_value_that_no_step_changed_is_replaced(old, new, padding_count):
+    def describe_value(value):
+        if type(value) is dict:
+            return {repr(key): describe_value(item) for key, item in value.items()}
+        is_sequence = type(value) in (list, tuple)
+        return type(value)(map(describe_value, value)) if is_sequence else repr(value)
+
+    state, expected = [0, old, *range(padding_count)], describe_value([1, new])
+    origins = Origins(state, "old")
+    state[0] += 1
+    snapshot, resumed = take_snapshot(state, origins=origins), [0, new, *range(padding_count)]
+    restore_state(resumed, snapshot, 1, Origins(resumed, "new"))
+    assert describe_value(resumed[:2]) == expected
+
+
+def test_key_that_changed_code_adds_keeps_its_initial_value():
+    def train(worker, keys):
+        state = {key: np.zeros(1) for key in keys}
+        for _ in worker.steps(state):
+            for total in state.values():
+                total += 1
+        return {key: total[0] for key, total in state.items()}
+
+    assert run_with_change(train, "a", "ab") == {"a": 3, "b": 2}
+
+
+@pytest.mark.parametrize("item_count", [3, 2000])
+def test_new_length_of_a_list_that_steps_consume_is_refused(item_count):
+    def train(worker, count):
+        state = {"pending": list(range(count))}
+        for _ in worker.steps(state):
+            state["pending"].pop()
+
+    with pytest.raises(MismatchError, match="start state key 'pending' at"):
+        run_with_change(train, item_count, item_count + 1)
+
+
+def test_new_value_of_an_attribute_that_steps_changed_is_refused_and_the_advice_works():
+    def train(worker, arguments):
+        initial, assigned = arguments
+        model = torch.nn.Identity()
+        model.options = types.SimpleNamespace(scale=initial)
+        for step in worker.steps({"model": model}):
+            if assigned and step == 1:
+                model.options.scale = assigned
+            model.options.scale /= 2
+        return model.options.scale
+
+    with pytest.raises(
+        MismatchError, match=r"'model<attributes>/options/scale' at 8.*inside the loop"
+    ):
+        run_with_change(train, (1, None), (8, None))
+    assert run_with_change(train, (1, None), (1, 8)) == 2
+
+
+def create_sequential_schedule(optimizer):
+    warmup = schedulers.LambdaLR(optimizer, lambda step: step / 4)
+    cosine = schedulers.CosineAnnealingLR(optimizer, 8, eta_min=0.01)
+    return schedulers.SequentialLR(optimizer, [warmup, cosine], [4])
+
+
+def create_linear_and_cosine_schedule(optimizer):
+    parts = [schedulers.LinearLR(optimizer, 0.1, 1, 4), schedulers.CosineAnnealingLR(optimizer, 8)]
+    return schedulers.SequentialLR(optimizer, parts, [4])
+
+
+def create_lambda_schedule(optimizer):
+    return schedulers.LambdaLR(optimizer, lambda step: min((step + 1) / 4, np.cos(step / 9).item()))
+
+
+def create_transformers_schedule(optimizer):
+    return pytest.importorskip("transformers").get_cosine_schedule_with_warmup(optimizer, 4, 12)
+
+
+def list_rates(worker, create_scheduler, rate, scale=1, halves_rate=False):
+    optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], rate)
+    state = {"optimizer": optimizer, "scheduler": create_scheduler(optimizer), "rates": []}
+    for _ in worker.steps(state):
+        (group,) = optimizer.param_groups
+        scheduled_rate = group["lr"]
+        group["lr"] *= scale
+        state["rates"].append(group["lr"])
+        optimizer.step()
+        group["lr"] = scheduled_rate
+        state["scheduler"].step()
+        group["lr"] /= 1 + halves_rate
+    return state["rates"]
+
+
+@pytest.mark.parametrize("change_step", [2, 6])
+@pytest.mark.parametrize("create_scheduler", [create_lambda_schedule, create_transformers_schedule])
+def test_new_rate_under_a_lambda_schedule_applies_at_once(create_scheduler, change_step):
+    def train(worker, rate):
+        return list_rates(worker, create_scheduler, rate)
+
+    old, new = (LocalWorker(12).run_job(train, rate) for rate in (0.1, 0.5))
+    rates = run_with_change(train, 0.1, 0.5, [change_step, change_step + 1, 9], 12)
+    assert rates == old[:change_step] + new[change_step:]
+
+
+@pytest.mark.parametrize("change_step", [2, 6])
+@pytest.mark.parametrize(
+    ("create_scheduler", "halves_rate"),
+    [
+        (create_sequential_schedule, False),
+        (create_linear_and_cosine_schedule, False),
+        (create_lambda_schedule, True),
+    ],
+)
+def test_new_rate_under_another_schedule_is_refused_and_the_advice_works(
+    create_scheduler, halves_rate, change_step
+):
+    def train(worker, arguments):
+        return list_rates(worker, create_scheduler, *arguments, halves_rate)
+
+    kill_steps = [change_step, change_step + 1, 9]
+    with pytest.raises(MismatchError, match=r"multiply each group's lr before optimizer\.step"):
+        run_with_change(train, (0.1, 1), (0.5, 1), kill_steps, 12)
+    old = LocalWorker(12).run_job(train, (0.1, 1))
+    expected = old[:change_step] + [5 * rate for rate in old[change_step:]]
+    assert run_with_change(train, (0.1, 1), (0.1, 5), kill_steps, 12) == expected
