@@ -44,9 +44,9 @@ class SavedVariables:
 
     def locate_objects(self, structure: Structure, state: Any, origins: Origins) -> None:
         """Call before the restore. It refuses a variable that is neither moved nor declared."""
-        changes = [c for c in structure.changes if c.action != "define" and c.key is not None]
-        changes += [c for c in structure.changes if c.action == "refuse"]
-        changes = [c for c in changes if not self._is_redundant(c, structure, origins)]
+        changes = [
+            c for c in _list_changes(structure) if not self._is_redundant(c, structure, origins)
+        ]
         node_paths = {
             index: match[1]
             for index, origin in structure.origins.items()
@@ -63,7 +63,7 @@ class SavedVariables:
             elif index <= _get_index(structure.state):
                 missing_paths.append(path)
         for change in changes:
-            if not self._add_assignment(change, changes):
+            if not self._add_assignment(change):
                 missing_paths.append(_get_path(change))
         missing = {_get_name(path) for path in missing_paths if not self._is_declared(path)}
         if names := sorted(name for name in missing if name.rpartition(".")[0] not in missing):
@@ -105,17 +105,13 @@ class SavedVariables:
             if key in keys and key not in self._moved_values:
                 self._prefixes[prefix], self._moved_values[key] = key, self._state[key]
 
-    def _add_assignment(self, change: Change, changes: list[Change]) -> bool:
+    def _add_assignment(self, change: Change) -> bool:
         """Return False if the state has no object for it."""
         if change.action not in ("assign", "follow", "delete", "import"):
             return False
         if (path := _get_path(change)) in self._prefixes:
             self._assignments.append((self._state, self._prefixes[path], change))
             return change.action != "delete"
-        if change.key == "cell_contents":  # A local that a closure uses is saved twice.
-            name = path.rpartition(".")[2]
-            values = [c.value for c in changes if self._prefixes.get(_get_path(c)) == name]
-            return repr(change.value) in map(repr, values)
         owner = self._find_object(change.path)
         if type(owner) not in CONTAINERS and not _read_fields(owner):
             return False
@@ -146,6 +142,18 @@ class SavedVariables:
             key + "".join(s for s in rest if s[0] == ".") for _, key, rest in _list_locations(path)
         )
         return any(map(self._declarations.covers, [_get_name(path), *names]))
+
+
+def _list_changes(structure: Structure) -> list[Change]:
+    """Leave out unchanged globals, and the second entry of a local that a closure uses."""
+    local_values = {(c.key, repr(c.value)) for c in structure.changes if "." not in c.path}
+    return [
+        change
+        for change in structure.changes
+        if change.action != "define" and (change.action, change.key) != ("import", None)
+        if change.key != "cell_contents"
+        or (_get_path(change).rpartition(".")[2], repr(change.value)) not in local_values
+    ]
 
 
 def _get_path(change: Change) -> str:
