@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stepmark.divergence.compare import find_result_difference, find_state_difference
 from stepmark.divergence.faults import choose_faults
 from stepmark.divergence.runs import CheckedRun
-from stepmark.divergence.traces import count_steps
+from stepmark.divergence.traces import count_common_steps, count_steps
 from stepmark.errors import StepmarkError
 from stepmark.launch.launcher import Observer
 from stepmark.monitoring.events import read_events
@@ -90,10 +90,12 @@ class JobCheck:
                 return CheckResult(False, [_NOT_DETERMINISTIC, variation])
             return CheckResult(False, [*lines, _DIVERGED, difference])
         restore_count = sum(step > 0 for step in restored.values())
-        if restore_count < len(faults) or count_steps(run_dir) < step_count:
+        run_dirs = [self._reference_dir, run_dir]
+        compared_count = count_common_steps(run_dirs, self.job.workers, step_count)
+        if restore_count < len(faults) or compared_count < step_count:
             summary = (
                 f"INCONCLUSIVE: {restore_count} of {len(faults)} faults led to a restore, and "
-                f"{count_steps(run_dir)} of {step_count} steps ran"
+                f"{compared_count} of {step_count} steps were compared on every rank"
             )
             return CheckResult(False, [*lines, summary])
         summary = (

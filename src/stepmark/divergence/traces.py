@@ -1,6 +1,7 @@
 """Reads the per-step state digests that workers write with `trace_state`."""
 
 from collections.abc import Iterator
+from itertools import product
 from pathlib import Path
 
 import msgspec
@@ -31,6 +32,14 @@ def iterate_trace(run_dir: Path, rank: int) -> Iterator[TraceEntry]:
 
 def count_steps(run_dir: Path, rank: int = 0) -> int:
     return max((entry.step + 1 for entry in iterate_trace(run_dir, rank)), default=0)
+
+
+def count_common_steps(run_dirs: list[Path], worker_count: int, step_count: int) -> int:
+    """Return how many of the first step_count steps every rank has traced in every run."""
+    steps = set(range(step_count))
+    for run_dir, rank in product(run_dirs, range(worker_count)):
+        steps &= {entry.step for entry in iterate_trace(run_dir, rank)}
+    return len(steps)
 
 
 def terminate_torn_lines(run_dir: Path) -> None:
