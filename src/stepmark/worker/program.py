@@ -41,6 +41,7 @@ class Program:
         self.allowed_changes = allowed_changes
         self._imports: dict[str, Import] = {}
         """Of this process and its children."""
+        self._imports_by_path: dict[tuple[str, str], Import] = {}
         self._saved_imports: dict[str, Import] = {}
         """Of the rank's earlier processes."""
 
@@ -59,13 +60,20 @@ class Program:
         )
 
     def check_imports(self) -> None:
-        """Raise MismatchError if an import since the last call differs from the checkpoint's."""
+        """Raise MismatchError if an import since the last call differs from an earlier one."""
         if not (data := self._log.read()):
             return
         *lines, unfinished_line = data.split(b"\n")
         self._log.seek(-len(unfinished_line), os.SEEK_CUR)
         for key, *fields in map(json.loads, lines):
-            self._imports.setdefault(key, Import(*fields))
+            actual = Import(*fields)
+            self._imports.setdefault(key, actual)
+            if self._imports_by_path.setdefault((key, actual.relative_path), actual) != actual:
+                name = key if key in LIBRARIES else actual.get_path()
+                raise MismatchError(
+                    f"{name} has changed while the job was running, and has been imported again, "
+                    "so a resume could not repeat these steps; restore it and resume"
+                )
         self._compare(self._imports)
 
     def _compare(self, imports: dict[str, Import]) -> None:

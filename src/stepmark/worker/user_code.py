@@ -11,10 +11,11 @@ import py_compile
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from importlib.machinery import SourceFileLoader
+from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
+from zipimport import zipimporter
 
 import xxhash
 
@@ -99,6 +100,7 @@ def _list_installed_files(directory: Path) -> frozenset[str]:
 @functools.cache
 def install_import_hook() -> None:
     """Log each of LIBRARIES and each file of the job when it is imported, by whichever finder."""
+    _get_log_path()
     get_code, exec_module = SourceFileLoader.get_code, SourceFileLoader.exec_module
 
     def log_and_get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
@@ -121,6 +123,23 @@ def install_import_hook() -> None:
 
     SourceFileLoader.exec_module = execute_and_notify  # type: ignore[assignment, method-assign]
     SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]
+    for loader_type in (zipimporter, SourcelessFileLoader):
+        _log_loader_imports(loader_type)
+
+
+def _log_loader_imports(loader_type: Any) -> None:
+    """Log the job's modules that a loader reads from a zip file or from bytecode alone."""
+    get_code = loader_type.get_code
+
+    def log_and_get_code(self: Any, fullname: str) -> Any:
+        file = self.get_filename(fullname)
+        if _is_job_code(fullname, file.removesuffix("c")):
+            digest = xxhash.xxh3_64_hexdigest(self.get_data(file))
+            relative_path = os.path.relpath(file, _get_job_directory())
+            _log_import(f"./{relative_path}", digest, relative_path)
+        return get_code(self, fullname)
+
+    loader_type.get_code = log_and_get_code
 
 
 def _prepare_bytecode(loader: SourceFileLoader) -> bool:
@@ -148,9 +167,15 @@ def _get_job_directory() -> Path:
     return Path(file).parent if file else _INITIAL_DIRECTORY
 
 
+@functools.cache
+def _get_log_path() -> str:
+    """It is cached when the hook is installed, because the job may clear os.environ."""
+    return os.environ.get(IMPORT_LOG_VARIABLE, os.devnull)
+
+
 def _log_import(key: str, fingerprint: str | None, relative_path: str) -> None:
     # A child process may outlive the worker and its log.
-    with suppress(KeyError, FileNotFoundError), open(os.environ[IMPORT_LOG_VARIABLE], "a") as log:
+    with suppress(FileNotFoundError), open(_get_log_path(), "a") as log:
         log.write(json.dumps([key, fingerprint, relative_path]) + "\n")
 
 

@@ -1,9 +1,11 @@
 """A resume compares every file of the job and every numerical library that a rank has imported."""
 
 import os
+import py_compile
 import subprocess
 import sys
 import textwrap
+import zipfile
 
 import pytest
 
@@ -160,3 +162,35 @@ print(*filter(is_job_module, [__name__, "helper", "settings", "json", "numpy", "
     project.write("path/helper.py", "")
     project.write("other/settings.py", "")
     assert project.run().splitlines()[0] == "stepmark_job helper settings"
+
+
+@pytest.mark.parametrize("kind", ["zip", "pyc"])
+def test_module_without_a_source_file_is_compared(tmp_path, kind):
+    project = Project(tmp_path, "restore()\nsys.path.append('job/code.zip')\nimport helper")
+    name = {"zip": "job/code.zip/helper.py", "pyc": "job/helper.pyc"}[kind]
+    for value, expected in [(1, UNCHANGED), (1, UNCHANGED), (2, project.describe_refusal(name))]:
+        source = tmp_path / "helper.py"
+        source.write_text(f"VALUE = {value}")
+        if kind == "zip":
+            with zipfile.ZipFile(project.directory / "job/code.zip", "w") as archive:
+                archive.write(source, source.name)
+        else:
+            mode = py_compile.PycInvalidationMode.CHECKED_HASH
+            py_compile.compile(source, project.directory / name, invalidation_mode=mode)
+        assert project.run() == expected
+
+
+def test_import_after_the_environment_was_cleared_is_compared(tmp_path):
+    project = Project(tmp_path, "os.environ.clear()\nrestore()\nimport helper")
+    project.write("job/helper.py", "VALUE = 1")
+    project.run()
+    project.write("job/helper.py", "VALUE = 22")
+    assert project.run() == project.describe_refusal("job/helper.py")
+
+
+def test_file_that_a_later_child_process_imports_after_an_edit_is_refused(tmp_path):
+    body = """for value in (1, 22):
+    Path('job/helper.py').write_text(f'VALUE = {value}')
+    import_in_child('fork')
+"""
+    assert "job/helper.py has changed while the job was running" in Project(tmp_path, body).run()
