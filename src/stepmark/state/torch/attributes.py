@@ -37,6 +37,7 @@ _EXCLUDED_NAMES = {
             for phase in ("pre", "post")
         ),
     ),
+    "AcceleratedOptimizer": ("accelerator_state", "gradient_state"),
     "ZeroRedundancyOptimizer": (
         *("_all_params", "_all_state_dicts", "_buckets", "_is_trainable_mask"),
         *("_bucket_assignments_per_rank_cache", "_device_to_params_per_rank_cache"),
@@ -44,7 +45,7 @@ _EXCLUDED_NAMES = {
         "_partition_parameters_cache",
     ),
 }
-"""By class of PyTorch, the attributes that are saved elsewhere, or describe this process."""
+"""By class of a library, the attributes that are saved elsewhere, or describe this process."""
 _wrappers: weakref.WeakKeyDictionary[Any, weakref.ref[Any]] = weakref.WeakKeyDictionary()
 
 
@@ -130,7 +131,7 @@ def _list_members(root: Any) -> dict[str, Any]:
 
 @functools.lru_cache(maxsize=1024)
 def _get_excluded_names(cls: type) -> frozenset[str]:
-    names = (base.__name__ for base in cls.__mro__ if get_package(base) == "torch")
+    names = (base.__name__ for base in cls.__mro__ if get_package(base) in ("torch", "accelerate"))
     return frozenset().union(*(_EXCLUDED_NAMES.get(name, ()) for name in names))
 
 
