@@ -21,9 +21,20 @@ mkdir -p "$RUN_DIRECTORY"
 if [ ! -e "$STEPMARK_TOKEN_FILE" ]; then
     (umask 077 && head -c 32 /dev/urandom | base64 >"$STEPMARK_TOKEN_FILE")
 fi
-# A requeue repeats the arguments, but must not create the job again if its storage is gone.
+# A requeue repeats the arguments, but must not create the job again if its storage is gone,
+# and must not accept a further change.
 if [ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]; then
     export STEPMARK_CREATE_DEADLINE=0
+    options=()
+    while [ $# -gt 0 ] && [ "$1" != -- ]; do
+        case "$1" in
+        --allow-change) shift ;;
+        --allow-change=*) ;;
+        *) options+=("$1") ;;
+        esac
+        shift
+    done
+    set -- "${options[@]}" "$@"
 fi
 
 # srun returns the highest code of all tasks, also of one that was killed or drained long ago.

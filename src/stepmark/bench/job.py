@@ -28,17 +28,18 @@ def train(worker: Worker) -> None:
         "chain": None,
         "total_key": 0,
     }
-    batches = worker.steps(state, create_loader(spec, worker.world_size))
+    loader = create_loader(spec, worker.world_size)
+    batches = worker.steps(state, loader, process_local=["end_time", "pattern"])
     arrays.frozen, arrays.dense = state["frozen"], state["dense"]
     if state["chain"] is None:  # No checkpoint was restored.
         state["chain"] = workload.create_chain(rank)
         arrays.fill_arrays()
 
-    end_time, started_generation = 0.0, None  # A restore brings back both.
+    end_time = None
     for batch in batches:
         begin_time, begin_cpu_seconds = time.time(), time.thread_time()
-        if started_generation != generation:
-            end_time, started_generation = begin_time, generation
+        if end_time is None:
+            end_time = begin_time
             host, cores = socket.gethostname(), sorted(os.sched_getaffinity(0))
             fields = (begin_time, call_time, worker.world_size, host, cores, spec)
             timing.append_entry(

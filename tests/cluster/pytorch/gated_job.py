@@ -50,5 +50,10 @@ def train(worker):
     with (DIRECTORY / f"pids-{worker.rank}").open("a") as pids:
         print(os.getpid(), file=pids)
     steps = worker.steps
-    worker.steps = lambda state, loader: iterate_with_gates(worker, steps(state, loader))
+
+    def start_gated_steps(state, loader, process_local=()):
+        batches = steps(state, loader, process_local=[*process_local, "generator"])
+        return iterate_with_gates(worker, batches)
+
+    worker.steps = start_gated_steps
     FUNCTION(worker)

@@ -55,6 +55,14 @@ def test_requeue_forbids_creation(tmp_path):
     assert run_script(tmp_path, "0", *arguments, SLURM_RESTART_COUNT="1").stdout.startswith("0 ")
 
 
+def test_requeue_accepts_no_further_change(tmp_path):
+    kept = ["--create", "--", "--allow-change", "a b"]
+    arguments = ["a.py:train", "--allow-change", "code", "--allow-change=dataset", *kept]
+    for restart_count, expected in (("0", arguments), ("1", ["a.py:train", *kept])):
+        output = run_script(tmp_path, "0", *arguments, SLURM_RESTART_COUNT=restart_count).stdout
+        assert shlex.split(output)[-len(expected) :] == expected
+
+
 @pytest.mark.parametrize(("seconds_left", "exit_code"), [(3600, 0), (-1, 1)])
 def test_job_is_created_only_before_the_deadline(tmp_path, seconds_left, exit_code):
     machines = Machines(tmp_path)
