@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 
 from stepmark.data.arguments import check_integer
 from stepmark.data.compression import create_stream, report_stream_errors
-from stepmark.data.file_reader import FileReader, LoadedBlock
+from stepmark.data.file_reader import LARGE_READ_BYTES, FileReader, LoadedBlock
 from stepmark.data.index import Block, Shard, ShardIndex
 from stepmark.data.layout import IntArray, Layout, Segment, group_offsets
 from stepmark.data.shard_files import ShardFile, ShardFiles
@@ -55,7 +55,8 @@ class WindowReader:
 
     def load_blocks(self, blocks: IntArray) -> Iterator[LoadedBlock]:
         locations = self._index.locate_blocks(blocks)
-        if self._index.is_compressed:
+        # A large block has concurrent requests of its own.
+        if self._index.is_compressed or self._index.payload_bytes_per_block > LARGE_READ_BYTES:
             return map(self._load_block, locations)
         return self._files.map_calls(self._load_block, locations)
 

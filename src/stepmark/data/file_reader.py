@@ -15,7 +15,8 @@ from stepmark.data.shard_files import Ranges, ShardFile, ShardFiles
 from stepmark.errors import DataError
 
 SCAN_CHUNK_BYTES = 4 * 2**20
-_BLOCK_REQUEST_COUNT = 2
+_BLOCK_REQUEST_COUNT = 4
+LARGE_READ_BYTES = _BLOCK_REQUEST_COUNT * SCAN_CHUNK_BYTES
 
 
 @dataclass(slots=True)

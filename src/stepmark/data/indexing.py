@@ -3,11 +3,12 @@
 Each branch that contains an all_gather depends only on gathered values, so all ranks take it.
 """
 
+import functools
 import shutil
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import compress, zip_longest
+from itertools import chain, compress, zip_longest
 from pathlib import Path
 from typing import TypeVar
 
@@ -37,6 +38,8 @@ ValueT = TypeVar("ValueT")
 MIN_BLOCK_BYTES = 256 * 1024
 MAX_INDEX_BYTES = 32 * 2**20
 _SAMPLE_FILE_COUNT = 16
+
+_ROUND_COUNT = 8  # A collective holds several copies of its payload, so the shards go in rounds.
 _MAX_LISTED_CHANGES = 10
 
 # The indexes in use by this process, by cache path.
@@ -115,7 +118,7 @@ class Indexer:
                 lambda: [self._plan_scan(known)] if is_source else [], list[_Plan | None]
             )
             if (plan := plans[source_rank][0]) is not None:
-                index = self._execute_plan(plan)
+                index = ShardIndex(msgspec.msgpack.encode(self._execute_plan(plan)))
                 if source.checksum is not None:
                     changes = self._gather_results(
                         lambda: self._describe_changes(known, index) if known and is_source else "",
@@ -163,7 +166,7 @@ class Indexer:
             return BlockRule(block_bytes)
         return BlockRule(_choose_block_bytes(int(expansion * total_bytes)), is_compact=True)
 
-    def _execute_plan(self, plan: _Plan) -> ShardIndex:
+    def _execute_plan(self, plan: _Plan) -> IndexData:
         scanner = Scanner(self.files, self.scan_shard, plan.rule, self._get_results_directory())
         share, total = self._choose_share(plan.pending, scanner), len(plan.pending)
 
@@ -172,18 +175,22 @@ class Indexer:
             label = f"Indexing shards ({int(100 * fraction)}%)"
             self.context.report_progress(label, int(total * fraction), total)
 
-        shares = self._gather_results(
-            lambda: scanner.scan_files(share, report_fraction), list[Shard]
-        )
-        shards = plan.unchanged + [shard for share in shares for shard in share]
+        scan_share = functools.cache(lambda: scanner.scan_files(share, report_fraction))
+        shards = list(plan.unchanged)
+
+        def get_round_shards(number: int) -> list[Shard]:
+            return scan_share()[(number + self.context.rank) % _ROUND_COUNT :: _ROUND_COUNT]
+
+        for number in range(_ROUND_COUNT):
+            results = self._gather_results(functools.partial(get_round_shards, number), list[Shard])
+            shards += chain.from_iterable(results)
         shards.sort(key=lambda shard: shard.file.name)
         nonempty = [shard for shard in shards if shard.packed_blocks]
         schema = self._gather_results(
             lambda: self.merge_schemas(nonempty) if nonempty and self.context.rank == 0 else b"",
             bytes,
         )[0]
-        data = IndexData(plan.rule.block_bytes, shards, schema, plan.rule.is_compact)
-        return ShardIndex(msgspec.msgpack.encode(data))
+        return IndexData(plan.rule.block_bytes, shards, schema, plan.rule.is_compact)
 
     def _choose_share(self, files: list[ShardFile], scanner: Scanner) -> list[ShardFile]:
         """A file goes to the first rank that has its result. The others are divided evenly."""

@@ -31,6 +31,7 @@ from stepmark.data.parquet_footer import (
     create_template,
     describe_row_groups,
     find_row_group_offsets,
+    get_schema,
     parse_footer,
     read_footer,
 )
@@ -96,8 +97,10 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         footer_offset = reader.file.size - len(footer)
         with tables.report_arrow_errors(reader.path, "Parquet", footer_offset):
             metadata = parse_footer(footer)
-            schema = metadata.schema.to_arrow_schema()
-            template = create_template(footer, metadata, self._select_leaf_columns(metadata.schema))
+            schema = get_schema(metadata).to_arrow_schema()
+            template = create_template(
+                footer, metadata, self._select_leaf_columns(get_schema(metadata))
+            )
         partition = {
             name: value
             for name, value in parse_partition(reader.files.root, reader.file.name).items()
@@ -148,7 +151,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         footer = read_footer(reader)
         with tables.report_arrow_errors(reader.path, "Parquet", reader.file.size - len(footer)):
             metadata = parse_footer(footer)
-        chunk_bytes = CHUNK_FORMAT.size * len(self._select_leaf_columns(metadata.schema))
+        chunk_bytes = CHUNK_FORMAT.size * len(self._select_leaf_columns(get_schema(metadata)))
         return 1, metadata.num_row_groups * (BLOCK_DTYPE.itemsize + chunk_bytes) / reader.file.size
 
     def merge_schemas(self, shards: list[Shard]) -> bytes:
@@ -190,19 +193,25 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         return self._merge_ranges(_list_chunks(groups)) if self._columns else None, groups
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
-        parts = []
+        return tables.TableWindow(self._decode_blocks(blocks))
+
+    def take_records(self, window: tables.TableWindow, offsets: IntArray) -> Any:
+        return window.take_rows(offsets)
+
+    def _decode_blocks(self, blocks: Iterator[LoadedBlock]) -> Iterator[Any]:
+        import pyarrow
+
         for is_large, group in groupby(
             blocks, lambda block: len(block.data) >= tables.LARGE_BLOCK_BYTES
         ):
             if is_large:
-                parts += [self._decode_row_groups([block]) for block in group]
+                for block in group:
+                    yield self._decode_row_groups([block])
+                    # The pool would keep the buffers that the growing columns have left.
+                    pyarrow.default_memory_pool().release_unused()
             else:
                 runs = groupby(group, lambda block: block.shard.details[:_TEMPLATE_DIGEST_BYTES])
-                parts += [self._decode_row_groups(list(run)) for _, run in runs]
-        return tables.TableWindow(parts)
-
-    def take_records(self, window: tables.TableWindow, offsets: IntArray) -> Any:
-        return window.take_rows(offsets)
+                yield from (self._decode_row_groups(list(run)) for _, run in runs)
 
     def _decode_row_groups(self, blocks: list[LoadedBlock]) -> Any:
         """Decode blocks that have the same footer template."""
@@ -254,7 +263,9 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             assert shard.footer is not None
             footer = reader.read_block(shard.footer)
             metadata = parse_footer(footer)
-            template = create_template(footer, metadata, self._select_leaf_columns(metadata.schema))
+            template = create_template(
+                footer, metadata, self._select_leaf_columns(get_schema(metadata))
+            )
             if len(self._templates) < _MAX_CACHED_TEMPLATES:
                 self._templates[key] = template
         return template

@@ -89,7 +89,7 @@ _PHYSICAL_TYPES = [
 def create_template(footer: bytes, metadata: Any, column_indexes: list[int]) -> FooterTemplate:
     # A schema contains no i64 field that is followed by a list, as num_rows is.
     row_count_field = b"\x16%b\x19" % _encode_integer(metadata.num_rows)
-    schema = metadata.schema
+    schema = get_schema(metadata)
     if arrow_schema := (metadata.metadata or {}).get(b"ARROW:schema", b""):
         # pandas stores each file's row count here, which would give each file its own template.
         stored = load_schema(base64.b64decode(arrow_schema)).remove_metadata()
@@ -155,6 +155,13 @@ def parse_footer(footer: bytes) -> Any:
     import pyarrow.parquet
 
     return pyarrow.parquet.read_metadata(pyarrow.BufferReader(_MAGIC + footer))
+
+
+def get_schema(metadata: Any) -> Any:
+    """`metadata.schema` would form a cycle that keeps the parsed footer until a collection."""
+    import pyarrow.parquet
+
+    return pyarrow.parquet.ParquetSchema(metadata)
 
 
 @functools.lru_cache(1024)

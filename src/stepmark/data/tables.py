@@ -154,12 +154,11 @@ class TableWindow:
     def __init__(self, tables: Iterable[Any]) -> None:
         import pyarrow
 
-        # take() is O(batch size) only with one chunk per column. Large tables are not copied.
+        # take() is O(batch size) only with one chunk per column. Large tables are not joined.
         self.parts = []
         for is_large, group in groupby(tables, lambda table: table.nbytes >= LARGE_BLOCK_BYTES):
-            run = list(group)
-            parts = run if is_large else [pyarrow.concat_tables(run)]
-            self.parts += [part.combine_chunks() for part in parts]
+            parts = group if is_large else [pyarrow.concat_tables(group)]  # noqa: B031
+            self.parts += map(pyarrow.Table.combine_chunks, parts)
         self._starts = compute_starts(list(map(len, self.parts)))
 
     def take_rows(self, offsets: IntArray) -> list[dict[str, Any]]:
