@@ -10,6 +10,8 @@ from stepmark.data.sampler_version import get_sampler_version
 BatchT = TypeVar("BatchT", covariant=True)
 
 UNKNOWN_STEP_COUNT = 2**62
+FindOrigin = Callable[[object], str | None]
+"""Returns the initial key path of an object of the state that a restore refills, or else None."""
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,7 @@ class InputContext:
         sampler_version: The version of the record order with which the job started.
         saved_fingerprint: The checkpoint's result of get_fingerprint. Empty for a new job.
         accepted_changes: The arguments of --allow-change that apply to the checkpoint.
+        create_origin_finder: Its result is valid until the state changes.
     """
 
     rank: int
@@ -45,6 +48,7 @@ class InputContext:
     sampler_version: int = field(default_factory=get_sampler_version)
     saved_fingerprint: Mapping[str, str] = field(default_factory=dict)
     accepted_changes: Collection[str] = ()
+    create_origin_finder: Callable[[], FindOrigin] | None = None
 
 
 class BatchSource(Protocol[BatchT]):

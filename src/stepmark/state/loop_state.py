@@ -1,5 +1,6 @@
 """Everything that a job's loop carries from one step to the next. The worker uses only this."""
 
+import functools
 import itertools
 import sys
 import weakref
@@ -16,6 +17,7 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.declarations import Declarations, format_declaration
+from stepmark.state.variables.state_objects import StateObjects
 
 BatchT = TypeVar("BatchT")
 NO_DECLARATIONS = Declarations()
@@ -128,6 +130,17 @@ class LoopState:
         self, thread_count: int, excluded_paths: Collection[str], defer: DeferBlocks
     ) -> Callable[[], dict[str, int]]:
         return start_state_digests(self._state, thread_count, excluded_paths, defer)
+
+    def create_origin_finder(self) -> Callable[[object], str | None]:
+        """Its result gives the origin of an initial object that is still in the state."""
+        origins = self._origins
+        get_objects = functools.cache(lambda: StateObjects(self._read_state().graph, origins))
+
+        def find_origin(value: object) -> str | None:
+            origin = origins.find_path(value)
+            return origin if origin is not None and value in get_objects() else None
+
+        return find_origin
 
     def list_unsaved_variables(self) -> list[str]:
         """Name the variables that may have had other values when a repeated step first ran."""

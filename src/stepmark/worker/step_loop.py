@@ -55,6 +55,7 @@ class StepLoop(Generic[BatchT]):
             session.input_context,
             reference_batches=tuple(entry.batch for entry in replay.reference_steps.values()),
             is_input_changed=replay.is_input_changed or not session.config.job.replay_check,
+            create_origin_finder=state.create_origin_finder,
         )
         session.cleanup.callback(source.close)
         session.input_fingerprint = fingerprint = self._open_source(context)
@@ -64,7 +65,8 @@ class StepLoop(Generic[BatchT]):
             restored = session.wait_until(lambda directive: directive.restored).restored
         self._snapshots = Snapshots(session, state, fingerprint)
         cursor = self._snapshots.restore(restored)
-        if not machine.is_at_end():
+        # The code after the loop may read the objects that the source's resume reproduces.
+        if not machine.is_at_end() or hasattr(source, "list_verified_objects"):
             source.start(session.step, cursor)
             machine.step_count = source.get_step_count()
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
