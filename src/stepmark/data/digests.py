@@ -2,11 +2,14 @@
 
 A digest is the hash of a MessagePack encoding. msgspec encodes plain records and dataclasses in C,
 and calls `_describe_value` for other types. Unlike the encoding of exchanged values, this one is
-never decoded and accepts every value. Checkpoints store these digests, so it must not change.
+never decoded and accepts every value: an unknown type gets the generic digest of variables.
+Checkpoints store these digests, so they must not change.
 """
 
 import array
 import dataclasses
+import functools
+import logging
 import sys
 from collections import UserDict, UserList, deque
 from collections.abc import Callable
@@ -19,8 +22,12 @@ import numpy as np
 import xxhash
 
 from stepmark.data.batch import Batch
+from stepmark.state.variables.digest import Digester
 
-_MAX_NESTING_DEPTH = 64
+logger = logging.getLogger(__name__)
+
+_MAX_RECURSION_DEPTH = 64
+"""Deeper values get the generic digest, which does not recurse."""
 
 
 def compute_batch_digest(batch: object) -> int:
@@ -35,47 +42,102 @@ def compute_batch_digest(batch: object) -> int:
     return batch._digest
 
 
-def compute_value_digest(value: object, ancestor_ids: tuple[int, ...] = ()) -> int:
-    """Return a 64-bit digest of any value. One of an unknown type contributes its type name."""
+def compute_released_batch_digest(batch: object) -> int:
+    """Return the digest that version 0.2.0 stored, which has only the name of an unknown type."""
+    value = (batch._ids.tobytes(), batch._records) if isinstance(batch, Batch) else batch
+    return compute_value_digest(value, is_complete=False)
+
+
+def compute_value_digest(
+    value: object, ancestor_ids: tuple[int, ...] = (), is_complete: bool = True
+) -> int:
+    """Return a 64-bit digest of any value."""
+    describe = _describe_value if is_complete else _describe_known_value
     # msgspec refuses cycles, integers beyond 64 bits, surrogates and keys that it cannot sort.
     with suppress(Exception):
-        encoded = msgspec.msgpack.encode(value, enc_hook=_describe_value, order="deterministic")
+        encoded = msgspec.msgpack.encode(value, enc_hook=describe, order="deterministic")
         return xxhash.xxh3_64_intdigest(encoded)
     if isinstance(value, int):
         return compute_value_digest(hex(value))
     if isinstance(value, str):
         return compute_value_digest(value.encode("utf-8", "surrogatepass"))
-    if id(value) in ancestor_ids or len(ancestor_ids) > _MAX_NESTING_DEPTH:
-        return 0
+    if id(value) in ancestor_ids or len(ancestor_ids) > _MAX_RECURSION_DEPTH:
+        return _compute_generic_digest(value) if is_complete else 0
     ancestor_ids = (*ancestor_ids, id(value))
-    digests = [compute_value_digest(child, ancestor_ids) for child in _list_children(value)]
+    children = _list_children(value, describe)
+    digests = [compute_value_digest(child, ancestor_ids, is_complete) for child in children]
     return compute_value_digest(
         sorted(digests) if isinstance(value, dict | set | frozenset) else digests
     )
 
 
-def _list_children(value: Any) -> list[object]:
+def _list_children(value: Any, describe: Callable[[object], object]) -> list[object]:
     if isinstance(value, dict):
         return list(value.items())
     if isinstance(value, list | tuple | set | frozenset):
         return list(value)
     if dataclasses.is_dataclass(value):
         return [getattr(value, field.name, None) for field in dataclasses.fields(value)]
-    return [_describe_value(value)]
+    return [describe(value)]
+
+
+def _compute_generic_digest(value: object) -> int:
+    digester = Digester(lambda _: False)  # A record's `__getstate__` decides what is its content.
+    digest = digester.compute_digest(value, _identify_array)
+    for cls in digester.opaque_classes.union([type(value)] * digester.has_unreadable_iterator):
+        _report_unverifiable_type(f"{cls.__module__}.{cls.__qualname__}")
+    return digest
+
+
+def _identify_array(value: Any) -> int | None:
+    """Only the elements count, and not the file or the larger buffer that they are a view of."""
+    if isinstance(value, np.ndarray):
+        is_view = not value.dtype.hasobject
+    elif _is_instance(value, "torch", ["Tensor"]):
+        is_view = type(value) is sys.modules["torch"].Tensor
+    else:
+        is_view = _is_instance(value, "pyarrow", ["Array", "ChunkedArray"])
+    is_image = _is_instance(value, "PIL.Image", ["Image"])  # Pickling it would load it.
+    if not (is_view or is_image):
+        return None
+    if (description := _describe_known_value(value, lambda _: None)) is not None:
+        return compute_value_digest(description)
+    if is_image and (file := getattr(value, "fp", None)) and not file.closed:  # It is truncated.
+        offset = file.tell()
+        file.seek(0)
+        digest = xxhash.xxh3_64_intdigest(file.read())
+        file.seek(offset)
+        return digest
+    return None
+
+
+@functools.cache
+def _report_unverifiable_type(name: str) -> None:
+    logger.warning("a batch holds a %s, whose contents the replay check cannot verify", name)
 
 
 def _describe_value(value: object) -> object:
-    """Return a simpler value with the same contents, or else the type name."""
-    # Some values have no readable contents, such as a meta tensor or a truncated image.
+    return _describe_known_value(value, _compute_generic_digest)
+
+
+def _describe_known_value(
+    value: object, fallback: Callable[[object], object] = lambda value: type(value).__qualname__
+) -> object:
+    """Return a simpler value with the same contents, or else the result of `fallback`."""
+    # The description of a meta tensor raises, for example.
     with suppress(Exception):
         for module_name, class_names, describe in _LIBRARY_TYPES:
-            module = sys.modules.get(module_name)
-            if isinstance(value, tuple(getattr(module, name, ()) for name in class_names)):
+            if _is_instance(value, module_name, class_names):
                 return describe(value)
         for classes, describe in _STANDARD_TYPES:
             if isinstance(value, classes):
                 return describe(value)
-    return type(value).__qualname__
+    return fallback(value)
+
+
+def _is_instance(value: object, module_name: str, class_names: list[str]) -> bool:
+    module = sys.modules.get(module_name)
+    return isinstance(value, tuple(getattr(module, name, ()) for name in class_names))
 
 
 def _describe_array(value: Any) -> object:

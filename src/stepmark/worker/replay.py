@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 import xxhash
 
-from stepmark.data.digests import compute_batch_digest
+from stepmark.data.digests import compute_batch_digest, compute_released_batch_digest
 from stepmark.errors import ReplayError
 from stepmark.protocol.text import join_names
 from stepmark.protocol.worker import ReferenceDigests
@@ -80,6 +80,9 @@ class ReplayCheck:
         if self._session.config.job.replay_check:
             self._batch_digest = compute_batch_digest(batch)
             self._session.hashers.reset()
+            stored = self.reference_steps.get(self._session.machine.step)
+            if stored and stored.batch == compute_released_batch_digest(batch):
+                stored.batch = self._batch_digest
 
     def end_step(self, copier: BackgroundCopier) -> None:
         """Raise StepReplayError if the step differs from its first execution."""

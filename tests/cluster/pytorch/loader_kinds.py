@@ -218,12 +218,12 @@ SEEKABLE_KINDS = {
         "dataset": Augmented(lambda _: random.random() * np.random.rand() * torch.rand(()).item())
     },
     "resumable": lambda _: {"dataset": Resumable()},
-    "pending_offset": lambda _: {"dataset": PendingOffset()},
     "saved_global_generator": lambda _: {"dataset": SavedGlobalGenerator()},
     "hugging_face": lambda _: {"dataset": create_hugging_face_stream().map(dict)},
 }
 KINDS = SEEKABLE_KINDS | {
     "stateless": lambda _: {"dataset": Stateless()},
+    "pending_offset": lambda _: {"dataset": PendingOffset()},
     "reset_at_end": lambda _: {"dataset": ResetAtEnd()},
     "local_generator": lambda _: {"dataset": LocalGenerator()},
     "local_counter": lambda _: {"dataset": LocalCounter()},

@@ -3,11 +3,14 @@ import collections
 import dataclasses
 import datetime
 import decimal
+import fractions
 import io
 import os
+import pathlib
 import subprocess
 import sys
 import types
+import zlib
 
 import numpy as np
 import pandas as pd
@@ -22,7 +25,7 @@ from PIL import Image
 from transformers import BatchEncoding
 
 from stepmark.data.batch import Batch
-from stepmark.data.digests import compute_batch_digest
+from stepmark.data.digests import compute_batch_digest, compute_released_batch_digest
 
 
 @dataclasses.dataclass
@@ -32,6 +35,23 @@ class Example:
 
 class Label(str):
     pass
+
+
+class Record:
+    __module__ = "records"  # The digest has this name, and the file also runs as __main__.
+
+    def __init__(self, value):
+        self.value, self.owner = value, self
+
+
+def nest_value(value, depth):
+    for _ in range(depth):
+        value = [value]
+    return value
+
+
+def open_truncated_image(number):
+    return Image.open(io.BytesIO(open_image(number).fp.getvalue()[:-20]))
 
 
 def compute_digest(records, ids=(0,)):
@@ -91,6 +111,19 @@ FACTORIES = {
     "polars": lambda n: pl.DataFrame({"a": [1], "b": [str(n)]}),
     "scipy": lambda n: scipy.sparse.csr_matrix(n * np.eye(2)),
 }
+RELEASED_NAMES = FACTORIES.keys() - {"cycle", "namedtuple", "meta_tensor"}
+"""Version 0.2.0 knew every type in these."""
+FACTORIES |= {
+    "instance": lambda n: Record({"label": n}),
+    "instance_with_tensor": lambda n: Record(torch.tensor([n])),
+    "instance_with_image": lambda n: Record(open_image(n)),
+    "instance_in_cycle": lambda n: Record(np.array([create_cycle(n), None], object)),
+    "fraction": lambda n: fractions.Fraction(n, 7),
+    "path": lambda n: pathlib.PurePath(str(n)),
+    "buffer": lambda n: io.BytesIO(bytes([n])),
+    "depth_20000": lambda n: nest_value(n, 20_000),
+    "truncated_image": open_truncated_image,
+}
 
 
 @pytest.mark.parametrize("name", FACTORIES)
@@ -103,6 +136,25 @@ def test_digests_are_equal_in_another_process():
     environment = {**os.environ, "PYTHONHASHSEED": "7"}
     output = subprocess.check_output([sys.executable, __file__], env=environment, text=True)
     assert output.split() == [str(compute_digest(create(1))) for create in FACTORIES.values()]
+
+
+@pytest.mark.parametrize("name", sorted(RELEASED_NAMES))
+def test_digest_of_a_known_type_is_the_released_one(name):
+    batch = Batch(0, 0, np.arange(1), FACTORIES[name](1))
+    assert compute_batch_digest(batch) == compute_released_batch_digest(batch)
+
+
+def test_digest_of_an_instance_covers_exactly_the_elements_of_its_views(tmp_path):
+    np.save(path := tmp_path / "rows.npy", np.array([[1], [2], [1]]))
+    for rows in (np.load(path, mmap_mode="r"), torch.tensor(np.load(path))):
+        first, second, third = (compute_digest(Record(row)) for row in rows)
+        assert first == third != second
+
+
+def test_value_that_exposes_no_contents_is_named_once(caplog):
+    for _ in range(2):
+        compute_digest([Record(zlib.compressobj()), Record(1)])
+    assert [record.args for record in caplog.records] == [("zlib.Compress",)]
 
 
 def test_digest_covers_ids_and_values_that_are_no_batch():

@@ -1,8 +1,7 @@
 """Reads a StatefulDataLoader's batches through the epochs, and records them in a cursor."""
 
 import copy
-import logging
-import time
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -15,29 +14,21 @@ from stepmark.data.batch import Batch
 from stepmark.data.digests import compute_batch_digest, compute_value_digest
 from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.errors import DataError
-from stepmark.integrations.torch.epoch_reader import (
-    END,
-    EpochReader,
-    can_seek,
-    has_own_order,
-    list_generators,
-)
+from stepmark.integrations.torch.epoch_reader import END, EpochReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
-from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step, encode_cursor
-from stepmark.integrations.torch.loader_variables import VariableMonitor
+from stepmark.integrations.torch.loader_components import has_own_order, list_generators
+from stepmark.integrations.torch.loader_cursor import (
+    Cursor,
+    Position,
+    Report,
+    compute_step,
+    encode_cursor,
+)
+from stepmark.integrations.torch.loader_variables import Digests
 from stepmark.integrations.torch.process_seeds import draw_keys
-from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
+from stepmark.integrations.torch.variable_monitors import VariableMonitor
 from stepmark.state.codec.generators import get_global_states
 
-logger = logging.getLogger(__name__)
-
-COMPONENT_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn")
-ENDLESS_BATCH_COUNT = 256
-"""An endless loader has no length, and at least this many batches after an epoch's last step."""
-END_SEARCH_SECONDS = 5.0
-END_SEARCH_SHARE = 0.1
-"""A copy of it must not end within END_SEARCH_SECONDS plus this share of the epoch's time."""
-_HAS_ENDED = "the loader has ended"
 _NO_IDS = np.empty(0, np.int64)
 
 
@@ -49,21 +40,31 @@ def get_length(value: Any) -> int | None:
 
 
 class BatchReader:
-    """The same code reads a batch for a step and reads it again for a resume."""
+    """The same code reads a batch for a step and reads it again for a resume.
 
-    def __init__(self, loader: Any, epoch_steps: int) -> None:
+    Attributes:
+        shares_generators: Whether the dataset draws from the job's own global generators.
+        process_digests: The variables of the last batch's process, if it has sent them.
+    """
+
+    def __init__(
+        self, loader: Any, monitor: VariableMonitor, epoch_steps: int, is_endless: bool
+    ) -> None:
         self.loader = loader
-        generators = list_generators(loader)
-        self.monitor = VariableMonitor(
-            {name: getattr(loader, name) for name in COMPONENT_NAMES}, generators
-        )
-        self.cursor = Cursor([generator.initial_seed() for generator in generators], epoch_steps)
+        self.monitor = monitor
+        seeds = [generator.initial_seed() for generator in list_generators(loader)]
+        self.cursor = Cursor(seeds, epoch_steps, discard_count=0)
         self.step = 0
-        self._start_time = time.monotonic()
-        self._position_interval: int = max(4, 2 * loader.num_workers)
+        self.shares_generators = not (loader.num_workers or has_own_order(loader))
+        self.process_digests: Digests | None = None
+        self._is_endless = is_endless
+        # By process index, its latest report and a position that precedes it.
+        self._reports: dict[int, tuple[Report, Position]] = {}
+        snapshot_steps: int = (loader.num_workers and loader.snapshot_every_n_steps) or 1
+        minimum_interval = max(4, 2 * loader.num_workers)
+        self._position_interval = snapshot_steps * math.ceil(minimum_interval / snapshot_steps)
         self._length = get_length(loader)
         self._is_iterable = isinstance(loader.dataset, IterableDataset)
-        self._shares_generators = not (loader.num_workers or has_own_order(loader))
         self._epoch: int | None = None
         self._epoch_reader: EpochReader
 
@@ -77,31 +78,38 @@ class BatchReader:
             checksum=position.checksum,
             samples={step: sample for step, sample in saved.samples.items() if step < self.step},
         )
-        self._begin_epoch(position.epoch, position.loader_state)
+        self._begin_epoch(position)
 
     def read_batch(self, report_progress: Callable[[int, int], None]) -> Batch:
         cursor = self.cursor
         epoch, index = divmod(self.step, cursor.epoch_steps)
         if epoch != self._epoch:
-            self._begin_epoch(epoch, {})
+            self._begin_epoch(Position(epoch))
         if index % self._position_interval == 0 and not self._epoch_reader.has_ended:
             self._save_position(epoch, index)
         may_end = self._is_iterable or index >= (self._length or 0)
-        states = get_global_states() if self._shares_generators else {}
+        states = get_global_states() if self.shares_generators else {}
         with record_draws(GENERATOR_NAMES if states else ()) as drawn_names:
             records = self._epoch_reader.read_records(may_end)
         if records is END and not may_end:
             raise DataError(
                 f"the loader ended at step {self.step}, before its len() of {self._length}"
             )
-        if index == cursor.epoch_steps - 1:
-            if self._length is None and records is not END:
-                with suppress(Exception):  # A stream may reuse a buffer for the batches after it.
-                    records = copy.deepcopy(records)
-            self.end_epoch(report_progress)
+        is_last = index == cursor.epoch_steps - 1
+        if is_last and self._is_iterable and records is not END:
+            with suppress(Exception):  # A stream may reuse a buffer when it is read further.
+                records = copy.deepcopy(records)
         batch = Batch(self.step, epoch, _NO_IDS, None if records is END else records)
         digest = compute_batch_digest(batch)
+        self._record_report(None if records is END else self._epoch_reader.process_digests)
         if records is not END:
+            if is_last:
+                self.end_epoch(report_progress)
+                if compute_batch_digest(Batch(self.step, epoch, _NO_IDS, records)) != digest:
+                    raise DataError(
+                        f"the loader changed the batch of step {self.step} when it ended, and "
+                        "copy.deepcopy cannot copy that batch; yield a new object for each batch"
+                    )
             drawn_packages = [name.partition(".")[0] for name in sorted(drawn_names)]
             cursor.samples[self.step] = digest, {name: states[name] for name in drawn_packages}
         if not drawn_names:
@@ -111,57 +119,43 @@ class BatchReader:
 
     def end_epoch(self, report_progress: Callable[[int, int], None]) -> None:
         """Raise DataError if the epoch's steps have left batches of a finite loader unread."""
-        if self.cursor.endless_epoch not in (None, self._epoch):
+        cursor = self.cursor
+        if self._is_endless and not (
+            cursor.discard_count and cursor.endless_epoch in (None, self._epoch)
+        ):
             return
-        for excess_count in range(ENDLESS_BATCH_COUNT):
-            has_ended = self._epoch_reader.read_records(may_end=not excess_count) is END
-            if has_ended and not excess_count:
-                return
-            if has_ended or self._length is not None:
-                raise self._create_excess_error()
-            report_progress(excess_count, ENDLESS_BATCH_COUNT)
-        is_undecided = self.cursor.endless_epoch is None
-        if is_undecided and run_trial(self._search_end, report_progress) == _HAS_ENDED:
-            raise self._create_excess_error()
-        self.cursor.endless_epoch = self._epoch
-        logger.warning(
-            "the loader counts as endless: it has no len() and did not end within %d batches after "
-            "max_batches. Each epoch applies only its first %d batches.",
-            ENDLESS_BATCH_COUNT,
-            self.cursor.epoch_steps,
-        )
-
-    def _search_end(self, report_progress: ReportProgress) -> str:
-        """Runs in a forked process, so that later batches do not depend on how far it gets."""
-        seconds = END_SEARCH_SECONDS + END_SEARCH_SHARE * (time.monotonic() - self._start_time)
-        reader = self._epoch_reader
-        if self.loader.num_workers:  # The loader processes belong to the parent.
-            assert self._epoch is not None
-            state, keys = reader.save_state(), self.cursor.epoch_keys[self._epoch]
-            state = state if can_seek(state) else {}
-            reader = EpochReader(
-                self.loader, self.monitor, self._epoch, self.cursor.seeds, keys, state
+        if self._epoch_reader.read_records(may_end=True) is END:
+            return
+        if not self._is_endless:
+            raise DataError(
+                f"the loader has more than {cursor.epoch_steps} batches in one epoch; pass a "
+                "larger max_batches to TorchLoader, or endless=True to end each epoch there"
             )
-        start_time = time.monotonic()
-        while reader.read_records(may_end=False) is not END:
-            if (elapsed := time.monotonic() - start_time) > seconds:
-                return ""
-            report_progress(int(1000 * elapsed), int(1000 * seconds))
-        return _HAS_ENDED
+        cursor.endless_epoch = self._epoch
+        for discarded_count in range(1, cursor.discard_count):
+            self._epoch_reader.read_records(may_end=False)
+            report_progress(discarded_count, cursor.discard_count)
 
-    def _create_excess_error(self) -> DataError:
-        return DataError(
-            f"the loader has more than {self.cursor.epoch_steps} batches in one epoch; "
-            "pass a larger max_batches to TorchLoader"
-        )
+    def compute_digests(self) -> Digests:
+        self.save_loader_state()  # A snapshot calls state_dict first, which may change variables.
+        return self._epoch_reader.compute_digests()
 
-    def compute_changes(self) -> dict[str, dict[str, int]]:
-        return self._epoch_reader.compute_changes()
+    def save_loader_state(self) -> dict[str, Any]:
+        return self._epoch_reader.save_state()
 
     def save_cursor(self) -> dict[str, Any]:
         if self._epoch is not None:
-            self.cursor.loader_state = self._epoch_reader.save_state()
-            self.cursor.variables = self.compute_changes()
+            cursor, processes = self.cursor, self._epoch_reader.recent_processes
+            reports = [self._reports[index] for index in sorted({*processes})]
+            positions = [cursor.recent[0], *(position for _, position in reports)]
+            cursor.hint = min(positions, key=lambda position: position.index)
+            cursor.reports = [report for report, _ in reports]
+            cursor.loader_state = self.save_loader_state()
+            cursor.changes = self.monitor.compute_changes(self.compute_digests())
+            cursor.generator_states = [
+                generator.get_state().numpy().tobytes()
+                for generator in list_generators(self.loader)
+            ]
         return encode_cursor(self.cursor)
 
     def close(self) -> None:
@@ -169,21 +163,28 @@ class BatchReader:
             self._epoch_reader.close()
             self._epoch = None
 
-    def _begin_epoch(self, epoch: int, loader_state: dict[str, Any]) -> None:
+    def _record_report(self, digests: Digests | None) -> None:
+        self.process_digests = digests
+        if digests is not None:
+            index = self._epoch_reader.recent_processes[-1]
+            changes = self.monitor.compute_changes(digests)
+            report = Report(self.step, index, self._epoch_reader.batch_counts[index], changes)
+            self._reports[index] = report, self.cursor.recent[-1]
+
+    def _begin_epoch(self, position: Position) -> None:
         self.close()
-        cursor = self.cursor
+        cursor, epoch = self.cursor, position.epoch
         if epoch not in cursor.epoch_keys:
             # Ranks that seed a generator alike, to shuffle alike, get equal keys for it.
             with preserve_global_generators():
                 cursor.epoch_keys[epoch] = draw_keys()
-        self._epoch_reader = EpochReader(
-            self.loader, self.monitor, epoch, cursor.seeds, cursor.epoch_keys[epoch], loader_state
-        )
+        self._epoch_reader = EpochReader(self.loader, self.monitor, cursor, position)
         self._epoch = epoch
 
     def _save_position(self, epoch: int, index: int) -> None:
         cursor = self.cursor
-        position = Position(epoch, index, self._epoch_reader.save_state(), cursor.checksum)
+        batch_counts = dict(self._epoch_reader.batch_counts)
+        position = Position(epoch, index, self.save_loader_state(), cursor.checksum, batch_counts)
         if not index:
             cursor.epoch_start = position
         earlier = [other for other in cursor.recent if other.index < index]

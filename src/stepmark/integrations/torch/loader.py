@@ -1,7 +1,10 @@
 """Lets a torchdata StatefulDataLoader take the place of stepmark.Loader."""
 
+from collections.abc import Collection
+from types import FunctionType, ModuleType
 from typing import Any
 
+import msgspec
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.data.arguments import check_integer
@@ -9,8 +12,10 @@ from stepmark.data.batch import Batch
 from stepmark.data.source import InputContext
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.batch_reader import BatchReader, get_length
-from stepmark.integrations.torch.epoch_reader import list_components, list_generators
-from stepmark.integrations.torch.loader_resume import resume_reader
+from stepmark.integrations.torch.loader_cursor import RELEASED_DISCARD_COUNT, Cursor
+from stepmark.integrations.torch.loader_resume import LoaderResume
+from stepmark.integrations.torch.released_cursors import ReleasedCursorResume
+from stepmark.integrations.torch.variable_monitors import VariableMonitor
 
 
 class TorchLoader:
@@ -23,10 +28,20 @@ class TorchLoader:
         loader: This rank's share of the data.
         epochs: Passes over loader. Each starts with `set_epoch` on its sampler and dataset.
         max_batches: An upper bound of this rank's batches in one epoch. Default: `len(loader)`.
-            For an endless loader, it is the length of an epoch.
+        endless: End each epoch after max_batches, although loader has further batches.
+        process_local: Variables of the loader that a new process may start afresh, such as
+            `"dataset.cache"`. A resume reproduces every other one, or is refused with its name.
     """
 
-    def __init__(self, loader: Any, epochs: int = 1, *, max_batches: int | None = None) -> None:
+    def __init__(
+        self,
+        loader: Any,
+        epochs: int = 1,
+        *,
+        max_batches: int | None = None,
+        endless: bool = False,
+        process_local: Collection[str] = (),
+    ) -> None:
         if not isinstance(loader, StatefulDataLoader):
             raise UsageError(
                 "loader must be a torchdata.stateful_dataloader.StatefulDataLoader, "
@@ -34,7 +49,11 @@ class TorchLoader:
             )
         if not loader.in_order:
             raise UsageError("a loader with in_order=False cannot resume; pass in_order=True")
+        if isinstance(process_local, str) or not all(type(name) is str for name in process_local):
+            raise UsageError(f"process_local must be a list of strings, got {process_local!r}")
         self._loader = loader
+        self._is_endless = endless
+        self._process_local = tuple(process_local)
         self._epochs = check_integer("epochs", epochs, 1)
         if max_batches is None and (max_batches := get_length(loader)) is None:
             raise UsageError(
@@ -51,7 +70,8 @@ class TorchLoader:
         self._epoch_steps = max(map(int, context.all_gather(b"%d" % self._max_batches)))
         length = get_length(self._loader.dataset) or 0
         self._total_length = sum(map(int, context.all_gather(b"%d" % length)))
-        self._reader = BatchReader(self._loader, self._epoch_steps)
+        monitor = VariableMonitor(self._loader, self._process_local, context.create_origin_finder)
+        self._reader = BatchReader(self._loader, monitor, self._epoch_steps, self._is_endless)
 
     def get_fingerprint(self) -> dict[str, str]:
         return {
@@ -65,9 +85,19 @@ class TorchLoader:
     def get_step_count(self) -> int:
         return self._epochs * self._epoch_steps
 
-    def start(self, step: int, cursor: object) -> None:
-        if cursor:
-            resume_reader(self._get_reader(), step, cursor, self._context)
+    def start(self, step: int, cursor: Any) -> None:
+        if not cursor:
+            return
+        reader = self._get_reader()
+        if step == 0:
+            reader.cursor.seeds = cursor["seeds"]
+            reader.cursor.discard_count = cursor.get("discard_count", RELEASED_DISCARD_COUNT)
+        elif "changes" in cursor:
+            LoaderResume(
+                reader, step, msgspec.convert(cursor, Cursor), self._context
+            ).run_attempts()
+        else:
+            ReleasedCursorResume(reader, step, cursor, self._context).run_attempts()
 
     def fetch_batch(self) -> Batch:
         self._invalidate_batch()
@@ -79,8 +109,11 @@ class TorchLoader:
 
     def list_verified_objects(self) -> list[object]:
         """Return the objects whose changes a resume reproduces, or refuses by name."""
-        loader = self._loader
-        return [*list_components(loader), *list_generators(loader), loader.dataset]
+        # The check of the loop's variables follows code to modules that the loader does not use.
+        code_types = (type, FunctionType, ModuleType)
+        monitor = self._reader.monitor if self._reader else None
+        objects = (monitor or VariableMonitor(self._loader, self._process_local)).objects
+        return [value for value in objects if not issubclass(type(value), code_types)]
 
     def close(self) -> None:
         self._invalidate_batch()
@@ -93,7 +126,7 @@ class TorchLoader:
         return self._reader
 
     def _report_excess_batches(self, done: int, total: int) -> None:
-        self._context.report_progress("checking that the loader is endless", done, total)
+        self._context.report_progress("discarding batches of an endless loader", done, total)
 
     def _invalidate_batch(self) -> None:
         if self._batch:

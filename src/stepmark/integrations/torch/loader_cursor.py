@@ -4,6 +4,8 @@ from typing import Any
 
 import msgspec
 
+RELEASED_DISCARD_COUNT = 256
+
 
 class Position(msgspec.Struct, frozen=True, array_like=True):
     """The point before batch `index` of `epoch`. An empty `loader_state` begins the epoch."""
@@ -12,6 +14,25 @@ class Position(msgspec.Struct, frozen=True, array_like=True):
     index: int = 0
     loader_state: Any = {}
     checksum: int = 0
+    batch_counts: dict[int, int] = {}
+    """By index of a loader process, the batches that it has delivered in this epoch."""
+
+
+class Changes(msgspec.Struct, frozen=True, array_like=True):
+    """The variables of a loader in one process."""
+
+    digests: dict[str, int | None]
+    """By name, each that has changed since the loader was opened. None stands for a deleted one."""
+    unchanged_digest: int
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True):
+    """The variables of a loader process after the batch of `step`."""
+
+    step: int
+    process_index: int
+    batch_count: int
+    changes: Changes
 
 
 class Cursor(msgspec.Struct):
@@ -29,9 +50,12 @@ class Cursor(msgspec.Struct):
             global generators.
         samples: By step, a batch's digest and the prior states of the job's generators that it
             drew from. It has the first batches after each position above.
-        variables: By process and path, a digest of each variable that has changed.
-        ignored_paths: Variables that even reading from `origin` did not reproduce, such as timers.
-        endless_epoch: The epoch after whose last step the loader turned out to be endless.
+        changes: The variables in the worker. None in a cursor of version 0.2.0.
+        reports: The latest report of each loader process that has not ended.
+        hint: A recent position that precedes these reports.
+        generator_states: The states of the generators of `seeds`, from which the loop may draw too.
+        endless_epoch: The first epoch after whose last step the loader had further batches.
+        discard_count: The batches that are discarded there. It is 0 unless 0.2.0 began the job.
     """
 
     seeds: list[int]
@@ -43,9 +67,12 @@ class Cursor(msgspec.Struct):
     loader_state: Any = {}
     checksum: int = 0
     samples: dict[int, tuple[int, dict[str, Any]]] = {}
-    variables: dict[str, dict[str, int]] = {}
-    ignored_paths: list[str] = []
+    changes: Changes | None = None
+    reports: list[Report] = []
+    hint: Position = Position()
+    generator_states: list[bytes] = []
     endless_epoch: int | None = None
+    discard_count: int = RELEASED_DISCARD_COUNT
 
 
 def encode_cursor(cursor: Cursor) -> dict[str, Any]:
@@ -54,6 +81,9 @@ def encode_cursor(cursor: Cursor) -> dict[str, Any]:
         "origin": msgspec.structs.astuple(cursor.origin),
         "epoch_start": msgspec.structs.astuple(cursor.epoch_start),
         "recent": [msgspec.structs.astuple(position) for position in cursor.recent],
+        "hint": msgspec.structs.astuple(cursor.hint),
+        "changes": msgspec.to_builtins(cursor.changes),
+        "reports": msgspec.to_builtins(cursor.reports),
         "epoch_keys": dict(cursor.epoch_keys),
         "samples": dict(cursor.samples),
     }

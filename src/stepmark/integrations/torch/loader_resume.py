@@ -1,102 +1,111 @@
 """Brings a BatchReader to a checkpoint's step, by the shortest way that reproduces its history.
 
-Reading everything again is exact by construction. A later position is a hint: it is used only if,
-in a forked process, reading from it gives the recorded batches and ends with the recorded
-variables. Positions lie before the checkpoint, so nothing is ever read ahead of the steps.
+A position is used only if, in a forked process, reading from it gives the recorded batches and ends
+with the recorded variables. Positions lie before the checkpoint, so nothing is read ahead.
 """
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
-from typing import Any
 
 import msgspec
+import torch
 
-from stepmark.data.digests import compute_batch_digest
+from stepmark.data.batch import Batch
+from stepmark.data.digests import compute_batch_digest, compute_value_digest
 from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
-from stepmark.integrations.torch.batch_reader import COMPONENT_NAMES, BatchReader
-from stepmark.integrations.torch.epoch_reader import can_seek, has_own_order
+from stepmark.integrations.torch.batch_reader import BatchReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
+from stepmark.integrations.torch.loader_components import can_seek, list_generators
 from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step
+from stepmark.integrations.torch.loader_variables import ITERATOR_NAME, Digests, is_declared
 from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
+from stepmark.integrations.torch.variable_monitors import list_changed_names
+from stepmark.protocol.text import join_names
 from stepmark.state.codec.generators import get_global_states, set_global_states
 
 logger = logging.getLogger(__name__)
 
-_MAX_LISTED_PATH_COUNT = 8
-
 
 @dataclass(frozen=True)
-class _Attempt:
+class Attempt:
     """A way to resume. Its trial also compares the checkpoint's first reference batch."""
 
     position: Position
-    compares_batches: bool = False
-    compares_variables: bool = False
+    compares_batches: bool = True
+    compares_variables: bool = True
 
 
-def resume_reader(reader: BatchReader, step: int, encoded: Any, context: InputContext) -> None:
-    """Afterwards, `reader` returns the batch of `step`. Raise MismatchError if it cannot."""
-    if step == 0:
-        reader.cursor.seeds = encoded["seeds"]
-    elif "origin" in encoded:
-        resume = _ResumeOperation(reader, step, msgspec.convert(encoded, Cursor), context)
-        resume.run_attempts(list(resume.generate_attempts()))
-    else:
-        saved, position = _convert_first_format(reader, step, encoded)
-        resume = _ResumeOperation(reader, step, saved, context)
-        fallback = Position((step - 1) // saved.epoch_steps)
-        positions = [position, fallback] if context.is_input_changed else [position]
-        resume.run_attempts([_Attempt(start) for start in positions])
-
-
-def _convert_first_format(reader: BatchReader, step: int, encoded: Any) -> tuple[Cursor, Position]:
-    """A cursor of version 0.1.0 has no digests, so start as early as its keys allow."""
-    epoch_steps = reader.cursor.epoch_steps
-    epoch, last_index = divmod(step - 1, epoch_steps)
-    saved = Cursor(encoded["seeds"], epoch_steps, {epoch: encoded["keys"]})
-    if not has_own_order(reader.loader):
-        return saved, Position(epoch, last_index + 1, encoded["loader"])
-    if epoch and encoded["needs_replay"]:
-        return saved, Position(epoch, 0, encoded["epoch_start"])
-    return saved, Position()
-
-
-class _ResumeOperation:
+class LoaderResume:
     def __init__(self, reader: BatchReader, step: int, saved: Cursor, context: InputContext):
         self._reader = reader
         self._step = step
         self._saved = saved
         self._context = context
+        self._report_trial = partial(context.report_progress, "verifying the loader's position")
+        self._has_used_loader = False
+        self._state_digests = reader.monitor.compute_state_digests()
+        self._uses_state = self._state_digests != reader.monitor.initial_state_digests
+        """The restore has changed an object that the loader reaches."""
 
-    def generate_attempts(self) -> Iterator[_Attempt]:
+    def run_attempts(self) -> None:
+        """Afterwards, the reader returns the batch of `step`. Raise MismatchError if it cannot."""
+        report_progress = partial(self._context.report_progress, "reading the input again")
+        failure, attempts = "", list(self._generate_attempts())
+        for attempt in attempts:
+            if attempt is not attempts[-1] and (
+                trial_failure := run_trial(partial(self._try_attempt, attempt), self._report_trial)
+            ):
+                failure = trial_failure
+                continue
+            if not attempt.compares_variables:
+                logger.warning("TorchLoader resumes unverified: %s", failure or "its epochs differ")
+            elif failure and attempt.compares_batches:
+                logger.warning(
+                    "TorchLoader reads its input again from epoch %d, because after a seek %s",
+                    attempt.position.epoch,
+                    failure,
+                )
+            if not (failure := self._run_attempt(attempt, report_progress)):
+                return
+            self._has_used_loader = True  # Its trial could not run, and it has changed the objects.
+        raise MismatchError(
+            f"the dataset of TorchLoader differs from the checkpoint's: {failure}. Either its data "
+            "or code has changed (--allow-change dataset then continues by count, which may skip "
+            "or repeat records of the current epoch), or it depends on an "
+            "unseeded generator, the time, or a value that the loop changes. Put a variable that "
+            "the loop changes into `state` or the dataset's state_dict, and keep one that only "
+            "reading changes out of `state`" + self._describe_variables()
+        )
+
+    def _generate_attempts(self) -> Iterator[Attempt]:
         saved, epoch_steps = self._saved, self._reader.cursor.epoch_steps
         epoch, last_index = divmod(self._step - 1, epoch_steps)
         new_epoch = Position(epoch, 0, {}, saved.epoch_start.checksum)
-        if (epoch, last_index) != divmod(self._step - 1, saved.epoch_steps):
-            yield _Attempt(new_epoch)
-            return
-        positions = saved.recent[:1] if saved.recent[0].index > saved.epoch_start.index else []
-        positions += [saved.epoch_start, new_epoch] if epoch > saved.origin.epoch else []
+        # Another length of an epoch has passed the comparison of fingerprints, so it is accepted.
+        is_moved = (epoch, last_index) != divmod(self._step - 1, saved.epoch_steps)
+        if not is_moved:
+            end = Position(epoch, last_index + 1, saved.loader_state)
+            yield from self._generate_recorded_attempts(new_epoch, end)
+        if is_moved or self._context.is_input_changed:
+            yield Attempt(new_epoch, compares_batches=False, compares_variables=False)
+
+    def _generate_recorded_attempts(self, new_epoch: Position, end: Position) -> Iterator[Attempt]:
+        saved, uses_state = self._saved, self._uses_state
+        positions = [saved.hint] if saved.hint.index > saved.epoch_start.index else []
+        positions += [saved.epoch_start, new_epoch] if new_epoch.epoch > saved.origin.epoch else []
         hints = list(filter(self._is_shortcut, positions))
-        # The restore has changed a variable of the loader, so the loader can reach the state.
-        uses_state = bool(self._reader.monitor.compute_changes())
-        yield from (
-            _Attempt(hint, compares_batches=True, compares_variables=True) for hint in hints
-        )
-        yield _Attempt(saved.origin, compares_batches=True, compares_variables=uses_state)
+        yield from map(Attempt, [*hints, saved.origin])
         if uses_state:  # Earlier batches may have depended on earlier values of the state.
-            if can_seek(saved.loader_state):
-                yield _Attempt(Position(epoch, last_index + 1, saved.loader_state))
-            yield _Attempt(new_epoch, compares_variables=True)
-            yield _Attempt(Position(), compares_variables=True)
-            yield _Attempt(saved.origin, compares_batches=True)
+            hints = [p for p in (end, saved.hint) if p.loader_state and can_seek(p.loader_state)]
+            hints += [new_epoch, Position()] if new_epoch.epoch else [new_epoch]
+        if uses_state or self._context.is_input_changed:
+            yield from (Attempt(hint, compares_batches=False) for hint in hints)
         if self._context.is_input_changed:
-            yield from (_Attempt(hint, compares_variables=True) for hint in hints)
-            yield _Attempt(new_epoch)
+            yield Attempt(saved.origin, compares_variables=False)
 
     def _is_shortcut(self, position: Position) -> bool:
         """A hint's batches are read twice, so it must skip at least as many."""
@@ -104,88 +113,95 @@ class _ResumeOperation:
         is_shorter = self._step - step <= step - compute_step(self._saved, self._saved.origin)
         return is_shorter and (not position.loader_state or can_seek(position.loader_state))
 
-    def run_attempts(self, attempts: list[_Attempt]) -> None:
-        report_trial = partial(self._context.report_progress, "verifying the loader's position")
-        report_progress = partial(self._context.report_progress, "reading the input again")
-        failure, has_used_loader = "", False
-        for attempt in attempts:
-            if attempt is not attempts[-1] and (
-                trial_failure := run_trial(partial(self._try_attempt, attempt), report_trial)
-            ):
-                failure = trial_failure
-                continue
-            if failure and attempt.compares_batches:
-                logger.warning(
-                    "TorchLoader reads its input again from epoch %d, because after a seek %s",
-                    attempt.position.epoch,
-                    failure,
-                )
-            if has_used_loader and attempt.compares_batches:
-                # An attempt whose trial could not run has failed here, and changed the objects.
-                attempt = replace(attempt, compares_variables=True)
-            if not (failure := self._replay_batches(attempt, report_progress)):
-                return
-            has_used_loader = True
-        raise MismatchError(
-            f"the dataset of TorchLoader differs from the checkpoint's: {failure}. Either its data "
-            "or code has changed (--allow-change dataset accepts this), or it depends on an "
-            "unseeded generator, the time, or a value that the loop changes outside `state`"
-            + self._describe_variables()
-        )
-
     def _describe_variables(self) -> str:
-        paths = {path for changes in self._saved.variables.values() for path in changes}
-        names = sorted(
-            (p for p in paths if p.startswith(COMPONENT_NAMES)), key=lambda p: (len(p), p)
-        )
-        listed = ", ".join(names[:_MAX_LISTED_PATH_COUNT])
-        return listed and f". These variables of the loader had changed: {listed}"
+        changes = self._saved.changes
+        names = _sort_names(_omit_iterator(changes.digests if changes else ()))
+        return f". These variables of the loader had changed: {join_names(names)}" if names else ""
 
-    def _try_attempt(self, attempt: _Attempt, report_progress: ReportProgress) -> str:
+    def _try_attempt(self, attempt: Attempt, report_progress: ReportProgress) -> str:
         with closing(self._reader) as reader:
-            if failure := self._replay_batches(attempt, report_progress):
+            if failure := self._run_attempt(attempt, report_progress):
                 return failure
             # Later reference batches may depend on what the steps draw or change.
             for expected in self._context.reference_batches[:1]:
-                if compute_batch_digest(reader.read_batch(report_progress)) != expected:
+                if self._compute_digest(reader.read_batch(report_progress)) != expected:
                     return f"the batch of step {self._step} has other records"
             return ""
 
-    def _replay_batches(self, attempt: _Attempt, report_progress: ReportProgress) -> str:
+    def _run_attempt(self, attempt: Attempt, report_progress: ReportProgress) -> str:
         """Read from the position to the checkpoint's step. Return the first difference, if any."""
         reader, saved = self._reader, self._prepare_cursor(attempt)
+        checksum = attempt.position.checksum
+        process_digests: dict[int, Digests] = {report.step: {} for report in saved.reports}
         with preserve_global_generators():
             reader.seek(saved, attempt.position)
             first_step = reader.step
+            reader.monitor.seek_step = max(reader.monitor.seek_step, first_step)
             if attempt.position.index == saved.epoch_steps:
                 reader.end_epoch(report_progress)
             for step in range(first_step, self._step):
                 report_progress(step - first_step, self._step - first_step)
-                expected, generator_states = saved.samples.get(step, (None, {}))
+                expected, generator_states = self._saved.samples.get(step, (None, {}))
                 if generator_states:
                     set_global_states(get_global_states() | generator_states)
-                if expected not in (None, compute_batch_digest(reader.read_batch(report_progress))):
+                digest = self._compute_digest(reader.read_batch(report_progress))
+                if attempt.compares_batches and expected not in (None, digest):
                     return f"the batch of step {step} has other records"
-        if attempt.compares_batches and reader.cursor.checksum != saved.checksum:
+                if not reader.cursor.samples.get(step, (None, {}))[1]:
+                    checksum = compute_value_digest((checksum, digest))
+                if step in process_digests:
+                    process_digests[step] = reader.process_digests or {}
+        if attempt.compares_batches and checksum != saved.checksum:
             return f"a batch of steps {first_step} to {self._step - 1} has other records"
-        differences = [
-            (path, process)
-            for process, changes in reader.compute_changes().items()
-            for path, digest in saved.variables.get(process, {}).items()
-            if changes.get(path) != digest and path not in saved.ignored_paths
-        ]
-        if differences and attempt.compares_variables:
-            return "{} has another value in {}".format(*differences[0])
-        if attempt.compares_batches:
-            reader.cursor.ignored_paths = sorted({*saved.ignored_paths, *dict(differences)})
-        return ""
+        if not attempt.compares_variables:
+            return ""
+        if names := list_changed_names(self._state_digests, reader.monitor.compute_state_digests()):
+            return f"reading earlier batches again would change {join_names(names)}"
+        generators = list_generators(reader.loader)
+        for generator, state in zip(generators, saved.generator_states, strict=False):
+            generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
+        return self._compare_variables(attempt, process_digests)
 
-    def _prepare_cursor(self, attempt: _Attempt) -> Cursor:
+    def _compute_digest(self, batch: Batch) -> int:
+        return compute_batch_digest(batch)
+
+    def _compare_variables(self, attempt: Attempt, process_digests: dict[int, Digests]) -> str:
+        """`process_digests` has the variables of a loader process at the step of each report."""
+        monitor, saved = self._reader.monitor, self._saved
+        assert saved.changes is not None
+        names = monitor.list_differences(saved.changes, self._reader.compute_digests())
+        is_same_start = attempt.position is saved.origin or not attempt.position.loader_state
+        is_same_input = attempt.compares_batches and not self._uses_state
+        if is_same_start and is_same_input and not self._has_used_loader:
+            # The iterator and the processes have repeated every call. The loop cannot change them.
+            return describe_differences(_omit_iterator(names))
+        for report in saved.reports:
+            names += monitor.list_differences(report.changes, process_digests[report.step])
+        return describe_differences(names)
+
+    def _prepare_cursor(self, attempt: Attempt) -> Cursor:
         """An attempt that does not compare batches begins a new history."""
         current, position = self._reader.cursor, attempt.position
         cursor = msgspec.structs.replace(self._saved, epoch_steps=current.epoch_steps)
         if len(cursor.seeds) != len(current.seeds):  # Another sampler.
-            cursor.seeds = current.seeds
+            cursor.seeds, cursor.generator_states = current.seeds, []
         if not attempt.compares_batches:
             cursor.origin, cursor.epoch_start, cursor.samples = position, position, {}
         return cursor
+
+
+def describe_differences(variable_names: Iterable[str]) -> str:
+    if not (names := _sort_names(variable_names)):
+        return ""
+    return (
+        f"these variables have other values: {join_names(names)} (if a new process may start one "
+        f"afresh, list it as in TorchLoader(..., process_local={names[:1]!r}))"
+    )
+
+
+def _sort_names(names: Iterable[str]) -> list[str]:
+    return sorted({*names}, key=lambda name: (is_declared(name, [ITERATOR_NAME]), len(name), name))
+
+
+def _omit_iterator(names: Iterable[str]) -> list[str]:
+    return [name for name in names if not is_declared(name, [ITERATOR_NAME])]

@@ -1,181 +1,277 @@
-"""Reads the variables that a loader's dataset, samplers and functions can reach.
+"""Names the variables that a loader can reach. The generic digest reads their values.
 
 Equal batches do not prove that a seek was complete: a generator or counter that `state_dict` omits
-may first matter in the next shard or epoch. So a seek must also reproduce each variable that has
-changed since the job began. A difference only selects a slower way to resume.
+may first matter in the next shard or epoch. So a resume must also reproduce each variable that has
+changed since the job began. An object that is not split into variables is digested as a whole.
 """
 
 import functools
+import gc
+import io
 import itertools
-import random
-import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
-from types import CodeType, FunctionType, GeneratorType, MethodType
-from typing import Any
+from types import CodeType, FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from torch.utils.data import IterableDataset
+from torch.utils.data import Dataset, Sampler
 
-from stepmark.data.digests import compute_value_digest
-from stepmark.worker.user_code import is_job_module
+from stepmark.data.source import FindOrigin
+from stepmark.state.codec.generators import list_global_generators
+from stepmark.state.codec.instances import get_fields, get_package
+from stepmark.state.variables.digest import Digester
+from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class
+from stepmark.state.variables.scopes import read_class_attributes, read_locals
+from stepmark.worker.user_code import SCRIPT_MODULE_NAME, is_job_module
 
-Variables = dict[str, object]
-"""A summary of each variable's value, which supports ==, by path."""
-_Children = Iterable[tuple[str, Any]]
+Digests = dict[str, int]
+"""By the name of a variable, such as `dataset.offsets` or `iterator.buffer`."""
+ITERATOR_NAME = "iterator"
+SEEK_VARIABLES: dict[str, set[str]] = {
+    "torchdata": set(),
+    "pandas": {"_engine"},
+    "datasets": {
+        *("_state_dict", "_starting_state_dict", "starting_state_dict", "previous_states"),
+        *("shard_idx_start", "shard_example_idx_start", "ex_iterable_idx_start", "offset"),
+        *("num_chunks_since_checkpoint", "num_chunks_since_previous_state"),
+        *("key", "keys", "new_key", "keys_buffer", "key_example", "key_examples_list"),
+        "_IterableDataset__hffs_cache",
+    },
+}
+"""Packages whose seek positions their C iterators, with the variables that it leaves different.
 
-_MAX_VARIABLE_COUNT = 1000
-_MAX_CHILD_COUNT = 16
-_MAX_ELEMENT_COUNT = 64
-_SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
-_GENERATOR_TYPES = (random.Random, np.random.Generator, np.random.RandomState, torch.Generator)
-_BUFFER_TYPES = (list, deque, dict, set)
-_LOCAL_SEPARATOR = "()."
+These hold the start of the pass or the internal keys of records. A missing name costs only time.
+"""
 
-
-class VariableMonitor:
-    """Finds the variables under `roots` that have changed since its creation."""
-
-    def __init__(self, roots: dict[str, Any], excluded: Iterable[object] = ()) -> None:
-        self._roots = roots
-        self._excluded = list(excluded)
-        self._initial = self._read_variables(roots, lambda *_: True)
-        self._initial_counters: Variables = {}
-        # A stream's dict may hold pending records. One of a map-style dataset is a cache.
-        self._ignores_new_keys = not isinstance(roots["dataset"], IterableDataset)
-
-    def compute_changes(self, iterator: object = None) -> dict[str, int]:
-        """Return a digest of each changed variable, and of those of the running `iterator`."""
-        variables = self._read_variables(self._roots, self._follows_attribute)
-        changes = {p: v for p, v in variables.items() if v != self._initial.get(p)}
-        variables = self._read_variables({"iterator": iterator}, _follows_local)
-        changes |= {p: v for p, v in variables.items() if v != self._initial_counters.get(p)}
-        return {path: compute_value_digest(value) for path, value in changes.items()}
-
-    def record_counters(self, iterator: object) -> None:
-        """Call after the first batch. Constants such as the start offset differ after a seek."""
-        variables = self._read_variables({"iterator": iterator}, _follows_local)
-        self._initial_counters = {p: v for p, v in variables.items() if type(v) is int}
-
-    def _follows_attribute(self, parent: object, path: str, child: object) -> bool:
-        return not (self._ignores_new_keys and isinstance(parent, dict)) or path in self._initial
-
-    def _read_variables(
-        self, roots: dict[str, Any], follows: Callable[[object, str, object], bool]
-    ) -> Variables:
-        """Search breadth-first, where follows(parent, path, child) is true."""
-        variables: Variables = {}
-        visited = {id(value): value for value in self._excluded}
-        queue = deque(roots.items())
-        while queue and len(variables) < _MAX_VARIABLE_COUNT:
-            path, value = queue.popleft()
-            cls: type = type(value)
-            if cls in _SCALAR_TYPES:
-                variables[path] = value
-            elif id(value) not in visited and (split := _choose_splitter(cls)):
-                visited[id(value)] = value
-                with suppress(Exception):  # An empty cell, a sparse tensor, a finished generator.
-                    variables[path], children = split(value)
-                    children = ((path + suffix, child) for suffix, child in children)
-                    queue.extend(item for item in children if follows(value, *item))
-        return variables
+_PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
+_COMPONENT_METHODS = ("__call__", "__iter__", "__next__", "__getitem__")
+_SEQUENCES: list[Any] = [[], (), range(0), np.empty(0)]
+_SEQUENCE_ITERATOR_TYPES = frozenset(type(iter(sequence)) for sequence in _SEQUENCES)
 
 
-def _follows_local(parent: object, path: str, child: object) -> bool:
-    """An iterator's position consists of counters, buffers, generators and other iterators."""
-    if type(child) is int:
-        return not isinstance(parent, _BUFFER_TYPES)
-    return isinstance(child, (*_BUFFER_TYPES, *_GENERATOR_TYPES, Iterator))
+def is_declared(name: str, process_local: Iterable[str]) -> bool:
+    """Whether `process_local` has the variable, or an object that contains it."""
+    return any(f"{name}.".startswith((f"{other}.", f"{other}[")) for other in process_local)
 
 
-@functools.cache
-def _choose_splitter(cls: type) -> Callable[[Any], tuple[object, _Children]] | None:
-    """Return a function that gives a value's summary and children, or None for an opaque type."""
-    for classes, read in _LEAF_READERS:
-        if issubclass(cls, classes):
-            return lambda value: ((compute_value_digest(read(value)),), ())
-    for classes, split in _SPLITTERS:
-        if issubclass(cls, classes):
-            return split
-    package = cls.__module__.partition(".")[0]
-    is_opaque = package == "stepmark" or (
-        package in sys.stdlib_module_names and not cls.__name__.endswith("Namespace")
+class _Variable(NamedTuple):
+    name: str
+    value: Any
+    is_seekable: bool
+    """It belongs to a generator of a package in SEEK_VARIABLES."""
+
+
+class VariableReader:
+    """One pass over a loader's variables.
+
+    Args:
+        excluded: Objects that are not traversed.
+        find_origin: Recognizes the objects of the state, which then count by identity.
+
+    Attributes:
+        digests: The variables that have been read.
+        objects: The mutable objects that they refer to.
+        state_objects: The objects of the state that they reach, by name.
+    """
+
+    def __init__(
+        self,
+        process_local: Collection[str],
+        excluded: Iterable[object] = (),
+        find_origin: FindOrigin | None = None,
+    ) -> None:
+        self.digests: Digests = {}
+        self.objects: list[object] = []
+        self.state_objects: dict[str, object] = {}
+        self._find_origin = find_origin
+        self._process_local = process_local
+        self._is_job_module = functools.cache(is_job_module)
+        self._get_reader: Callable[[Any, bool], Any] = functools.cache(self._choose_reader)
+        self._digester = Digester(self._is_job_module)
+        self._names = {id(value): "" for value in (*excluded, *list_global_generators())}
+        self._global_names: set[str] = set()
+        self._used_names: set[str] = set()
+        self._scopes: deque[_Variable] = deque()
+        self._leaves: deque[_Variable] = deque()
+        self._prefix = ""
+        self._current = _Variable("", None, False)
+        self._item_indexes = itertools.count()
+
+    def read_iterator(self, iterator: object, seek_index: int) -> None:
+        """Call after read_variables. The names of the new variables begin with ITERATOR_NAME."""
+        self._prefix = f"{ITERATOR_NAME}."
+        self.read_variables({ITERATOR_NAME: iterator}, seek_index)
+
+    def read_variables(self, roots: dict[str, Any], seek_step: int) -> None:
+        """An iterator that hides its position is equal only if `seek_step` is equal too."""
+        self._current = _Variable("", None, False)
+        for name, value in roots.items():
+            self._add_variable(name, value)
+        while self._scopes or self._leaves:
+            if self._scopes:  # Name each object before a leaf that contains it is traversed.
+                self._current = name, value, _ = self._scopes.popleft()
+                read_fields = self._get_reader(type(value), True)
+                for field, child in sorted(read_fields(value).items(), key=lambda i: str(i[0])):
+                    self._add_variable(f"{name}.{field}", child)
+                continue
+            self._current = name, value, is_seekable = self._leaves.popleft()
+            self._item_indexes, self._digester.has_unreadable_iterator = itertools.count(), False
+            value = "a clock reading" if is_clock_reading(value) else value
+            digest = self._digester.compute_digest(value, self._identify_object)
+            is_hidden = self._digester.has_unreadable_iterator and not is_seekable
+            self.digests[name] = digest ^ seek_step if is_hidden else digest
+
+    def _add_variable(self, name: str, value: Any) -> str:
+        """Return its unique name."""
+        while name in self._used_names:
+            name += "'"
+        self._used_names.add(name)
+        is_new = self._find_name(value) is None
+        is_scope = is_new and self._is_scope(value, name.count(".") < 2)
+        if is_scope or (is_new and _is_mutable(value)):
+            self._names[id(value)] = name
+            self.objects.append(value)
+        elif type(value) is tuple:  # Such as the tensors of a TensorDataset.
+            self.objects += filter(_is_mutable, value)
+        if not is_declared(name, self._process_local):
+            queue = self._scopes if is_scope else self._leaves
+            queue.append(_Variable(name, value, self._current.is_seekable))
+        return name
+
+    def _find_name(self, value: Any) -> str | None:
+        name = self._names.get(id(value))
+        if name is None and self._find_origin and (origin := self._find_origin(value)) is not None:
+            name = self._names[id(value)] = f"state/{origin}".removesuffix("/")
+            self.state_objects[name] = value
+        return name
+
+    def _identify_object(self, value: Any) -> object:
+        if (name := self._find_name(value)) is not None:
+            if name != self._current.name:
+                return name
+        elif self._is_scope(value, False):
+            return self._add_variable(f"{self._current.name}[{next(self._item_indexes)}]", value)
+        cls: Any = type(value)
+        if cls is itertools.count:
+            return repr(value)
+        return _read_offset(value) if _is_file_class(cls) else None
+
+    def _is_scope(self, value: Any, includes_records: bool) -> bool:
+        """Whether `value` is split into variables."""
+        cls = type(value)
+        if not self._get_reader(cls, includes_records):
+            return False
+        if cls is FunctionType:
+            return self._is_job_module(str(value.__globals__.get("__name__")))
+        return not issubclass(cls, type) or self._is_job_module(str(value.__module__))
+
+    def _choose_reader(
+        self, cls: Any, includes_records: bool
+    ) -> Callable[[Any], dict[str, Any]] | None:
+        """A record is an instance that is neither callable nor iterable. There may be millions."""
+        if issubclass(cls, type):
+            return self._read_class
+        if cls is FunctionType:
+            return self._read_function
+        if cls is MethodType:
+            return lambda method: {"__self__": method.__self__, "__func__": method.__func__}
+        if cls is GeneratorType:
+            return self._read_generator
+        if cls in _SEQUENCE_ITERATOR_TYPES:
+            return self._read_sequence_iterator
+        if is_exempt_class(cls) or cls.__new__ not in (object.__new__, SimpleNamespace.__new__):
+            return None
+        is_plain = self._is_job_module(str(cls.__module__)) or all(
+            getattr(cls, name) in (getattr(object, name), getattr(SimpleNamespace, name))
+            for name in _PICKLE_METHODS
+        )
+        is_component = any(name in vars(b) for b in cls.__mro__ for name in _COMPONENT_METHODS)
+        has_fields = cls.__dictoffset__ or hasattr(cls, "__slots__")
+        is_split = has_fields and is_plain and (is_component or includes_records)
+        return _read_instance if is_split or issubclass(cls, Dataset | Sampler) else None
+
+    def _read_class(self, cls: type) -> dict[str, Any]:
+        for name, value in read_class_attributes(cls).items():
+            self._add_variable(f"{self._prefix}{cls.__name__}.{name}", value)
+        return {"__name__": cls.__qualname__}
+
+    def _read_function(self, function: FunctionType) -> dict[str, Any]:
+        code, defaults = function.__code__, (function.__defaults__, function.__kwdefaults__)
+        self._add_globals(function.__globals__, sorted({*_list_names(code)}))
+        cells = zip(code.co_freevars, function.__closure__ or (), strict=True)
+        closure = {name: value for name, cell in cells for value in gc.get_referents(cell)}
+        return vars(function) | closure | {"__code__": code, "__defaults__": defaults}
+
+    def _add_globals(self, namespace: dict[str, Any], names: list[str]) -> None:
+        """Add those of `names` that the module has, and that the job's modules among them have."""
+        module_name = namespace.get("__name__")
+        for name in filter(namespace.__contains__, names):
+            full_name = f"{module_name}.{name}".removeprefix(f"{SCRIPT_MODULE_NAME}.")
+            value = namespace[name]
+            if full_name not in self._global_names:
+                self._global_names.add(full_name)
+                self._add_variable(self._prefix + full_name, value)
+            if type(value) is ModuleType and self._is_job_module(value.__name__):
+                self._add_globals(vars(value), [other for other in names if other != name])
+
+    def _read_generator(self, generator: Any) -> dict[str, Any]:
+        if (frame := generator.gi_frame) is None:
+            return {"<instruction>": None}
+        values = read_locals(frame)
+        local_ids = set(map(id, values.values()))
+        # Only the value stack refers to the iterators of `for` and `yield from`.
+        stack = [value for value in gc.get_referents(generator) if id(value) not in local_ids]
+        iterators = (value for value in stack if hasattr(type(value), "__next__"))
+        values |= {f"<loop {index}>": iterator for index, iterator in enumerate(iterators)}
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        if package in SEEK_VARIABLES:
+            self._current = self._current._replace(is_seekable=True)
+        return _omit_seek_variables(values, package) | {"<instruction>": frame.f_lasti}
+
+    def _read_sequence_iterator(self, iterator: Any) -> dict[str, Any]:
+        """After a seek, `for record in records[self.index:]` has the same remaining items."""
+        _, (sequence,), *position = iterator.__reduce__()
+        index = (position and position[0]) or 0
+        if id(sequence) in self._names or type(sequence) not in map(type, _SEQUENCES):
+            return {"sequence": sequence, "index": index}
+        return {"remaining": sequence[index:]}
+
+
+def _read_instance(instance: object) -> dict[str, Any]:
+    fields = get_fields(instance) | {"__class__": type(instance)}
+    return _omit_seek_variables(fields, get_package(type(instance)))
+
+
+def _omit_seek_variables(values: dict[str, Any], package: str) -> dict[str, Any]:
+    omitted_names = SEEK_VARIABLES.get(package, ())
+    return {name: value for name, value in values.items() if name not in omitted_names}
+
+
+def _is_mutable(value: object) -> bool:
+    return value is not None and type(value).__hash__ in (
+        None,
+        object.__hash__,
+        torch.Tensor.__hash__,
     )
-    return None if is_opaque else _split_instance
-
-
-def _split_sequence(items: Any) -> tuple[object, _Children]:
-    head = list(itertools.islice(items, _MAX_ELEMENT_COUNT))
-    if _SCALAR_TYPES.issuperset(map(type, head)):
-        return (len(items), head), ()
-    return (len(items),), ((f"[{i}]", item) for i, item in enumerate(head[:_MAX_CHILD_COUNT]))
-
-
-def _split_dict(mapping: dict[Any, Any]) -> tuple[object, _Children]:
-    items = itertools.islice(dict.items(mapping), _MAX_ELEMENT_COUNT)
-    return None, ((f"[{key!r}]", value) for key, value in items if type(key) in _SCALAR_TYPES)
-
-
-def _split_instance(instance: Any) -> tuple[object, _Children]:
-    slots = {
-        name: getattr(instance, name, None) for name in getattr(type(instance), "__slots__", ())
-    }
-    attributes = {**getattr(instance, "__dict__", {}), **slots, "__class__": type(instance)}
-    # A Hugging Face stream keeps its state_dict here, and stops updating unused parts after a seek.
-    attributes.pop("_state_dict", None)
-    return None, ((f".{name}", value) for name, value in attributes.items())
-
-
-def _split_class(cls: type) -> tuple[object, _Children]:
-    if not is_job_module(cls.__module__):
-        return None, ()
-    attributes = {**vars(cls), "__bases__": cls.__bases__, "__slotnames__": None}  # Pickle's cache.
-    return None, ((f".{name}", value) for name, value in attributes.items())
-
-
-def _split_function(function: FunctionType) -> tuple[object, _Children]:
-    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-    values = {name: cell.cell_contents for name, cell in cells}
-    if is_job_module(function.__module__):
-        namespace = function.__globals__
-        values |= {n: namespace[n] for n in _list_names(function.__code__) if n in namespace}
-        values["__defaults__"] = function.__defaults__
-    return None, ((_LOCAL_SEPARATOR + name, value) for name, value in values.items())
-
-
-def _split_generator(generator: Any) -> tuple[object, _Children]:
-    values = {**generator.gi_frame.f_locals, "gi_yieldfrom": generator.gi_yieldfrom}
-    return None, ((_LOCAL_SEPARATOR + name, value) for name, value in values.items())
 
 
 @functools.cache
+def _is_file_class(cls: Any) -> bool:
+    return issubclass(cls, io.IOBase) and not issubclass(cls, io.BytesIO | io.StringIO)
+
+
+def _read_offset(file: Any) -> int | None:
+    """Return the offset of an open input file. Iterating over a text file disables its `tell`."""
+    for attribute in ("", "buffer"):
+        with suppress(OSError, ValueError, AttributeError):
+            stream = getattr(file, attribute) if attribute else file
+            return int(stream.tell()) if file.readable() else None
+    return None
+
+
 def _list_names(code: CodeType) -> list[str]:
     nested = (constant for constant in code.co_consts if isinstance(constant, CodeType))
     return [*code.co_names, *itertools.chain.from_iterable(map(_list_names, nested))]
-
-
-def _slice_head(array: Any) -> Any:
-    return array[tuple(slice(1 if axis else _MAX_ELEMENT_COUNT) for axis in range(array.ndim))]
-
-
-_LEAF_READERS: list[tuple[tuple[type, ...], Callable[[Any], object]]] = [
-    ((random.Random,), lambda generator: generator.getstate()),
-    ((np.random.Generator,), lambda generator: generator.bit_generator.state),
-    ((np.random.RandomState,), lambda generator: generator.get_state(legacy=False)),
-    ((np.random.SeedSequence,), lambda sequence: sequence.n_children_spawned),
-    ((torch.Generator,), lambda generator: generator.get_state()),
-    ((np.ndarray, np.generic, torch.Tensor), _slice_head),
-    ((itertools.count,), repr),
-    ((set,), len),
-]
-_SPLITTERS: list[tuple[tuple[type, ...], Callable[[Any], tuple[object, _Children]]]] = [
-    ((list, tuple, deque), _split_sequence),
-    ((dict,), _split_dict),
-    ((type,), _split_class),
-    ((FunctionType,), _split_function),
-    ((GeneratorType,), _split_generator),
-    ((MethodType,), lambda method: (None, [(".__self__", method.__self__)])),
-    ((functools.partial,), lambda call: (None, [("", (call.func, call.args, call.keywords))])),
-]

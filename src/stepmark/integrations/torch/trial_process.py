@@ -8,22 +8,24 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing.connection import Connection
+from typing import TypeVar
 
 import torch
 
 from stepmark.errors import ForkError
 
 ReportProgress = Callable[[int, int], None]
-Check = Callable[[ReportProgress], str]
-"""Reports (done, total) as it runs, and returns the cause of its failure or an empty string."""
+ResultT = TypeVar("ResultT")
+Check = Callable[[ReportProgress], ResultT]
+"""Reports (done, total) as it runs. Its result is not a tuple."""
 
 # A library's thread pool may deadlock after a fork.
 _PROGRESS_TIMEOUT_SECONDS = 20.0
 _POLL_SECONDS = 0.5
 
 
-def run_trial(check: Check, report_progress: ReportProgress) -> str | None:
-    """Return the result of `check`, or None if it cannot run in a forked process."""
+def run_trial(check: Check[ResultT], report_progress: ReportProgress) -> ResultT | str | None:
+    """Return the result of `check`, the cause of its crash, or None if it cannot run in a fork."""
     context = multiprocessing.get_context("fork")
     receiver, sender = context.Pipe(duplex=False)
     process = context.Process(target=_run_check, args=(check, sender), name="stepmark-trial")
@@ -33,8 +35,9 @@ def run_trial(check: Check, report_progress: ReportProgress) -> str | None:
         progress, progress_time = (0, 1), time.monotonic()
         while time.monotonic() - progress_time < _PROGRESS_TIMEOUT_SECONDS:
             if receiver.poll(_POLL_SECONDS):
-                if isinstance(message := receiver.recv(), str | None):
-                    return message
+                if not isinstance(message := receiver.recv(), tuple):
+                    result: ResultT | str | None = message
+                    return result
                 progress, progress_time = message, time.monotonic()
             report_progress(*progress)
         return None
@@ -46,17 +49,16 @@ def run_trial(check: Check, report_progress: ReportProgress) -> str | None:
         process.join()
 
 
-def _run_check(check: Check, sender: Connection) -> None:
+def _run_check(check: Check[object], sender: Connection) -> None:
     torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
     _detach_descriptors(sender.fileno())
-    failure: str | None
     try:
-        failure = check(lambda done, total: sender.send((done, total)))
+        result = check(lambda done, total: sender.send((done, total)))
     except ForkError:
-        failure = None
+        result = None
     except Exception as error:
-        failure = f"the loader raised {error!r}"
-    sender.send(failure)
+        result = f"the loader raised {error!r}"
+    sender.send(result)
 
 
 def _detach_descriptors(kept_descriptor: int) -> None:
