@@ -19,10 +19,10 @@ def train(worker):
     model = torch.nn.Linear(4, 1)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.1)
     scheduler = torch.optim.lr_scheduler.StepLR(optimizer, step_size=4, gamma=0.8)
-    loader = DataLoader(TensorDataset(torch.randn(80, 4), torch.randn(80, 1)), 4, shuffle=False)
+    loader = DataLoader(TensorDataset(torch.randn(128, 4), torch.randn(128, 1)), 4, shuffle=False)
     model, optimizer, scheduler, loader = accelerator.prepare(model, optimizer, scheduler, loader)
     state = {"model": model, "optimizer": optimizer, "scheduler": scheduler}
-    for batch in worker.steps(state, TorchLoader(loader, epochs=3), process_local=["accelerator"]):
+    for batch in worker.steps(state, TorchLoader(loader, epochs=2), process_local=["accelerator"]):
         inputs, labels = batch.records
         accelerator.step = batch.step % len(loader)
         with accelerator.accumulate(model):
