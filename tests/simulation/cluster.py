@@ -18,6 +18,7 @@ from tests.simulation.agent_node import AgentNode
 from tests.simulation.checker import Checker, get_step, require
 from tests.simulation.coordinator_node import CoordinatorNode
 from tests.simulation.event_loop import Disk, EventLoop, Host
+from tests.simulation.launch_model import LaunchModel
 from tests.simulation.network import PORTS, Network, Node
 from tests.simulation.storage_node import StorageNode
 
@@ -49,6 +50,7 @@ class Settings:
     """What workers report. It sets the automatic interval."""
     segment_bytes: int = 16
     has_common_content: bool = False
+    has_unsaved_variables: bool = False
     has_deltas: bool = True
     """False models a state whose blocks all change between checkpoints."""
     options: dict[str, object] = field(default_factory=dict)
@@ -92,6 +94,7 @@ class Cluster:
             self.loop, settings.workers, settings.step_count, self.config.keep_checkpoints
         )
         self.launch_id = 1
+        self.launch_model = LaunchModel(self)
         self.hosts: list[Host] = []
         self.events: list[Event] = []
         self.sessions: dict[int, dict] = {}
@@ -187,6 +190,7 @@ class Cluster:
         """End every process and run the command again, with changed fields of JobConfig."""
         self.cut_power(*self.hosts)
         self.launch_id += 1
+        self.launch_model.observe_relaunch()
         self.config = replace(self.config, **options)
         seeds = tuple((h.name, PORTS["coordinator"]) for h in self.list_hosts("coordinator"))
         for host in self.hosts:
@@ -237,6 +241,7 @@ class Cluster:
 
     def observe_commit(self, record: ControlRecord) -> None:
         self.checker.observe_commit(record)
+        self.launch_model.observe_commit(record)
         if self.config.create:  # As the launcher does, once the job exists.
             self.config = replace(self.config, create=False)
 

@@ -7,17 +7,19 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from stepmark.coordinator import attempt as attempts
-from stepmark.coordinator import local_sets
+from stepmark.coordinator import formation, local_sets
 from stepmark.coordinator.attempt import CheckpointAttempt
 from stepmark.coordinator.checkpoints import Checkpoints
 from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.coordinator.confirmation_round import ConfirmationRound
+from stepmark.coordinator.operations import Operations
 from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.storage.machine import StorageMachine
+from stepmark.worker.machine import WorkerMachine
 from tests.simulation import sharing_model
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
@@ -247,6 +249,18 @@ def plant_collected_share() -> AbstractContextManager:
     return _wrap_method(ControlRecord, "iterate_objects", iterate_objects)
 
 
+def plant_lasting_allowed_change() -> AbstractContextManager:
+    return patch.object(formation, "is_recovery", lambda *_: False)
+
+
+def plant_lasting_request() -> AbstractContextManager:
+    return patch.object(Operations, "discard_ended_requests", lambda *_: None)
+
+
+def plant_unrecorded_loss() -> AbstractContextManager:
+    return patch.object(WorkerMachine, "wait_until_recorded", lambda *_: iter(()))
+
+
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
     def initialize(original, acceptor, state, process_id) -> None:
         original(acceptor, state, process_id)
@@ -279,5 +293,8 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "differing_common_block": plant_differing_common_block,
     "share_without_upload": plant_share_without_upload,
     "collected_share": plant_collected_share,
+    "lasting_allowed_change": plant_lasting_allowed_change,
+    "lasting_request": plant_lasting_request,
+    "unrecorded_loss": plant_unrecorded_loss,
     "absent_as_wiped": plant_absent_as_wiped,
 }

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.control import Command
+from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.quorum.messages import ConfirmFragments, RecordContent, WriteRecord
 from stepmark.quorum.record import has_majority
 from tests.simulation.checker import require
@@ -20,6 +21,8 @@ MOVING_SEEDS = range(5_000_000, 6_000_000)
 """With these seeds, hosts also change their speeds, so ranks move and spares take fragments."""
 SHARING_SEEDS = range(7_000_000, 8_000_000)
 """With these seeds, ranks have common content, which is stored once."""
+VARIABLE_SEEDS = range(17_000_000, 18_000_000)
+"""With these seeds, the loop changes variables that the operator declares once the job fails."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -71,7 +74,7 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in SHARING_SEEDS:
         settings.options["checkpoint_steps"] = rng.choice((1, 2, 5, 12))
         settings = replace(settings, workers=rng.randint(2, 5), has_common_content=True)
-    cluster = Cluster(settings, seed)
+    cluster = Cluster(replace(settings, has_unsaved_variables=seed in VARIABLE_SEEDS), seed)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
@@ -323,6 +326,12 @@ class RandomFaults:
                     "operator", "bare_majority", cause=self._describe_missing_evidence()
                 )
                 self._relaunch(accept_bare_majority=True)
+            elif REFUSAL_REASON in status.message or "process_local" in status.message:
+                model = cluster.launch_model
+                require(not model.are_variables_declared, "liveness", status.message)
+                model.are_variables_declared = True
+                cluster.log_event("operator", "declaration", message=status.message)
+                self._relaunch()
             elif status.state == "failed":
                 require(False, "liveness", f"the job failed: {status.message}")
             elif self._command and self._command.machine in status.drained:

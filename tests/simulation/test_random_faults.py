@@ -11,6 +11,7 @@ import pytest
 from tests.simulation import test_checkpoint_scenarios as checkpoints
 from tests.simulation import test_damage_scenarios as damage
 from tests.simulation import test_election_scenarios as elections
+from tests.simulation import test_launch_scenarios as launches
 from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation import test_sharing_scenarios as sharing
@@ -21,6 +22,7 @@ from tests.simulation.random_faults import (
     FIRST_TWO_LEVEL_SEED,
     MOVING_SEEDS,
     SHARING_SEEDS,
+    VARIABLE_SEEDS,
 )
 from tests.simulation.sweep import run_seed
 
@@ -91,6 +93,18 @@ CATCHING_SCENARIOS = {
     "differing_common_block": (sharing.test_common_content_is_stored_once, "complete"),
     "share_without_upload": (sharing.test_common_content_is_stored_once, "durable"),
     "collected_share": (sharing.test_common_content_is_stored_once, "collection"),
+    "lasting_allowed_change": (
+        launches.test_allowed_change_lasts_until_the_first_commit_of_its_launch,
+        "launch",
+    ),
+    "lasting_request": (
+        lambda: launches.test_request_ends_with_its_launch_in_a_paused_coordinator("stop", "none"),
+        "liveness",
+    ),
+    "unrecorded_loss": (
+        launches.test_loss_is_recorded_before_a_local_snapshot_can_outlive_its_leader,
+        "variables",
+    ),
     "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "newest"),
 }
 
@@ -126,6 +140,13 @@ def test_job_with_common_content_keeps_every_promise_under_random_faults():
     fields = [event.fields for result in results for event in result.events]
     assert any(event.get("on_demand") for event in fields)
     assert any(event.get("kind") == "share" for event in fields)
+
+
+def test_job_with_unsaved_variables_records_each_loss_under_random_faults():
+    results = [run_seed(seed) for seed in VARIABLE_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    messages = [e.fields["message"] for r in results for e in r.events if e.name == "declaration"]
+    assert {"all steps have run" in message for message in messages} == {False, True}
 
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)

@@ -10,6 +10,7 @@ from operator import add, or_
 import msgspec
 
 from stepmark.protocol.agent import Assignment, Failure, Snapshot, StoreOutage, VariableReport
+from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress, StepTotals
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -99,6 +100,7 @@ class Session:
         self._collective_count = 0
         self._peers: dict[int, Session] = cluster.sessions.setdefault(generation, {})
         cluster.checker.observe_session(generation, self._rank)
+        cluster.launch_model.observe_assignment(assignment)
         self._peers[self._rank] = self
 
     def run(self) -> Iterator[None]:
@@ -111,7 +113,7 @@ class Session:
         machine.start_stepping(len(self._expected_states))
         self._set_activity("stepping")
         self._send(ProgressMessage())
-        self._send(VariableReport(self._generation, (), ()))
+        yield from self._report_lost_variables()
         while not machine.is_at_end():
             yield from self._run_step()
             yield from self._execute(machine.end_step())
@@ -143,6 +145,17 @@ class Session:
         self._state, self._loader = content.state, job.PrefetchingLoader(content.cursor)
         segment_bytes = self._cluster.settings.segment_bytes
         self._machine.output = OutputBuffer(content.output_tail, content.output_size, segment_bytes)
+
+    def _report_lost_variables(self) -> Iterator[None]:
+        model, assignment, step = self._cluster.launch_model, self._assignment, self._machine.step
+        names = model.list_names(self._rank, assignment.start_step)
+        if names and not assignment.may_lose_variables:
+            self._send(Failure(self._generation, "fatal", step, f"{REFUSAL_REASON} {names}"))
+            yield from self._wait_until(lambda _: False)
+        declared = self.worker.directive.lost_variables if model.are_variables_declared else ()
+        self._send(VariableReport(self._generation, names, declared))
+        yield from self._execute(self._machine.wait_until_recorded(names))
+        model.observe_loss(self._generation, step, names)
 
     def _run_step(self) -> Iterator[None]:
         cluster, machine = self._cluster, self._machine
@@ -268,5 +281,6 @@ class Session:
             cost_seconds=self._cluster.settings.checkpoint_cost_seconds,
             local=action.local,
             has_reference_step=not action.final,
+            unsaved_variables=self._cluster.launch_model.list_names(self._rank, action.step),
         )
         self._send(snapshot)

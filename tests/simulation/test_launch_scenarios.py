@@ -1,0 +1,176 @@
+"""What ends with a launch or its first commit, and what a recovery records."""
+
+import pytest
+from msgspec.structs import replace
+
+from stepmark.protocol.control import Command
+from stepmark.protocol.lost_variables import REFUSAL_REASON
+from stepmark.protocol.worker import WorkerLoaded
+from tests.simulation import agent_node, worker_model
+from tests.simulation.cluster import Cluster, Settings
+from tests.simulation.scenario_steps import drop_writes_to, find_agent, heal_network, start_cluster
+
+LOCAL_SNAPSHOTS = {"checkpoint_steps": 100, "snapshot_seconds": 0.1}
+
+
+def run_until_outcome(cluster):
+    version = cluster.checker.newest.version
+    cluster.run_until(lambda: (r := cluster.checker.newest).version > version and not r.outcome)
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    return cluster.checker.newest.outcome
+
+
+def run_until_assignment(cluster):
+    """Return rank 0's assignment in the next generation that starts."""
+    count = len(cluster.checker.start_steps)
+    cluster.run_until(lambda: len(cluster.checker.start_steps) > count)
+    return next(iter(cluster.find_leader().machine.leader.group.assignments.values()))
+
+
+def replace_launchers(cluster, hosts):
+    cluster.cut_power(*hosts)
+    cluster.launch_id += 1
+    cluster.start(*hosts)
+
+
+def set_environment(monkeypatch, **environment):
+    for module in (agent_node, worker_model):
+        monkeypatch.setattr(module, "LOADED", WorkerLoaded(environment))
+
+
+def list_lost_names(cluster):
+    return [variable.name for variable in cluster.checker.newest.lost_variables]
+
+
+def test_allowed_change_lasts_until_the_first_commit_of_its_launch():
+    cluster = start_cluster()
+    cluster.relaunch(allowed_changes=("dataset",), checkpoint_steps=10)
+    assert not run_until_assignment(cluster).is_recovery
+    find_agent(cluster, 0).kill_worker()
+    find_agent(cluster, 1).kill_worker()
+    assert not run_until_assignment(cluster).is_recovery
+    cluster.run_until_step(10)
+    for node in cluster.list_nodes("agent") + cluster.list_nodes("coordinator"):
+        cluster.crash(node)
+    cluster.start(*cluster.hosts)
+    assert run_until_assignment(cluster).is_recovery
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize("name", ["args", "code", "python", "torch", "OMP_NUM_THREADS"])
+def test_second_change_in_one_launch_is_refused(monkeypatch, name):
+    set_environment(monkeypatch, **{name: "first"})
+    cluster = start_cluster()
+    set_environment(monkeypatch, **{name: "second"})
+    cluster.relaunch(allowed_changes=(name,))
+    cluster.run_until_step(10)
+    set_environment(monkeypatch, **{name: "third"})
+    replace_launchers(cluster, cluster.list_hosts("agent"))
+    assert f"--allow-change {name}" in run_until_outcome(cluster).message
+    cluster.relaunch()
+    cluster.run_to_end()
+
+
+def test_launch_outlasts_the_replacement_of_each_launcher_in_turn():
+    cluster = start_cluster(colocated=True, workers=3, coordinators=3, step_count=60)
+    for host in cluster.hosts:
+        replace_launchers(cluster, [host])
+        assert run_until_assignment(cluster).is_recovery
+    replace_launchers(cluster, cluster.hosts)
+    assert not run_until_assignment(cluster).is_recovery
+    cluster.run_to_end()
+
+
+def test_launch_goes_on_if_its_survivors_report_after_the_election():
+    cluster = start_cluster()
+    agent_hosts = cluster.list_hosts("agent")
+    cluster.partition(agent_hosts)
+    generation = cluster.checker.newest.version.generation
+    replace_launchers(cluster, [host for host in cluster.hosts if host not in agent_hosts])
+    cluster.run_until(lambda: cluster.checker.newest.version.generation > generation)
+    cluster.run_for(3.0)
+    heal_network(cluster)
+    assert run_until_assignment(cluster).is_recovery
+
+
+@pytest.mark.parametrize("delay", ["none", "until the resume"])
+@pytest.mark.parametrize("action", ["stop", "drain"])
+def test_request_ends_with_its_launch_in_a_paused_coordinator(action, delay):
+    """The forced drain of the only agent of a rank stops the job too."""
+    cluster = start_cluster(step_count=60)
+    leader = cluster.find_leader()
+    [standby] = [node for node in cluster.list_nodes("coordinator") if node is not leader]
+    command = Command(action, machine=find_agent(cluster, 0).host.name, is_forced=True)
+    late_command = replace(command, generation=leader.machine.leader.generation)
+    cluster.send_command(command)
+    cluster.run_for(0.01)
+    standby.pause()
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    replace_launchers(cluster, [leader.host])
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+    standby.resume()
+    cluster.run_for(1.0)
+    if delay != "none":
+        standby.receive(None, late_command)
+    cluster.crash(cluster.find_leader())
+    cluster.run_to_end()
+
+
+def test_new_launch_is_refused_and_records_nothing():
+    cluster = start_cluster(has_unsaved_variables=True)
+    cluster.relaunch()
+    assert REFUSAL_REASON in run_until_outcome(cluster).message
+    cluster.launch_model.are_variables_declared = True
+    cluster.relaunch()
+    cluster.run_to_end()
+    assert list_lost_names(cluster) == []
+
+
+def test_trial_restore_is_refused_also_by_the_next_leader():
+    options = {"checkpoint_steps": 100, "trial_restore_seconds": 1.0}
+    cluster = Cluster(Settings(has_unsaved_variables=True, step_count=60, options=options))
+    cluster.run_until(cluster.find_leader)
+    leader = cluster.find_leader()
+    cluster.run_until(lambda: cluster.list_events("trial"))
+    cluster.crash(leader)
+    assert REFUSAL_REASON in run_until_outcome(cluster).message
+    assert list_lost_names(cluster) == []
+
+
+def test_loss_is_recorded_before_a_local_snapshot_can_outlive_its_leader():
+    settings = Settings(
+        workers=3, has_unsaved_variables=True, step_seconds=0.05, options=LOCAL_SNAPSHOTS
+    )
+    cluster = Cluster(settings)
+    cluster.run_until(lambda: cluster.list_events("snapshot"))
+    find_agent(cluster, 0).kill_worker()
+    step = run_until_assignment(cluster).start_step
+    expected = cluster.checker.newest.get_newest_checkpoint().unsaved_variables
+    assert len(expected) == 3
+    drop_writes_to(cluster, cluster.hosts)
+    cluster.run_for(1.0)
+    cluster.crash(cluster.find_leader())
+    heal_network(cluster)
+    assert f"common (at step {step})" in run_until_outcome(cluster).message
+    assert set(expected) <= set(list_lost_names(cluster))
+
+    cluster.launch_model.are_variables_declared = True
+    cluster.relaunch()
+    cluster.run_to_end()
+    assert {variable.is_declared for variable in cluster.checker.newest.lost_variables} == {True}
+
+
+@pytest.mark.parametrize("has_unsaved_variables", [False, True])
+def test_slow_rank_stays_if_its_move_would_lose_a_variable(has_unsaved_variables):
+    cluster = start_cluster(
+        workers=4,
+        spares=1,
+        step_count=300,
+        step_seconds=0.04,
+        step_noise=0.03,
+        has_unsaved_variables=has_unsaved_variables,
+        options={"speed_sample_seconds": 0.05, "checkpoint_steps": 20},
+    )
+    find_agent(cluster, 1).host.slowness = 4.0
+    cluster.run_to_end()
+    assert bool(cluster.list_events("move")) != has_unsaved_variables
