@@ -5,6 +5,7 @@ import os
 import re
 import sys
 import time
+from collections import Counter
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import TextIO
@@ -14,7 +15,7 @@ from rich.progress import BarColumn, Progress, TextColumn
 
 from stepmark.protocol.control import JobStatus, RankTimes, TimeProfile
 from stepmark.protocol.lost_variables import describe_lost_variables
-from stepmark.protocol.text import join_names
+from stepmark.protocol.text import MAX_LISTED_NAMES, join_names
 from stepmark.quorum.record import LostVariable
 
 PLAIN_LINE_SECONDS = 2.0
@@ -73,6 +74,16 @@ def format_lost_variables(variables: Iterable[LostVariable]) -> str:
 def warn_of_lost_variables(variables: Collection[LostVariable]) -> None:
     if variables:
         print(format_lost_variables(variables), file=sys.stderr)
+
+
+def format_failures(status: JobStatus) -> list[str]:
+    counts = Counter(status.failures_by_machine).most_common(MAX_LISTED_NAMES)
+    machines = ", ".join(f"{count} on {machine}" for machine, count in counts)
+    lines = [f"failures: {status.failure_count} ({machines})"] if status.failure_count else []
+    return lines + [
+        f"quarantined: {machine} for {format_duration(seconds)}"
+        for machine, seconds in status.quarantined.items()
+    ]
 
 
 def format_profile(profile: TimeProfile) -> list[str]:

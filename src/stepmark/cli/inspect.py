@@ -13,6 +13,7 @@ from typer import Option
 from stepmark.cli.display import (
     escape_controls,
     format_duration,
+    format_failures,
     format_lost_variables,
     format_profile,
     format_status_line,
@@ -68,6 +69,7 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
             f"{counts['storage']} storage nodes, {counts['coordinator']} coordinators "
             f"(leader: {leaders})"
         )
+    lines += format_failures(status)
     if status.profile:
         lines += format_profile(status.profile)
     print(escape_controls("\n".join(lines)))

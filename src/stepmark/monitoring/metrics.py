@@ -68,6 +68,8 @@ def _convert_status(status: JobStatus) -> Iterator[Metric]:
             yield _create_gauge(name, description, value)
     lagging_count = len(status.waiting_for_ranks)
     yield _create_gauge("lagging_ranks", "Ranks that others wait for.", lagging_count)
+    quarantined_count = len(status.quarantined)
+    yield _create_gauge("quarantined_machines", "Machines that get no rank.", quarantined_count)
     states = GaugeMetricFamily("stepmark_state", "1 for the job's state.", labels=["state"])
     for state in get_args(JobState):
         states.add_metric([state], state == status.state)

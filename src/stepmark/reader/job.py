@@ -222,6 +222,8 @@ class Job:
             committed_step=0 if is_importing else step,
             workers=record.world_size,
             last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
+            failure_count=record.failure_log.total_count,
+            failures_by_machine=record.failure_log.counts_by_machine,
             record_sequence=record.version.sequence,
         ).add_variables(record)
 
