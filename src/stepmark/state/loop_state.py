@@ -9,8 +9,8 @@ from typing import Any, TypeVar
 
 from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
-from stepmark.state.snapshot.attributes import JobContext
 from stepmark.state.snapshot.capture import Capture, describe_state
+from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.origins import Origins, Target
 from stepmark.state.snapshot.restore import Restore
 from stepmark.state.snapshot.saved_variables import SavedVariables

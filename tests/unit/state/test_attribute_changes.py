@@ -46,6 +46,7 @@ def test_unchanged_attribute_keeps_the_value_of_each_new_process(create_owner, t
         owner, directory = create_owner(), tempfile.mkdtemp(dir=tmp_path)
         owner.directory, owner.paths = directory, {"log": [pathlib.Path(directory)]}
         owner.options = [types.SimpleNamespace(directory=directory, paths=[directory], count=0)]
+        owner.paths["lock"] = threading.Lock()
         owner.phase = f"start {worker.generation}"
         for step in worker.steps([owner]):
             (options,) = owner.options
@@ -141,6 +142,18 @@ def test_constant_table_and_declared_attribute_of_an_object_are_not_stored():
     (worker := LocalWorker(3, [1, 2])).run_job(train)
     assert len(worker.snapshot) < 1 << 16
     assert b"secret" not in bytes(worker.snapshot)
+
+
+def test_expensive_constant_attribute_is_reported_until_declared(monkeypatch, capsys):
+    def train(worker, names):
+        for _ in worker.steps({"sampler": Holder(table=[[1]])}, process_local=names):
+            pass
+
+    monkeypatch.setattr("stepmark.state.variables.check.EXPENSIVE_SECONDS", 0)
+    name = "state/sampler<attributes>/table"
+    for names in ([], [name]):
+        LocalWorker(2, [9]).run_job(train, names)
+        assert capsys.readouterr().err.count(f"to check that {name} is") == 1 - len(names)
 
 
 def test_instance_that_joins_the_state_is_exported_with_its_unchanged_fields():

@@ -56,6 +56,7 @@ _LIBRARY_BASES = (
     "torch.nn:Module",
     "torch.optim:Optimizer",
     "torch.optim.lr_scheduler:LRScheduler",
+    "torch.distributed.algorithms.model_averaging.averagers:ModelAverager",
     "sklearn.base:BaseEstimator",
     "scipy.sparse._base:_spbase",
 )
@@ -228,7 +229,7 @@ def is_python_class(cls: type) -> bool:
 def get_fields(instance: Any) -> dict[str, Any]:
     state: Any = object.__getstate__(instance)
     fields = {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else dict(state or {})
-    if base := find_mutable_base(type(instance)):
+    if base := _find_mutable_base(type(instance)):
         fields[_CONTENTS_FIELD] = base(instance)
         if base is dict and type(instance).__dictoffset__ and vars(instance) is instance:
             fields[_IS_OWN_DICT_FIELD] = True
@@ -242,7 +243,7 @@ def set_fields(instance: Any, fields: dict[str, Any]) -> None:
     if MAX_LENGTH_FIELD in fields:
         deque.__init__(instance, list(instance), fields.pop(MAX_LENGTH_FIELD))
     if (contents := fields.pop(_CONTENTS_FIELD, None)) is not None:
-        base = find_mutable_base(type(instance))
+        base = _find_mutable_base(type(instance))
         # A subclass may forbid these methods, and dict's would bypass an OrderedDict's order.
         methods = _find_builtin_base(type(instance))
         methods.clear(instance)
@@ -264,8 +265,10 @@ def set_field(instance: Any, name: str, value: object) -> None:
         vars(instance)[name] = value
 
 
-def find_mutable_base(cls: type) -> Any:
-    return next((base for base in _MUTABLE_BASES if issubclass(cls, base)), None)
+def _find_mutable_base(cls: type) -> Any:
+    if not issubclass(cls, _MUTABLE_BASES):
+        return None
+    return next(base for base in _MUTABLE_BASES if issubclass(cls, base))
 
 
 def _find_builtin_base(cls: type) -> Any:

@@ -4,117 +4,38 @@ A snapshot omits an attribute that no step has changed, so a resume keeps the ne
 The same holds for the fields of the instances inside an attribute. See journal/attributes.md.
 """
 
-import contextlib
 import enum
-import io
-from collections.abc import Callable, Collection, Iterable, Iterator
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 from stepmark.state.codec import instances
 from stepmark.state.codec.containers import CONTAINERS, SET_KINDS
 from stepmark.state.codec.placeholders import UnsavedValue
+from stepmark.state.snapshot.fingerprints import Baseline, FindPath, FingerprintReader, JobContext
 from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scalar, list_reachable
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import SUBMODULES, join_attribute_path
-from stepmark.state.sources import is_installed_module
-from stepmark.state.variables.declarations import Declarations
-from stepmark.state.variables.digest import Digester
-from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class, is_output_file
+from stepmark.state.variables.exemptions import is_clock_reading, is_output_file
 
-FindPath = Callable[[Any], str | None]
 _MISSING = object()
-_FILE_TYPES = frozenset({io.FileIO, io.BufferedReader, io.BufferedRandom, io.TextIOWrapper})
 # What a value contains: a mutable container, an instance, or anything else, such as an array.
 _HAS_CONTAINER, _HAS_INSTANCE, _HAS_OTHER = 1, 2, 4
 _FLAGS = (
     dict.fromkeys([*CONTAINERS.values(), "bytearray"], _HAS_CONTAINER)
     | dict.fromkeys([*IMMUTABLE_KINDS, "enum", "global"], 0)
-    | {"instance": _HAS_INSTANCE, "cycle": _HAS_INSTANCE}
+    | dict.fromkeys(["instance", "cycle", "reference"], _HAS_INSTANCE)
 )
 
 
-class JobContext(NamedTuple):
-    """`list_verified_objects` returns the objects that the loader's resume verifies."""
-
-    is_job_module: Callable[[str], bool] = lambda name: not is_installed_module(name)
-    declarations: Declarations = Declarations()
-    list_verified_objects: Callable[[], Iterable[object]] = tuple
-
-
-class _Fingerprint(NamedTuple):
-    origin: str | None
-    digest: int | None
-
-
-class _Baseline(NamedTuple):
-    values: list[Any]
-    """Each immutable value or _Fingerprint that counts as unchanged."""
-    ids: Collection[int] = ()
-    """Of the mutable objects in the initial value."""
-
-
-class _Reader:
-    """The digests of attribute values at one moment. An object in `state_ids` is not traversed."""
-
-    def __init__(
-        self, job: JobContext, find_path: FindPath, state_ids: set[int], function_ids: set[int]
-    ) -> None:
-        self._digester = Digester(job.is_job_module)
-        self._exempt_ids = set(map(id, job.list_verified_objects()))
-        self._find_path, self._state_ids = find_path, state_ids
-        self._function_ids = function_ids
-        # Each entry keeps its value alive, so that the id stays unique.
-        self._fingerprints: dict[int, tuple[_Fingerprint, object]] = {}
-
-    def is_exempt(self, value: object) -> bool:
-        return id(value) in self._exempt_ids or is_exempt_class(type(value))  # type: ignore[arg-type]
-
-    def compute_fingerprint(self, value: object) -> _Fingerprint:
-        if id(value) not in self._fingerprints:
-            digest = self.compute_digest(value, uses_origins=True)
-            self._fingerprints[id(value)] = _Fingerprint(self._find_path(value), digest), value
-        return self._fingerprints[id(value)][0]
-
-    def compute_digest(self, value: object, *, uses_origins: bool = False) -> int | None:
-        """Return None if a change cannot be ruled out."""
-        origins = []  # They show a change of identity, as when two equal buffers are swapped.
-
-        def identify(item: Any) -> object:
-            if id(item) in self._exempt_ids:
-                return "exempt"
-            if id(item) in self._state_ids or (uses_origins and id(item) in self._function_ids):
-                return "state", uses_origins and self._find_path(item)
-            if uses_origins and not (callable(item) or issubclass(type(item), enum.Enum)):
-                origins.append(self._find_path(item))
-            return _get_file_position(item) if type(item) in _FILE_TYPES else None
-
-        self._digester.has_unreadable_iterator = False
-        digest = self._digester.compute_digest(value, identify)
-        digest ^= hash(tuple(origins)) if uses_origins else 0
-        return None if self._digester.has_unreadable_iterator else digest
-
-    def is_unchanged(self, value: object, baseline: _Baseline) -> bool:
-        for expected in baseline.values:
-            if value is expected or (
-                type(expected) is _Fingerprint
-                and expected.digest is not None
-                and expected.origin == self._find_path(value)
-                and expected == self.compute_fingerprint(value)
-            ):
-                return True
-        return False
-
-
-def _get_file_position(file: Any) -> tuple[str, int] | None:
-    """Without a position, the digest treats an input file as an unreadable iterator."""
-    with contextlib.suppress(OSError, AttributeError):
-        return None if is_output_file(file) else (str(file.name), file.tell())
-    return None
-
-
 class AttributeTracker:
-    """Created before any restore, from the graph of the initial state."""
+    """Created before any restore, from the graph of the initial state.
+
+    Attributes:
+        opaque_objects: By id, the initial objects that a snapshot can only refer to.
+        unchanged_seconds: By name, the CPU time that the last snapshot took to compare an
+            attribute which it then omitted.
+    """
 
     def __init__(self, graph: Graph, find_path: FindPath, job: JobContext) -> None:
         # A digest must cover all fields that a snapshot would save, whatever __getstate__ omits.
@@ -122,6 +43,7 @@ class AttributeTracker:
         modules = {cls.__module__ for cls in classes if not issubclass(cls, enum.Enum)}
         self._job = job._replace(is_job_module=lambda n: n in modules or job.is_job_module(n))
         self._find_path = find_path
+        self.unchanged_seconds: dict[str, float] = {}
         self.opaque_objects = {i: graph.objects[n] for i, (n,) in graph.opaque_references.items()}
         object_indexes = list_reachable(
             graph.nodes,
@@ -130,22 +52,24 @@ class AttributeTracker:
         )
         opaque = [graph.objects[i] for i in object_indexes if graph.nodes[i].kind == "reference"]
         # Each snapshot refers to these, so that the check of the variables covers their closures.
-        self._functions = [value for value in opaque if isinstance(value, instances.CODE_TYPES)]
+        self._functions = [
+            v for v in self.opaque_objects.values() if issubclass(type(v), instances.CODE_TYPES)
+        ]
         reader = self._create_reader(graph)
-        self._opaque_baselines = {id(v): _Baseline([reader.compute_fingerprint(v)]) for v in opaque}
+        self._opaque_baselines = {id(v): Baseline([reader.compute_fingerprint(v)]) for v in opaque}
         # By origin and name. An attribute with None has changed, or is always saved.
-        self._baselines: dict[str | None, dict[str, _Baseline | None]] = {}
+        self._baselines: dict[str | None, dict[str, Baseline | None]] = {}
         self._record_baselines(graph, reader)
 
     def mark_all_changed(self) -> None:
         self._baselines = {path: dict.fromkeys(names) for path, names in self._baselines.items()}
 
-    def is_declared(self, origin: str | None, name: str) -> bool:
+    def _is_declared(self, origin: str | None, name: str) -> bool:
         return _get_variable_name(origin, name) in self._job.declarations.names
 
     def add_tables(self, graph: Graph) -> None:
         """Add the changed attributes to the graph of a snapshot."""
-        reader = self._create_reader(graph)
+        reader, self.unchanged_seconds = self._create_reader(graph), {}
 
         def select_fields(instance: object, fields: dict[str, Any]) -> dict[str, Any]:
             return self._select_changed(self._find_path(instance), fields, reader, graph)
@@ -175,7 +99,7 @@ class AttributeTracker:
             The attributes that the checkpoint lacks, and that `set_extra_state` has not assigned.
         """
         origin, loaded = self._find_path(owner.root), owner.read_attributes()
-        values = {name: v for name, v in values.items() if not self.is_declared(origin, name)}
+        values = {name: v for name, v in values.items() if not self._is_declared(origin, name)}
         changed_names = {*values, *table.deleted_names, *(table.digests or ())}
         self.mark_changed(owner.root, changed_names)
         assigned_names = {
@@ -183,7 +107,7 @@ class AttributeTracker:
             for name in (*initial, *loaded)
             if loaded.get(name, _MISSING) is not initial.get(name, _MISSING)
         }
-        reader, lost_names = _Reader(self._job, self._find_path, set(), set()), []
+        reader, lost_names = FingerprintReader(self._job, self._find_path, set(), set()), []
         for name in sorted(assigned_names - changed_names):
             before, after = initial.get(name, _MISSING), loaded.get(name, _MISSING)
             # With the initial object in place of an equal copy, its aliases remain valid.
@@ -232,30 +156,30 @@ class AttributeTracker:
         variables = (_get_variable_name(origin, name) for name in names)
         return [name for name in variables if not self._job.declarations.covers(name)]
 
-    def _create_reader(self, graph: Graph) -> _Reader:
+    def _create_reader(self, graph: Graph) -> FingerprintReader:
         ids = graph.list_state_ids() if graph.owners else set()
-        return _Reader(self._job, self._find_path, ids, set(map(id, self._functions)))
+        return FingerprintReader(self._job, self._find_path, ids, set(map(id, self._functions)))
 
-    def _record_baselines(self, graph: Graph, reader: _Reader) -> None:
+    def _record_baselines(self, graph: Graph, reader: FingerprintReader) -> None:
         nodes, start = graph.nodes, graph.attributes_start
         flags = _compute_flags(nodes, start)
 
-        def create_baseline(item: Any, compared_flags: int) -> _Baseline | None:
+        def create_baseline(item: Any, compared_flags: int) -> Baseline | None:
             if type(item) is not tuple or not flags[item[0]]:
-                return _Baseline([graph.get_object(item)])
+                return Baseline([graph.get_object(item)])
             if item[0] < start or flags[item[0]] & ~compared_flags:
                 return None
             indexes = list_reachable(nodes, [item], lambda index: index >= start, graph.tables)
             ids = graph.references.keys() & {id(graph.objects[i]) for i in indexes if flags[i]}
             for identity in owners.keys() & ids:
                 ids.update(map(id, owners[identity].members.values()))
-            return _Baseline([reader.compute_fingerprint(graph.get_object(item))], ids)
+            return Baseline([reader.compute_fingerprint(graph.get_object(item))], ids)
 
         def record_node(holder: object, node: Any, compared_flags: int | None) -> None:
             if (origin := self._find_path(holder)) is not None:
                 self._baselines[origin] = {
                     name: None
-                    if compared_flags is None or self.is_declared(origin, name)
+                    if compared_flags is None or self._is_declared(origin, name)
                     else create_baseline(item, compared_flags)
                     for name, item in zip(map(graph.get_object, node.keys), node.items, strict=True)
                     if name != SUBMODULES
@@ -276,7 +200,7 @@ class AttributeTracker:
                 record_node(graph.objects[index], node, _HAS_CONTAINER if is_compared else None)
 
     def _select_changed(
-        self, origin: str | None, values: dict[str, Any], reader: _Reader, graph: Graph
+        self, origin: str | None, values: dict[str, Any], reader: FingerprintReader, graph: Graph
     ) -> dict[str, Any]:
         baselines, changed = self._baselines.get(origin, {}), {}
         for name, value in values.items():
@@ -288,12 +212,15 @@ class AttributeTracker:
                 baselines[name] = None
         return changed
 
-    def _add_table(self, graph: Graph, owner: Owner, reader: _Reader) -> None:
+    def _add_table(self, graph: Graph, owner: Owner, reader: FingerprintReader) -> None:
         origin, values = self._find_path(owner.root), owner.read_attributes()
         deleted_names = self.list_deleted_names(owner.root, values)
         if self._job.declarations.names:
-            values = {name: v for name, v in values.items() if not self.is_declared(origin, name)}
+            values = {name: v for name, v in values.items() if not self._is_declared(origin, name)}
         changed = self._select_changed(origin, values, reader, graph)
+        for name in values.keys() - changed.keys():
+            if seconds := reader.seconds.get(id(values[name])):
+                self.unchanged_seconds[_get_variable_name(origin, name)] = seconds
         # Only load_state_dict can keep attributes consistent with a file or another unsaved value.
         is_saved = not (owner.is_object and any(map(_is_iterator, values.values())))
         if is_saved:
@@ -313,7 +240,9 @@ class AttributeTracker:
                 if not (reader.is_exempt(value) or is_output_file(value) or is_clock_reading(value))
             }
 
-    def _is_unsaved(self, graph: Graph, index: int, reader: _Reader, is_in_object: bool) -> bool:
+    def _is_unsaved(
+        self, graph: Graph, index: int, reader: FingerprintReader, is_in_object: bool
+    ) -> bool:
         """The check of the variables names the changes behind the references of a module."""
         kind, value = graph.nodes[index].kind, graph.objects[index]
         if kind != "reference":

@@ -16,7 +16,8 @@ from stepmark.state.codec.containers import CUSTOM_FACTORY
 from stepmark.state.codec.instances import get_class_name
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_address
-from stepmark.state.snapshot.attributes import AttributeTracker, JobContext
+from stepmark.state.snapshot.attributes import AttributeTracker
+from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.format import (
     STATE_DICT_KINDS,
     Array,

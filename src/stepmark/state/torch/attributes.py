@@ -24,7 +24,7 @@ _EXCLUDED_NAMES = {
     ),
     "RNNBase": ("_flat_weights", "_flat_weight_refs"),
     "ScriptModule": ("_c", "_concrete_type"),
-    "OptimizedModule": ("_forward",),
+    "OptimizedModule": ("_forward", "dynamo_ctx", "get_compiler_config"),
     "DistributedDataParallel": (
         *("_has_rebuilt_buckets", "_lazy_init_ran", "_static_graph_delay_allreduce_enqueued"),
         *("_comm_hooks", "_accum_grad_hooks", "_delay_grad_buffer", "_delay_grad_views"),
@@ -46,6 +46,8 @@ _EXCLUDED_NAMES = {
     ),
 }
 """By class of a library, the attributes that are saved elsewhere, or describe this process."""
+_EXCLUDED_PREFIXES = ("_torchdynamo", "__composable_api_state_key_")
+"""Those of torch.compile and FSDP2. The module `sharding` saves what FSDP2 carries across steps."""
 _wrappers: weakref.WeakKeyDictionary[Any, weakref.ref[Any]] = weakref.WeakKeyDictionary()
 
 
@@ -73,14 +75,16 @@ class TorchOwner(Owner):
             if (fields := member.__dict__)
             for excluded_names in [_get_excluded_names(type(member))]  # type: ignore[arg-type]
             for key, value in fields.items()
-            if key not in excluded_names and not key.startswith("_torchdynamo")
+            if key not in excluded_names and not key.startswith(_EXCLUDED_PREFIXES)
             if type(value) is not torch.ScriptMethod  # TorchScript caches it at its first call.
         }
 
     def write_attributes(self, values: dict[str, Any], deleted_names: Iterable[str]) -> None:
         for name, value in values.items():
             member, key = self._find_member(name)
-            vars(member)[key] = value
+            cls: Any = type(member)
+            if key not in _get_excluded_names(cls):  # Format version 2 has some of them.
+                vars(member)[key] = value
         for member, key in map(self._find_member, deleted_names):
             vars(member).pop(key, None)
         for member in self.members.values():

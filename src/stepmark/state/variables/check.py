@@ -119,6 +119,8 @@ class VariableCheck:
                     self.changed_names.add(name)
                 elif (seconds := time.thread_time() - start_time) > EXPENSIVE_SECONDS:
                     self.expensive_seconds[name] = seconds
+        costs = self._origins.attributes.unchanged_seconds
+        self.expensive_seconds |= {n: cost for n, cost in costs.items() if cost > EXPENSIVE_SECONDS}
         deleted_names = (
             baseline.name for key, baseline in unvisited.items() if type(key[0]) is int
         )

@@ -23,6 +23,8 @@ def describe_remedy(names: Iterable[str], declared: Iterable[str] = ()) -> str:
     """`declared` has the names that the job lists already, which the new list must keep."""
     names = list(names)
     advice = "Use batch.step in place of enumerate. " if "enumerate" in names else ""
+    if any("<attributes>" in name for name in names):
+        advice += "Restore a named attribute in its object's load_state_dict or set_extra_state. "
     return (
         f"{advice}Move each variable into `state`, or list it if a new process may start it "
         f"afresh: {format_declaration(names, declared)}"
