@@ -33,8 +33,9 @@ class LaunchModel:
         if self._launch_id != self._cluster.launch_id:
             return  # A scenario has replaced only some launchers, and makes its own assertions.
         is_recovery = (assignment.checkpoint_generation or 0) > self._earlier_generation
-        is_accepted = bool(assignment.list_accepted_changes(("dataset",)))
-        require(is_accepted != is_recovery, "launch", f"{is_recovery=}, but {is_accepted=}")
+        accepted = assignment.accepted_changes
+        expected = () if is_recovery else self._cluster.config.allowed_changes
+        require(accepted == expected, "launch", f"accepted {accepted}, expected {expected}")
         is_checked = is_recovery or not assignment.may_lose_variables
         require(is_checked, "launch", "a new launch may lose variables")
 

@@ -250,7 +250,9 @@ def plant_collected_share() -> AbstractContextManager:
 
 
 def plant_lasting_allowed_change() -> AbstractContextManager:
-    return patch.object(formation, "is_recovery", lambda *_: False)
+    return patch.object(
+        formation, "list_accepted_changes", lambda _, record: record.allowed_changes
+    )
 
 
 def plant_lasting_request() -> AbstractContextManager:

@@ -74,7 +74,10 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in SHARING_SEEDS:
         settings.options["checkpoint_steps"] = rng.choice((1, 2, 5, 12))
         settings = replace(settings, workers=rng.randint(2, 5), has_common_content=True)
-    cluster = Cluster(replace(settings, has_unsaved_variables=seed in VARIABLE_SEEDS), seed)
+    if seed in VARIABLE_SEEDS:
+        settings.options["allowed_changes"] = ("code",)
+        settings = replace(settings, has_unsaved_variables=True)
+    cluster = Cluster(settings, seed)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))

@@ -45,16 +45,33 @@ def list_lost_names(cluster):
 def test_allowed_change_lasts_until_the_first_commit_of_its_launch():
     cluster = start_cluster()
     cluster.relaunch(allowed_changes=("dataset",), checkpoint_steps=10)
-    assert not run_until_assignment(cluster).is_recovery
+    assert run_until_assignment(cluster).accepted_changes == ("dataset",)
     find_agent(cluster, 0).kill_worker()
     find_agent(cluster, 1).kill_worker()
-    assert not run_until_assignment(cluster).is_recovery
+    assert run_until_assignment(cluster).accepted_changes == ("dataset",)
     cluster.run_until_step(10)
     for node in cluster.list_nodes("agent") + cluster.list_nodes("coordinator"):
         cluster.crash(node)
     cluster.start(*cluster.hosts)
-    assert run_until_assignment(cluster).is_recovery
+    assert run_until_assignment(cluster).accepted_changes == ()
     cluster.run_to_end()
+
+
+def test_survivor_of_an_ended_launch_does_not_bring_its_allowed_change():
+    cluster = start_cluster(options={"allowed_changes": ("dataset",)})
+    leader_host = cluster.find_leader().host
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    [survivor] = [n for n in cluster.list_nodes("coordinator") if n.host is not leader_host]
+    survivor.pause()
+    cluster.config = replace(cluster.config, allowed_changes=())
+    cluster.cut_power(*cluster.list_hosts("agent"))
+    replace_launchers(cluster, [leader_host])
+    cluster.run_until(lambda: not cluster.checker.newest.outcome)
+    cluster.cut_power(leader_host)
+    survivor.resume()
+    cluster.start(*cluster.list_hosts("agent"))
+    assert run_until_assignment(cluster).accepted_changes == ()
 
 
 @pytest.mark.parametrize("name", ["args", "code", "python", "torch", "OMP_NUM_THREADS"])

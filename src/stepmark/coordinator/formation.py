@@ -14,7 +14,7 @@ from stepmark.coordinator.attribution import Quarantine
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failure_recorder import FailureRecorder
 from stepmark.coordinator.failures import FailureHistory
-from stepmark.coordinator.launches import is_recovery
+from stepmark.coordinator.launches import is_recovery, list_accepted_changes
 from stepmark.coordinator.spares import get_slowness, list_busy_machines
 from stepmark.coordinator.trial import is_trial_resume
 from stepmark.errors import MismatchError
@@ -74,6 +74,7 @@ class GroupFormation:
             fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
         evicted, history.evicted = history.evicted, set()
         recovers = is_recovery(self._context, record)
+        accepted_changes = list_accepted_changes(self._context, record)
         is_test = is_trial_resume(record) or config.refuse_lost_variables
         return {
             process_id: Assignment(
@@ -88,6 +89,7 @@ class GroupFormation:
                 reference=checkpoint.parts[rank].reference if checkpoint else b"",
                 is_recovery=recovers,
                 may_lose_variables=recovers and not is_test,
+                accepted_changes=accepted_changes,
             )
             for rank, process_id in enumerate(process_ids)
         }
@@ -115,7 +117,7 @@ class GroupFormation:
             name: q for name, q in quarantines.items() if q.is_blocking and name in machines
         }
         agents = [report for report in agents if report.info.machine not in blocking]
-        allowed = () if is_recovery(self._context, record) else self._context.config.allowed_changes
+        allowed = list_accepted_changes(self._context, record)
         environment = choose_environment(record, agents, allowed)
         refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
         usable = [report for report in agents if not refusals[report.info.process_id]]

@@ -25,9 +25,19 @@ def is_recovery(context: CoordinatorContext, record: ControlRecord) -> bool:
     return record.get_launch_checkpoint() is not None and is_launch_recorded(context, record)
 
 
+def list_accepted_changes(context: CoordinatorContext, record: ControlRecord) -> tuple[str, ...]:
+    """--allow-change expires at the first commit of its launch."""
+    if not is_launch_recorded(context, record):
+        return context.config.allowed_changes
+    return () if record.get_launch_checkpoint() else record.allowed_changes
+
+
 def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
     return replace(
-        record, launch_generation=record.version.generation, launch_ids=list_launcher_ids(context)
+        record,
+        launch_generation=record.version.generation,
+        launch_ids=list_launcher_ids(context),
+        allowed_changes=context.config.allowed_changes,
     )
 
 

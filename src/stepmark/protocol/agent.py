@@ -56,12 +56,11 @@ class Assignment(Struct, frozen=True, array_like=True):
     reference: bytes = b""
     """The reference digests of this rank's part."""
     is_recovery: bool = False
-    """This launch has committed the checkpoint, so --allow-change has expired."""
+    """This launch has committed the checkpoint."""
     may_lose_variables: bool = False
     """Without it, a resume that cannot give a variable its value is refused."""
-
-    def list_accepted_changes(self, allowed_changes: tuple[str, ...]) -> tuple[str, ...]:
-        return () if self.is_recovery else allowed_changes
+    accepted_changes: tuple[str, ...] = ()
+    """The arguments of --allow-change, until the launch's first commit."""
 
 
 class Restore(Struct, frozen=True, array_like=True):

@@ -191,6 +191,8 @@ class ControlRecord(Struct, frozen=True):
     """The first generation of the newest launch."""
     launch_ids: tuple[int, ...] = ()
     """Of the launchers that take part in it."""
+    allowed_changes: tuple[str, ...] = ()
+    """Its arguments of --allow-change. A survivor of an earlier launch may have others."""
     lost_variables: tuple[LostVariable, ...] = ()
     failure_log: FailureLog = field(default_factory=FailureLog)
 

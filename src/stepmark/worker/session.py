@@ -49,7 +49,7 @@ class Session:
         self.buffers = buffers
         self.generation = directive.generation
         self.assignment = assignment = directive.assignment
-        self.accepted_changes = assignment.list_accepted_changes(config.job.allowed_changes)
+        self.accepted_changes = assignment.accepted_changes
         program.allowed_changes = self.accepted_changes
         self.digest_descriptor = setup.memory.digests
         self.page = ProgressPage(setup.progress_descriptor)
