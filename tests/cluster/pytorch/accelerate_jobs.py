@@ -3,27 +3,27 @@
 import os
 
 import torch
-from accelerate import Accelerator, PartialState
+from accelerate import Accelerator, DataLoaderConfiguration, PartialState
 from torch.utils.data import DataLoader
 
-from stepmark.integrations.torch import init_process_group
+from stepmark.integrations.torch import TorchLoader, init_process_group
 
 
 def train_on_prepared_batches(worker):
     init_process_group(worker)
-    accelerator = Accelerator(cpu=bool(worker.rank))
+    configuration = DataLoaderConfiguration(use_stateful_dataloader=True)
+    accelerator = Accelerator(cpu=bool(worker.rank), dataloader_config=configuration)
     torch.manual_seed(worker.rank)
     model = torch.nn.Linear(1, 1)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-    loader = DataLoader(torch.arange(40.0).unsqueeze(1), batch_size=2)
+    loader = DataLoader(torch.arange(40.0).unsqueeze(1), batch_size=2, shuffle=True, num_workers=1)
     model, optimizer, loader = accelerator.prepare(model, optimizer, loader)
-    batches = list(loader)
-    state = {"model": model, "records": [], "ranks": set()}
-    for step in worker.steps(state, range(len(batches))):
+    state = {"model": model, "optimizer": optimizer, "records": [], "ranks": set()}
+    for batch in worker.steps(state, TorchLoader(loader, epochs=2)):
         optimizer.zero_grad()
-        accelerator.backward(model(batches[step]).sum())
+        accelerator.backward(model(batch.records).sum())
         optimizer.step()
-        state["records"] += batches[step].flatten().tolist()
+        state["records"] += batch.records.flatten().tolist()
         state["ranks"] |= {accelerator.process_index, int(os.environ["RANK"])}
 
 

@@ -19,12 +19,12 @@ def train(worker):
     model = torch.nn.Linear(4, 1)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.1)
     scheduler = torch.optim.lr_scheduler.StepLR(optimizer, step_size=4, gamma=0.8)
-    loader = DataLoader(TensorDataset(torch.randn(128, 4), torch.randn(128, 1)), 4, shuffle=False)
+    loader = DataLoader(TensorDataset(torch.randn(128, 4), torch.randn(128, 1)), 4, shuffle=True)
     model, optimizer, scheduler, loader = accelerator.prepare(model, optimizer, scheduler, loader)
     state = {"model": model, "optimizer": optimizer, "scheduler": scheduler}
     for batch in worker.steps(state, TorchLoader(loader, epochs=2), process_local=["accelerator"]):
         inputs, labels = batch.records
-        accelerator.step = batch.step % len(loader)
+        accelerator.step = batch.step
         with accelerator.accumulate(model):
             loss = torch.nn.functional.mse_loss(model(inputs), labels)
             accelerator.backward(loss)

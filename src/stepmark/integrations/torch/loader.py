@@ -14,6 +14,7 @@ from stepmark.errors import UsageError
 from stepmark.integrations.torch.batch_reader import BatchReader, get_length
 from stepmark.integrations.torch.loader_cursor import RELEASED_DISCARD_COUNT, Cursor
 from stepmark.integrations.torch.loader_resume import LoaderResume
+from stepmark.integrations.torch.prepared_loader import synchronize_seed, unwrap_loader
 from stepmark.integrations.torch.released_cursors import ReleasedCursorResume
 from stepmark.integrations.torch.variable_monitors import VariableMonitor
 
@@ -42,6 +43,7 @@ class TorchLoader:
         endless: bool = False,
         process_local: Collection[str] = (),
     ) -> None:
+        self._wrapper, loader = loader, unwrap_loader(loader)
         if not isinstance(loader, StatefulDataLoader):
             raise UsageError(
                 "loader must be a torchdata.stateful_dataloader.StatefulDataLoader, "
@@ -67,6 +69,7 @@ class TorchLoader:
 
     def open(self, context: InputContext) -> None:
         self._context = context
+        synchronize_seed(self._wrapper, context)
         self._epoch_steps = max(map(int, context.all_gather(b"%d" % self._max_batches)))
         length = get_length(self._loader.dataset) or 0
         self._total_length = sum(map(int, context.all_gather(b"%d" % length)))

@@ -5,14 +5,17 @@ from typing import Any
 import torch
 from torch.utils.data import IterableDataset
 
-from stepmark.state.codec.instances import get_package
+from stepmark.state.codec.instances import get_class_name, get_package
 
 _STANDARD_PACKAGES = ("torch", "torchdata", "builtins")
 
 
 def list_components(loader: Any) -> list[Any]:
     inner_sampler = getattr(loader.batch_sampler, "sampler", None)
-    components = (loader, loader.sampler, loader.batch_sampler, inner_sampler)
+    components = [loader, loader.sampler, loader.batch_sampler, inner_sampler]
+    for shard in (loader.sampler, loader.batch_sampler):
+        if get_class_name(type(shard)) == "accelerate.data_loader:BatchSamplerShard":
+            components += [shard.batch_sampler, getattr(shard.batch_sampler, "sampler", None)]
     return list({id(component): component for component in components}.values())
 
 
