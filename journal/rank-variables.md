@@ -14,3 +14,16 @@ asks whether a group exists. WebDataset prefers `RANK` to the group, so a schedu
 | One worker | Setting `LOCAL_RANK` makes Accelerate require a group, which breaks a correct job | `init_process_group` sets it. |
 
 A library that reads the rank on import, to silence its logging for example, sees none.
+
+## Prepared objects
+
+The prepared optimizer and scheduler refer to `GradientState`, a process-wide singleton with weak references to the
+active loaders, for which the resume was refused. Excluding those attributes by class would leave the variable
+`accelerator` named, so the singletons are exempt, as a library's globals are. `accumulate` recomputes their one
+changing value, `sync_gradients`, from `accelerator.step`, which the check of variables names.
+
+A prepared loader passes `isinstance(loader, StatefulDataLoader)`. Iterating over that wrapper failed in three
+ways: its shuffling generator was not found, loader processes missed our hooks, and each of 5 programs failed the
+comparison of variables after a seek. Its collective at each epoch also cannot run in a forked trial. `TorchLoader`
+now reads the inner loader, with rank 0's seed, and 5 of 5 programs are identical. The price is that Accelerate does
+not see an epoch's end, as with its `sync_with_dataloader=False`. A wrapper that selects batches itself is refused.
