@@ -7,7 +7,6 @@ from collections.abc import Iterator
 import msgspec
 import xxhash
 
-MAX_LOGGED_STEPS = 100_000
 MANIFEST_KEY_GROUPS = 1 << 17
 """The ranks divide these among them, which bounds the digests in a manifest at 256 KiB."""
 _SIZE = struct.Struct("<I")
@@ -78,8 +77,7 @@ class DigestLog:
                 self.steps = {entry.step: entry for entry in entries}
 
     def append(self, entry: StepDigests) -> None:
-        is_new = self.steps.get(entry.step) != entry
-        if is_new and (len(self.steps) < MAX_LOGGED_STEPS or entry.state):
+        if self.steps.get(entry.step) != entry:
             self.steps[entry.step] = entry
             self._write_frames(entry)
 

@@ -24,6 +24,9 @@ from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.session import Session
 
 MAX_REFERENCE_STEPS = 4
+"""Bounds a manifest. The first or the second of these steps has the digests of the state."""
+LOG_CHECKPOINT_STEPS = 100_000
+"""This many uncommitted steps make a checkpoint due, which bounds the log of their digests."""
 _SUBJECTS = {
     "batch": "the batch",
     "sent": "its input to a collective",
@@ -64,12 +67,19 @@ class ReplayCheck:
             self._snapshot_generation = min(committing, reference.generation)
         accepted = set(session.accepted_changes)
         input_settings = {"dataset", *assignment.input_fingerprint}
-        self.is_input_changed = bool(accepted & input_settings) or reference.input != own.input
+        self.is_input_changed = bool(accepted & input_settings)
+        self._saved_input = reference.input
+        self.is_rolled_back = not self.has_input(assignment.input_fingerprint)
+        """A newer checkpoint, which a rollback has deleted, had other input."""
         self._is_program_changed = "code" in accepted or reference.program != own.program
         applies = not self.is_input_changed and "replay" not in accepted
         self.reference_steps = {entry.step: entry for entry in reference.steps if applies}
         self._log = DigestLog(session.digest_descriptor, session.generation)
         self._log_start_step: int | None = None
+
+    def has_input(self, fingerprint: dict[str, str]) -> bool:
+        """Whether the checkpoint was taken with this input."""
+        return self._saved_input == _hash_settings(fingerprint)
 
     def open_log(self, input_fingerprint: dict[str, str]) -> None:
         own, assignment = self._next_reference, self._session.assignment
@@ -107,6 +117,8 @@ class ReplayCheck:
             self._log_start_step = committed_step
             self._log.discard_before(committed_step)
         self._log.append(actual)
+        if len(self._log.steps) >= LOG_CHECKPOINT_STEPS and not machine.pending:
+            machine.is_requested = True
 
     def _digest_state(self) -> dict[str, int]:
         return self._state.compute_digests(self._session.config.copy_threads, self._unverified_keys)
@@ -146,7 +158,8 @@ class ReplayCheck:
         if "batch" in fields:
             advice.append(
                 "The dataset and its transform must give the same records each time. If you have "
-                "changed them on purpose, pass --allow-change dataset."
+                "changed them on purpose, pass --allow-change dataset. If their order has changed "
+                "too, that skips some records of the current epoch and repeats others."
             )
         else:
             advice.append(

@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from stepmark.data.batch import Batch
-from stepmark.data.index import load_changes
+from stepmark.data.loader import Loader
 from stepmark.data.source import BatchSource, InputContext
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.fingerprint import describe_differences
@@ -19,6 +19,7 @@ from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
+from stepmark.worker.input_changes import check_input
 from stepmark.worker.lost_variables import report_lost_variables
 from stepmark.worker.machine import (
     UNVERIFIED,
@@ -51,22 +52,29 @@ class StepLoop(Generic[BatchT]):
         self._unread_batch: weakref.ref[Batch] | None = None
         assignment, machine, restored = session.assignment, session.machine, None
         self._replay = replay = ReplayCheck(session, state, unverified_keys)
+        saved_fingerprint = dict(assignment.input_fingerprint)
         context = replace(
             session.input_context,
             reference_batches=tuple(entry.batch for entry in replay.reference_steps.values()),
             is_input_changed=replay.is_input_changed or not session.config.job.replay_check,
+            saved_fingerprint=saved_fingerprint,
+            accepted_changes=session.accepted_changes,
             create_origin_finder=state.create_origin_finder,
         )
         session.cleanup.callback(source.close)
         session.input_fingerprint = fingerprint = self._open_source(context)
         session.index_exchange.close()
         replay.open_log(fingerprint)
+        if replay.is_rolled_back:  # Only a digest of the checkpoint's own fingerprint is known.
+            saved_fingerprint |= fingerprint if replay.has_input(fingerprint) else {"dataset": ""}
         if assignment.start_step is not None:
             restored = session.wait_until(lambda directive: directive.restored).restored
         self._snapshots = Snapshots(session, state, fingerprint)
         cursor = self._snapshots.restore(restored)
+        # After a change of the input, only its cursor tells a Loader how many steps remain.
+        may_continue = isinstance(source, Loader) and not machine.finish_called
         # The code after the loop may read the objects that the source's resume reproduces.
-        if not machine.is_at_end() or hasattr(source, "list_verified_objects"):
+        if may_continue or not machine.is_at_end() or hasattr(source, "list_verified_objects"):
             source.start(session.step, cursor)
             machine.step_count = source.get_step_count()
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
@@ -143,19 +151,12 @@ class StepLoop(Generic[BatchT]):
         session, assignment = self._session, self._session.assignment
         self._source.open(context)
         fingerprint = self._source.get_fingerprint()
+        if context.sampler_version > 1:  # With any source, the job may also iterate over a Loader.
+            fingerprint = fingerprint | {"sampler_version": str(context.sampler_version)}
         session.machine.step_count = step_count = self._source.get_step_count()
         self._compare_with_first_rank({**fingerprint, "step count": str(step_count)})
-        if (assignment.start_step is not None or assignment.input_fingerprint) and (
-            differences := describe_differences(
-                assignment.input_fingerprint, fingerprint, session.accepted_changes
-            )
-        ):
-            is_same_dataset = assignment.input_fingerprint.get("dataset") == fingerprint.get(
-                "dataset"
-            )
-            if not is_same_dataset and (changes := load_changes(context.cache_directory)):
-                differences += f"; {changes}"
-            raise MismatchError(f"the loader differs from the checkpoint's: {differences}")
+        if assignment.start_step is not None or assignment.input_fingerprint:
+            check_input(session, self._source, fingerprint, self._replay.is_rolled_back)
         return fingerprint
 
     def _compare_with_first_rank(self, settings: dict[str, str]) -> None:

@@ -159,3 +159,11 @@ def test_import_that_is_killed_each_time_fails_the_job(job, tmp_path):
     script.write_text("import os\n\nos.kill(os.getpid(), 9)\n")
     log = job.run(target=f"{script}:train", workers=1, exit_code=1)
     assert "signal 9 (Killed) while importing the job" in log
+
+
+def test_full_digest_log_makes_a_checkpoint_due(job):
+    target = "verified_jobs.py:fill_digest_log"
+    job.run_until("step-1", target=target, workers=1, checkpoint_steps=1000)
+    job.hold_at(None)
+    job.cluster.wait()
+    assert job.list_committed_steps() == [5, 8]

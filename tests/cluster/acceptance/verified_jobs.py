@@ -83,3 +83,9 @@ def crash_at_once(worker):
         for _ in worker.steps({}, range(10**9)):
             pass
     os.kill(os.getpid(), signal.SIGSEGV)
+
+
+def fill_digest_log(worker):
+    stepmark.worker.replay.LOG_CHECKPOINT_STEPS = 5
+    for step in worker.steps({}, range(8)):
+        pass_gate(worker, f"step-{step}")

@@ -63,3 +63,14 @@ def test_first_differing_group_holds_the_first_changed_key(group_size, changed):
     paths = first.find_first_difference(second, list(actual))
     assert first.total != second.total
     assert f"key{min(changed)}" in paths and len(paths) <= group_size
+
+
+def test_log_has_no_size_limit(descriptor):
+    log = DigestLog(descriptor, generation=3)
+    log.open(IDENTITY, None)
+    log.discard_before(0)
+    for step in range(100_002):
+        log.append(StepDigests(step, 1, 2, 3, 4))
+    adopted = DigestLog(descriptor, generation=4)
+    adopted.open(IDENTITY, 3)
+    assert len(adopted.steps) == 100_002

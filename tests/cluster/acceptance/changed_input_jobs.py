@@ -1,0 +1,22 @@
+"""Jobs whose input the tests change between launches."""
+
+import json
+
+from jobs import CONTROL, SETTINGS, pass_gate
+
+import stepmark
+
+
+def emit_records(worker):
+    loader = stepmark.Loader(stepmark.JsonlDataset(CONTROL / "*.jsonl"), **SETTINGS)
+    for batch in worker.steps({}, loader):
+        pass_gate(worker, f"step-{batch.step}")
+        for record in batch.records:
+            worker.emit(json.dumps([batch.step, batch.epoch, record["id"]]).encode() + b"\n")
+
+
+def evaluate_mix(worker):
+    dataset = stepmark.GeneratedDataset(lambda ids: ids.tolist(), record_count=20)
+    for _ in worker.steps({}, range(SETTINGS["first"], SETTINGS["end"])):
+        [batch] = stepmark.Loader(stepmark.MixedDataset([dataset] * 2, [1, 1]), 40)
+        worker.emit(json.dumps(batch.records).encode() + b"\n")

@@ -1,0 +1,60 @@
+"""Following the advice of each error about changed input never skips a record silently."""
+
+import json
+
+import pytest
+
+from tests.unit.data.support import write_jsonl_shards
+
+OPTIONS = {"target": "changed_input_jobs.py:emit_records", "workers": 2, "checkpoint_steps": 4}
+
+
+@pytest.fixture
+def job(job):
+    write_jsonl_shards(job.directory, [20] * 4)
+    return job
+
+
+def read_lines(job):
+    return list(map(json.loads, job.cluster.read_output().splitlines()))
+
+
+def test_deleted_shard_needs_a_restart_of_the_epoch(job):
+    """The remaining shards have fewer steps than the job has run."""
+    job.configure(batch_size=4, max_steps=9)
+    job.run(**OPTIONS)
+    job.configure(batch_size=4)
+    (job.directory / "003.jsonl").unlink()
+    log = job.run(exit_code=1, **OPTIONS)
+    assert "003.jsonl' was removed" in log and "may be skipped or repeated" in log
+    log = job.run(exit_code=1, allow_change="dataset", **OPTIONS)
+    assert "would skip some records and repeat others" in log and "--allow-change order" in log
+
+    job.run_until("step-13", 12, allow_change=["dataset", "order"], **OPTIONS)
+    job.cluster.kill_node(rank=1)
+    job.hold_at(None)
+    assert "starts epoch 0 again" in job.cluster.wait().read_log()
+    assert sorted(index for step, _, index in read_lines(job) if step >= 9) == list(range(60))
+
+
+def test_rollback_to_before_a_change_of_the_batch_size_applies_each_record_once(job):
+    job.configure(batch_size=4, max_steps=5)
+    job.run(keep_checkpoints=9, **OPTIONS)
+    job.configure(batch_size=7)
+    job.run(keep_checkpoints=9, allow_change="batch_size", **OPTIONS)
+    assert sorted(index for _, _, index in read_lines(job)) == list(range(80))
+    job.call("rollback", "--step", 4)
+    assert "rolled back to before a change of its input" in job.run(exit_code=1, **OPTIONS)
+    job.run(allow_change="dataset", **OPTIONS)
+    assert sorted(index for _, _, index in read_lines(job)) == list(range(80))
+
+
+def test_job_without_a_loader_keeps_its_sampler_version(job):
+    options = {"target": "changed_input_jobs.py:evaluate_mix", "workers": 1}
+    for end in (1, 2):
+        job.configure(first=0, end=end)
+        job.run(**options)
+    first, second = read_lines(job)
+    assert first == second and first[::2] != first[1::2]
+    job.configure(first=1, end=9)
+    assert "continues at batch 2 of the changed input" in job.run(exit_code=1, **options)
