@@ -37,7 +37,6 @@ _EXCLUDED_NAMES = {
             for phase in ("pre", "post")
         ),
     ),
-    "AcceleratedOptimizer": ("accelerator_state", "gradient_state"),
     "ZeroRedundancyOptimizer": (
         *("_all_params", "_all_state_dicts", "_buckets", "_is_trainable_mask"),
         *("_bucket_assignments_per_rank_cache", "_device_to_params_per_rank_cache"),
@@ -45,7 +44,7 @@ _EXCLUDED_NAMES = {
         "_partition_parameters_cache",
     ),
 }
-"""By class of a library, the attributes that are saved elsewhere, or describe this process."""
+"""By class of PyTorch, the attributes that are saved elsewhere, or describe this process."""
 _EXCLUDED_PREFIXES = ("_torchdynamo", "__composable_api_state_key_")
 """Those of torch.compile and FSDP2. The module `sharding` saves what FSDP2 carries across steps."""
 _wrappers: weakref.WeakKeyDictionary[Any, weakref.ref[Any]] = weakref.WeakKeyDictionary()
@@ -135,7 +134,7 @@ def _list_members(root: Any) -> dict[str, Any]:
 
 @functools.lru_cache(maxsize=1024)
 def _get_excluded_names(cls: type) -> frozenset[str]:
-    names = (base.__name__ for base in cls.__mro__ if get_package(base) in ("torch", "accelerate"))
+    names = (base.__name__ for base in cls.__mro__ if get_package(base) == "torch")
     return frozenset().union(*(_EXCLUDED_NAMES.get(name, ()) for name in names))
 
 
