@@ -187,7 +187,7 @@ def _decode_block(block: LoadedBlock) -> Any:
             file.read_next_batch() if details.is_stream else file.get_batch(index)
             for index in range(*details.first_batches[block.index : block.index + 2])
         ).select(schema.names)
-        table.validate(full=True)
+        tables.validate_table(table)
         return tables.cast_table(table, schema)
 
 

@@ -15,7 +15,7 @@ from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draw
 from stepmark.data.layout import IntArray
 from stepmark.data.prefetch import Prefetcher
 from stepmark.data.source import UNKNOWN_STEP_COUNT
-from stepmark.data.streams import ReadSettings, RecordSource, RecordStream
+from stepmark.data.streams import ReadSettings, RecordSource, RecordStream, remove_skipped
 from stepmark.data.transforms import Transform, transform_chunk
 from stepmark.errors import UsageError
 
@@ -169,6 +169,8 @@ class BatchReader:
             self._create_monitor(call_names, step, cancelled) as monitor,
         ):
             chunk = stream.read_chunk(schedule.settings.batch_size)
+            if schedule.settings.skip_malformed:
+                chunk = remove_skipped(chunk)
             if (transform := schedule.transform) is not None:
                 chunk = transform_chunk(transform, chunk, schedule.transform_seed, cancelled)
         drawn_names |= monitor.unattributed_names

@@ -14,6 +14,7 @@ from stepmark.data.file_reader import LARGE_READ_BYTES, FileReader, LoadedBlock
 from stepmark.data.index import Block, Shard, ShardIndex
 from stepmark.data.layout import IntArray, Layout, Segment, group_offsets
 from stepmark.data.shard_files import ShardFile, ShardFiles
+from stepmark.data.skipping import MalformedRecordError
 from stepmark.errors import UsageError
 
 if TYPE_CHECKING:
@@ -46,12 +47,28 @@ class WindowReader:
 
     def __call__(self, ids: IntArray, segments: list[Segment]) -> Any:
         parts = [
-            self._dataset.take_records(self._load_window(segment.blocks), segment.offsets)
+            self.take_records(self._load_window(segment.blocks), segment.offsets, segment.ids)
             for segment in segments
         ]
         if len(parts) == 1:
             return parts[0]
         return self._dataset.join_records(parts, self._index.record_type)
+
+    def take_records(self, window: Any, offsets: IntArray, ids: IntArray) -> Any:
+        try:
+            return self._dataset.take_records(window, offsets)
+        except UnicodeDecodeError as error:
+            if len(ids) > 1:  # One of the halves raises the error for its first malformed row.
+                for half in np.array_split(np.arange(len(ids)), 2):
+                    self.take_records(window, offsets[half], ids[half])
+                raise
+            shard_starts = self._index.block_starts[self._index.first_blocks]
+            shard_index = int(shard_starts.searchsorted(ids[0], side="right")) - 1
+            path = self._files.get_path(self._index.data.shards[shard_index].file.name)
+            raise MalformedRecordError(
+                f"{path!r}, row index {ids[0] - shard_starts[shard_index]}: a string has invalid "
+                f"UTF-8: {error}"
+            ) from None
 
     def load_blocks(self, blocks: IntArray) -> Iterator[LoadedBlock]:
         locations = self._index.locate_blocks(blocks)
@@ -122,8 +139,11 @@ class RandomAccessReader:
             check_integer("a record id", value, 0, int(starts[-1]) - 1)
         groups, inverse = group_offsets(starts, array.astype(np.int64))
         with self._lock:
+            for block, _ in groups:  # A miss must not evict a block that this call needs.
+                if block in self._cache:
+                    self._cache.move_to_end(block)
             parts = [
-                self._dataset.take_records(self._load_block(block), offsets)
+                self._reader.take_records(self._load_block(block), offsets, starts[block] + offsets)
                 for block, offsets in groups
             ]
         records = self._dataset.join_records(parts, self.index.record_type)

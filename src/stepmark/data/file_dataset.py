@@ -16,6 +16,7 @@ from stepmark.data.file_systems import create_shard_files
 from stepmark.data.index import BLOCK_DTYPE, BlockRule, Shard
 from stepmark.data.indexing import Indexer
 from stepmark.data.layout import IntArray, Layout
+from stepmark.data.sampler_version import get_sampler_version
 from stepmark.data.shard_files import DirectoryMatcher, Paths, Ranges
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
@@ -60,6 +61,9 @@ class FileDataset(ABC, Generic[WindowT]):
         """Return the verified records with these ids, in the form of Batch.records."""
         return (self._opened or self._open_once())[1].read_records(ids)
 
+    def get_opened_layout(self) -> Layout | None:
+        return self._opened[0] if self._opened else None
+
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_opened": None}
 
@@ -69,7 +73,8 @@ class FileDataset(ABC, Generic[WindowT]):
         return self._open_locally()
 
     def _open_locally(self) -> tuple[Layout, RandomAccessReader]:
-        if self._opened is None:
+        # Module-level code runs before the sampler version of a resumed job is known.
+        if self._opened is None or self._opened[0].min_sampler_version > get_sampler_version():
             definition = ascii([self._format_name, self._files.get_path(""), self._files.patterns])
             open_outside_steps(xxhash.xxh3_128_digest(definition.encode()), self.open)
         assert self._opened is not None
@@ -96,6 +101,7 @@ class FileDataset(ABC, Generic[WindowT]):
             read_ahead_records=min(read_ahead_records, self.max_read_ahead_records),
             sequential_runs=index.first_blocks if index.is_compressed else None,
             has_rank_windows=index.is_compressed or self.has_rank_windows,
+            min_sampler_version=2 if index.data.is_compact else 1,
         )
         self._opened = layout, RandomAccessReader(self, self._files, index, layout)
         return layout

@@ -84,12 +84,12 @@ def _check_shard_sizes(shard_sizes: Sequence[int] | IntArray) -> IntArray:
     return sizes.astype("<i8")
 
 
-def compute_layout(dataset: Dataset) -> Layout:
+def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS) -> Layout:
     """Divide the shards of `dataset` into blocks."""
     sizes = _check_shard_sizes(dataset.get_shard_sizes())
     shard_starts = compute_starts(sizes)
     record_count = int(shard_starts[-1])
-    block_records = max(_MIN_BLOCK_RECORDS, divide_up(record_count, MAX_BLOCK_COUNT))
+    block_records = max(min_block_records, divide_up(record_count, MAX_BLOCK_COUNT))
     block_counts = -(-sizes // block_records)
     first_blocks = compute_starts(block_counts)
     block_starts = np.arange(first_blocks[-1] + 1) * block_records

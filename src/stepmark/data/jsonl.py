@@ -16,6 +16,7 @@ from stepmark.data.index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
 from stepmark.data.scan_stream import ScanStream, open_scan_stream
 from stepmark.data.shard_files import Paths
+from stepmark.data.skipping import MalformedRecordError
 from stepmark.errors import DataError
 
 MAX_LINE_BYTES = 256 * 2**20
@@ -91,7 +92,7 @@ class JsonlDataset(FileDataset[_Window]):
                 records.append(_decode_strict_json(line))
             except (ValueError, RecursionError):
                 block, start = blocks[indexes[len(records)]], starts[len(records)]
-                records.append(_decode_python_json(line, block.reader, block.offset + start))
+                records.append(_decode_python_json(line, block, start))
         return records
 
 
@@ -128,7 +129,7 @@ def _find_records(data: bytes, length: int) -> tuple[IntArray, IntArray]:
     return starts[is_record], ends[is_record]
 
 
-def _decode_python_json(line: bytes, reader: FileReader, offset: int) -> Any:
+def _decode_python_json(line: bytes, block: LoadedBlock, start: int) -> Any:
     """Parse what json.dumps writes beyond strict JSON: NaN, Infinity and lone surrogates."""
     try:
         return json.loads(line.decode())
@@ -138,11 +139,22 @@ def _decode_python_json(line: bytes, reader: FileReader, offset: int) -> Any:
             if isinstance(error, json.JSONDecodeError)
             else error
         )
-        raise DataError(
-            f"{_describe_position(reader, offset)}: expected one JSON value per line in "
+        # The recursion limit may differ between processes, so such a record is never skipped.
+        raise (DataError if isinstance(error, RecursionError) else MalformedRecordError)(
+            f"{_describe_record(block, start)}: expected one JSON value per line in "
             f"uncompressed UTF-8, or in a file named *.gz or *.zst: {reason}. "
             f"The line starts with {line[:60]!r}"
         ) from error
+
+
+def _describe_record(block: LoadedBlock, start: int) -> str:
+    """Counting all lines would read the file from its start for each malformed record."""
+    offset = block.offset + start
+    if offset <= _LINE_CHUNK_BYTES:
+        return _describe_position(block.reader, offset)
+    earlier_count = int(block.shard.blocks["record_count"][: block.index].sum())
+    number = earlier_count + len(_find_records(block.data, start)[0]) + 1
+    return f"{block.reader.path!r}, non-blank line {number} (byte {offset})"
 
 
 def _describe_position(reader: FileReader, offset: int) -> str:

@@ -49,10 +49,12 @@ class Layout:
         create_reader: Takes an event that cancels pending reads. A reader serves one thread.
         read_ahead_records: Smaller batches are read together, to share the cost of a call.
             It is 0 unless the records are lists.
-        sequential_runs: The first block of each run that can only be read from its start, followed
+        sequential_runs: The first block of each run that is read from its start, followed
             by the block count. Whole runs are shuffled, instead of blocks.
+        interleaves_runs: A window has one block from each of several runs.
         has_rank_windows: Each rank forms windows from its own blocks. Otherwise the ranks that
             share a window all decode it.
+        min_sampler_version: Earlier versions give the dataset another layout.
     """
 
     fingerprint: str
@@ -61,7 +63,13 @@ class Layout:
     create_reader: Callable[[threading.Event], RecordReader]
     read_ahead_records: int = 0
     sequential_runs: IntArray | None = None
+    interleaves_runs: bool = False
     has_rank_windows: bool = False
+    min_sampler_version: int = 1
+
+    @property
+    def block_count(self) -> int:
+        return len(self.block_starts) - 1
 
     @property
     def record_count(self) -> int:

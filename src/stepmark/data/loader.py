@@ -10,7 +10,7 @@ import msgspec
 from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.batch_reader import BatchReader, Schedule
-from stepmark.data.compositions import AnyDataset, check_dataset
+from stepmark.data.compositions import AnyDataset, PackedDataset, check_dataset
 from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor
 from stepmark.data.opening import check_packing_options, open_source
 from stepmark.data.source import InputContext
@@ -44,6 +44,8 @@ class Loader:
         max_steps: An upper limit on the step count.
         shuffle_blocks: Blocks whose records are mixed in memory. The default is 4 to 64, chosen
             to fit in 32 MiB.
+        skip_malformed: Omits a record with invalid JSON or UTF-8 from its batch and logs it,
+            instead of raising DataError. No other batch changes, so a resume may turn it on.
     """
 
     def __init__(
@@ -58,6 +60,8 @@ class Loader:
         skip_steps: int = 0,
         max_steps: int | None = None,
         shuffle_blocks: int | None = None,
+        *,
+        skip_malformed: bool = False,
     ) -> None:
         check_dataset(dataset)
         if transform is not None and not callable(transform):
@@ -74,6 +78,7 @@ class Loader:
         self._shuffle_blocks = (
             None if shuffle_blocks is None else check_integer("shuffle_blocks", shuffle_blocks, 1)
         )
+        self._skip_malformed = bool(skip_malformed)
         check_packing_options(dataset, epochs, skip_steps)
         self._schedule: Schedule | None = None
         self._reader: BatchReader | None = None
@@ -90,6 +95,21 @@ class Loader:
         Every rank gets the same number of batches. The last ones may be short or empty.
         """
         return self._iterate_batches(worker.rank, worker.world_size, worker.all_gather)
+
+    def count_steps(self, worker: _Worker) -> int:
+        """Return the job's number of steps, such as to size a schedule before worker.steps.
+
+        It assumes that the job has had these arguments and this dataset since step 0.
+        """
+        is_packed = self._epochs is not None and isinstance(self._dataset, PackedDataset)
+        if is_packed or (self._epochs is None and self._max_steps is None):
+            raise UsageError(
+                f"the step count of a {type(self._dataset).__name__} with epochs={self._epochs} "
+                f"and max_steps={self._max_steps} is unknown; pass epochs=None and max_steps"
+            )
+        context = _create_local_context(worker.rank, worker.world_size, worker.all_gather)
+        schedule = self._create_schedule(context)
+        return schedule.count_steps(self._create_first_cursor(schedule))
 
     @property
     def prefetched_count(self) -> int:
@@ -151,7 +171,14 @@ class Loader:
 
     def _create_schedule(self, context: InputContext) -> Schedule:
         seed = self._seed if self._shuffle else None
-        settings = ReadSettings(context, self._batch_size, seed, self._shuffle_blocks, self._epochs)
+        settings = ReadSettings(
+            context,
+            self._batch_size,
+            seed,
+            self._shuffle_blocks,
+            self._epochs,
+            self._skip_malformed,
+        )
         source = open_source(self._dataset, settings)
         total = self._epochs and source.count_steps(Position(), self._epochs)
         if total is not None and self._skip_steps > total:
@@ -169,8 +196,7 @@ class Loader:
     def _iterate_batches(
         self, rank: int, world_size: int, all_gather: Callable[[bytes], list[bytes]]
     ) -> Iterator[Batch]:
-        context = InputContext(rank, world_size, Path(), all_gather, lambda *_: None, is_local=True)
-        schedule = self._create_schedule(context)
+        schedule = self._create_schedule(_create_local_context(rank, world_size, all_gather))
         with closing(BatchReader(schedule, self._create_first_cursor(schedule))) as reader:
             while reader.next_step < reader.step_count:
                 yield reader.fetch_batch()
@@ -184,3 +210,9 @@ class Loader:
         if self._batch is not None:
             self._batch.invalidate()
             self._batch = None
+
+
+def _create_local_context(
+    rank: int, world_size: int, all_gather: Callable[[bytes], list[bytes]]
+) -> InputContext:
+    return InputContext(rank, world_size, Path(), all_gather, lambda *_: None, is_local=True)

@@ -160,8 +160,12 @@ class _RepeatingStream(RecordStream):
 def _interleave_chunks(chunks: list[Chunk], order: IntArray) -> Chunk:
     ids, epoch_lists, parts = zip(*chunks, strict=True)
     epochs = list(chain.from_iterable(epoch_lists))
+    all_ids, counts, record_order = np.concatenate(ids), list(map(len, ids)), order
+    if not (has_record := all_ids >= 0).all():
+        counts = [int((part_ids >= 0).sum()) for part_ids in ids]
+        record_order = (has_record.cumsum() - 1)[order[has_record[order]]]
     return (
-        np.concatenate(ids)[order],
+        all_ids[order],
         list(map(epochs.__getitem__, order.tolist())) if any(epochs) else epochs,
-        interleave_records(list(parts), list(map(len, ids)), order),
+        interleave_records(list(parts), counts, record_order),
     )

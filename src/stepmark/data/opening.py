@@ -2,19 +2,14 @@
 
 from dataclasses import replace
 
-import numpy as np
-
 from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
-from stepmark.data.contexts import WrapperScope, wrapper_scope
 from stepmark.data.file_dataset import FileDataset
-from stepmark.data.generated import Dataset, compute_layout
-from stepmark.data.layout import Layout
 from stepmark.data.mixing import MixedSource
 from stepmark.data.packing import PackedSource
 from stepmark.data.permutation import derive_key
-from stepmark.data.sampler_version import mix_versions
-from stepmark.data.source import InputContext
+from stepmark.data.sampler_version import used_versions
 from stepmark.data.streams import EpochSource, ReadSettings, RecordSource
+from stepmark.data.wrappers import open_user_dataset
 from stepmark.errors import DataError, UsageError
 
 
@@ -44,7 +39,9 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
     if isinstance(dataset, FileDataset):
         layout = dataset.open(settings.context)
     else:
-        layout = _open_user_dataset(dataset, settings.context)
+        layout = open_user_dataset(dataset, settings.context)
+    if layout.min_sampler_version > 1:
+        used_versions.add(settings.context.sampler_version)
     if layout.record_count == 0:
         raise DataError(f"the dataset has no records ({layout.fingerprint})")
     return EpochSource(layout, settings, has_user_code=not isinstance(dataset, FileDataset))
@@ -53,7 +50,7 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
 def _open_mix(mix: MixedDataset, settings: ReadSettings) -> MixedSource:
     seeds = [settings.seed] * len(mix.datasets)
     if len(seeds) > 1:
-        mix_versions.add(settings.context.sampler_version)
+        used_versions.add(settings.context.sampler_version)
         if settings.context.sampler_version > 1 and settings.seed is not None:
             seeds = [derive_key("dataset", settings.seed, index) for index in range(len(seeds))]
     sources = [
@@ -61,22 +58,3 @@ def _open_mix(mix: MixedDataset, settings: ReadSettings) -> MixedSource:
         for dataset, seed in zip(mix.datasets, seeds, strict=True)
     ]
     return MixedSource(sources, mix.shares, settings)
-
-
-def _open_user_dataset(dataset: Dataset, context: InputContext) -> Layout:
-    """A wrapper with the shard sizes of a file dataset gets its order, in which reads are cheap."""
-    scope = WrapperScope(context)
-    token = wrapper_scope.set(scope)
-    try:
-        layout = compute_layout(dataset)
-        for inner, inner_layout in scope.layouts.items():
-            if np.array_equal(inner.get_shard_sizes(), dataset.get_shard_sizes()):
-                return replace(
-                    inner_layout,
-                    fingerprint=layout.fingerprint,
-                    create_reader=layout.create_reader,
-                    read_ahead_records=0,
-                )
-        return layout
-    finally:
-        wrapper_scope.reset(token)

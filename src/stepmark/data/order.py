@@ -21,6 +21,14 @@ def _expand_ranges(starts: IntArray, indexes: IntArray) -> IntArray:
     return values
 
 
+def _interleave_runs(blocks: IntArray, run_blocks: int, window_blocks: int) -> IntArray:
+    """Cut `blocks` into pieces of about `run_blocks`, and alternate `window_blocks` of them."""
+    piece_count = window_blocks * divide_up(len(blocks), window_blocks * run_blocks)
+    positions = np.arange(len(blocks))
+    pieces = positions * piece_count // len(blocks)
+    return blocks[np.lexsort([positions - pieces.searchsorted(pieces), pieces // window_blocks])]
+
+
 class EpochOrder:
     """One epoch's permutation of all record ids, computed one window at a time.
 
@@ -44,7 +52,11 @@ class EpochOrder:
         if (runs := layout.sequential_runs) is None:
             self._blocks = self._permute(block_count, "blocks")
         else:
-            self._blocks = _expand_ranges(runs, self._permute(len(runs) - 1, "shards"))
+            run_order = self._permute(len(runs) - 1, "shards")
+            self._blocks = _expand_ranges(runs, run_order)
+            if layout.interleaves_runs and seed is not None:
+                run_blocks = int(np.diff(runs).max())
+                self._blocks = _interleave_runs(self._blocks, run_blocks, window_blocks)
         block_positions = compute_starts(np.diff(layout.block_starts)[self._blocks])
         self._share = share if share and layout.has_rank_windows else range(layout.record_count)
         first = int(block_positions.searchsorted(self._share.start, side="right")) - 1

@@ -152,7 +152,9 @@ class _PackedStream(RecordStream):
         while position < end:
             ids, _, records = stream.read_chunk(int(min(_READ_DOCUMENTS, end - position)))
             position += len(ids)
-            yield from zip(ids.tolist(), list_records(records, len(ids)), strict=True)
+            valid_records = iter(list_records(records, int(np.count_nonzero(ids >= 0))))
+            for record_id in ids.tolist():
+                yield record_id, next(valid_records) if record_id >= 0 else None
 
     def _fill_buffer(self, token_count: int) -> None:
         empty_count = 0
@@ -182,6 +184,8 @@ class _PackedStream(RecordStream):
             self._document_position += 1
 
     def _tokenize_record(self, record_id: int, record: Any) -> "array[int]":
+        if record_id < 0:  # The record was skipped.
+            return array("q")
         if (tokenize := self._dataset.tokenize) is not None:
             try:
                 # The first record is tokenized twice, and tokenize may modify its argument.

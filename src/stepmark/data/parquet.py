@@ -240,7 +240,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
                 table = file.read_row_groups(numbers, names, use_threads=False)
                 if len(table) != (count := sum(block.record_count for block in blocks[start:stop])):
                     raise ValueError(f"expected {count} rows, got {len(table)}")
-                table.validate(full=True)
+                tables.validate_table(table)
             return table
 
         try:

@@ -10,8 +10,8 @@ LATEST_SAMPLER_VERSION = 2
 SAMPLER_VERSION_VARIABLE = "STEPMARK_SAMPLER_VERSION"
 """An environment variable, so that a worker's child processes inherit the version."""
 
-mix_versions: set[int] = set()
-"""The versions with which this process has opened a mix."""
+used_versions: set[int] = set()
+"""The versions with which this process has opened a dataset whose order depends on them."""
 
 
 def get_sampler_version() -> int:
@@ -30,9 +30,9 @@ def select_sampler_version(saved_fingerprint: Mapping[str, str] | None) -> None:
     if saved_fingerprint is not None:
         version = saved_fingerprint.get("sampler_version", "1")
     os.environ[SAMPLER_VERSION_VARIABLE] = version
-    if mix_versions - {get_sampler_version()}:
+    if used_versions - {get_sampler_version()}:
         raise MismatchError(
             f"this job has sampler_version {version}, but its module-level code has read a "
-            f"MixedDataset in another order; set {SAMPLER_VERSION_VARIABLE}={version} in the "
+            f"dataset in another order; set {SAMPLER_VERSION_VARIABLE}={version} in the "
             "environment of every machine"
         )

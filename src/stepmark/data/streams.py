@@ -4,6 +4,7 @@ import threading
 from abc import ABC, abstractmethod
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import compress
 from typing import Any
 
 import msgspec
@@ -13,13 +14,20 @@ import xxhash
 from stepmark.data.layout import IntArray, Layout, divide_up
 from stepmark.data.order import EpochOrder, compute_rank_range
 from stepmark.data.permutation import derive_key
+from stepmark.data.skipping import MalformedRecordError, remove_malformed
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
 NO_IDS = np.empty(0, np.int64)
 
-# Ids, the epoch of each record in its own dataset, and the records.
+# Ids, the epoch of each record in its own dataset, and the records. A skipped record has a
+# negative id and an epoch, but no entry in the records.
 Chunk = tuple[IntArray, list[int], Any]
+
+
+def remove_skipped(chunk: Chunk) -> Chunk:
+    ids, epochs, records = chunk
+    return ids[ids >= 0], list(compress(epochs, (ids >= 0).tolist())), records
 
 
 @dataclass(frozen=True)
@@ -31,6 +39,7 @@ class ReadSettings:
     seed: int | None
     shuffle_blocks: int | None
     epochs: int | None
+    skip_malformed: bool = False
 
 
 class Position(msgspec.Struct, array_like=True, frozen=True):
@@ -109,6 +118,7 @@ class EpochReader:
             self._seed = derive_key("restart", self._seed, restart_count)
         self._window_blocks = source.window_blocks
         self._read_records = layout.create_reader(cancelled)
+        self._skip_malformed = source.settings.skip_malformed
         self._unread = range(0)
         self._ids = NO_IDS
         self._records: list[Any] = []
@@ -125,26 +135,32 @@ class EpochReader:
         """Return the next `count` ids and records, or fewer at the end of the share."""
         if len(self._records) < count < self._layout.read_ahead_records:
             with suppress(DataError):  # A malformed record is reported in its own batch, below.
-                self._extend_buffer(self._layout.read_ahead_records)
+                self._extend_buffer(self._layout.read_ahead_records, skip_malformed=False)
         if not self._records:
-            return self._read_positions(count)
+            return self._read_positions(count, self._skip_malformed)
         if len(self._records) < count:
-            self._extend_buffer(count - len(self._records))
+            self._extend_buffer(count - len(self._records), self._skip_malformed)
         result = self._ids[:count], self._records[:count]
         self._ids = self._ids[count:]
         del self._records[:count]
         return result
 
-    def _extend_buffer(self, count: int) -> None:
-        ids, records = self._read_positions(count)
+    def _extend_buffer(self, count: int, skip_malformed: bool) -> None:
+        ids, records = self._read_positions(count, skip_malformed)
         self._ids = np.concatenate([self._ids, ids])
         self._records += records
 
-    def _read_positions(self, count: int) -> tuple[IntArray, Any]:
+    def _read_positions(self, count: int, skip_malformed: bool) -> tuple[IntArray, Any]:
         positions = self._unread[:count]
         segments = self._order.compute_segments(positions) if positions else []
         ids = np.concatenate([NO_IDS, *(segment.ids for segment in segments)])
-        records = self._read_records(ids, segments)
+        try:
+            records = self._read_records(ids, segments)
+        except MalformedRecordError:
+            if not (skip_malformed and segments):
+                raise
+            ids, segments = remove_malformed(self._read_records, segments, self._order.epoch)
+            records = self._read_records(ids[ids >= 0], segments)
         self._unread = self._unread[count:]
         return ids, records
 
@@ -188,6 +204,7 @@ class EpochSource(RecordSource):
             self.settings.seed,
             min(self.window_blocks, len(layout.block_starts) - 1),
             layout.has_rank_windows,
+            layout.interleaves_runs,
             xxhash.xxh3_64_intdigest(layout.block_starts.tobytes()),
             "" if runs is None else xxhash.xxh3_64_intdigest(runs.tobytes()),
         )

@@ -135,6 +135,39 @@ def load_schema(serialized: bytes) -> Any:
     return pyarrow.ipc.read_schema(pyarrow.py_buffer(serialized))
 
 
+def validate_table(table: Any) -> None:
+    """Accept invalid UTF-8, for which take_rows raises UnicodeDecodeError only in its own row."""
+    try:
+        table.validate(full=True)
+    except ValueError:
+        table.validate()
+        for column in table.columns:
+            for chunk in column.chunks:
+                chunk.view(_replace_strings(chunk.type)).validate(full=True)
+
+
+def _replace_strings(data_type: Any) -> Any:
+    """Return the type with the same memory layout that has binary in place of string types."""
+    import pyarrow
+    from pyarrow import types
+
+    children = map(data_type.field, range(data_type.num_fields))
+    fields = [field.with_type(_replace_strings(field.type)) for field in children]
+    if types.is_struct(data_type):
+        return pyarrow.struct(fields)
+    if types.is_list(data_type) or types.is_map(data_type):
+        return pyarrow.list_(*fields)
+    if types.is_large_list(data_type):
+        return pyarrow.large_list(*fields)
+    if types.is_fixed_size_list(data_type):
+        return pyarrow.list_(*fields, data_type.list_size)
+    if types.is_dictionary(data_type):
+        return pyarrow.dictionary(data_type.index_type, _replace_strings(data_type.value_type))
+    if (name := str(data_type)) in ("string", "large_string", "string_view"):
+        return pyarrow.type_for_alias(name.replace("string", "binary"))
+    return data_type
+
+
 def cast_table(table: Any, schema: Any) -> Any:
     """Convert a table, or a dict of columns, to the result of merge_fields."""
     import pyarrow
@@ -155,7 +188,7 @@ class TableWindow:
         import pyarrow
 
         # take() is O(batch size) only with one chunk per column. Large tables are not joined.
-        self.parts = []
+        self.parts: list[Any] = []
         for is_large, group in groupby(tables, lambda table: table.nbytes >= LARGE_BLOCK_BYTES):
             parts = group if is_large else [pyarrow.concat_tables(group)]  # noqa: B031
             self.parts += map(pyarrow.Table.combine_chunks, parts)
@@ -165,11 +198,19 @@ class TableWindow:
         import pyarrow
 
         if len(self.parts) == 1:
-            return _convert_rows(self.parts[0].take(offsets))
+            return _convert_rows(_take_rows(self.parts[0], offsets))
         groups, inverse = group_offsets(self._starts, offsets)
-        tables = [self.parts[index].take(part_offsets) for index, part_offsets in groups]
+        tables = [_take_rows(self.parts[index], part_offsets) for index, part_offsets in groups]
         rows = _convert_rows(pyarrow.concat_tables(tables))
         return list(map(rows.__getitem__, inverse.tolist()))
+
+
+def _take_rows(table: Any, offsets: IntArray) -> Any:
+    """pyarrow would import pandas, if it is installed, to convert a NumPy array."""
+    import pyarrow
+
+    buffer = pyarrow.py_buffer(np.ascontiguousarray(offsets, np.int64))
+    return table.take(pyarrow.Array.from_buffers(pyarrow.int64(), len(offsets), [None, buffer]))
 
 
 def _convert_rows(table: Any) -> list[dict[str, Any]]:
@@ -188,6 +229,8 @@ def _convert_column(name: str, column: Any) -> Any:
             return column.to_pylist()
     try:
         return list(map(_convert_scalar, column))
+    except UnicodeDecodeError:
+        raise
     except (ValueError, OverflowError) as error:
         raise DataError(f"column {name!r} has a value that Python cannot hold: {error}") from error
 

@@ -31,7 +31,7 @@ def train(worker):
     dataset = LoggedDataset(directory / "*.jsonl")
     record_count = sum(dataset.get_shard_sizes())
     loader = stepmark.Loader(dataset, 2)
-    step_count = worker.broadcast(record_count // 6)
+    step_count = worker.broadcast(loader.count_steps(worker))
     if worker.rank == 1:
         assert stepmark.JsonlDataset(directory / "000.jsonl").get_shard_sizes() == [6]
     for batch in worker.steps({}, loader):

@@ -5,9 +5,9 @@ from collections import Counter
 
 import pytest
 
-from stepmark.data import JsonlDataset, file_dataset, index_exchange
-from stepmark.errors import DataError
-from tests.unit.data.support import ThreadGroup, write_jsonl_shards
+from stepmark.data import JsonlDataset, Loader, PackedDataset, file_dataset, index_exchange
+from stepmark.errors import DataError, UsageError
+from tests.unit.data.support import ThreadGroup, create_context, write_jsonl_shards
 
 SHARD_SIZES = {"a": [1, 2, 3, 4, 5, 6, 7, 8], "b": [9, 10]}
 
@@ -90,3 +90,14 @@ def test_ranks_may_catch_the_error_of_a_missing_dataset(run_ranks, get_sizes):
         return get_sizes("a")
 
     assert run_ranks(open_optional_dataset) == [SHARD_SIZES["a"]] * 8
+
+
+def test_step_count_is_exact_or_refused(tmp_path):
+    dataset = JsonlDataset(write_jsonl_shards(tmp_path, [20, 5]))
+    worker = create_context(tmp_path, 1, 3)
+    assert Loader(dataset, 2, epochs=3, skip_steps=1).count_steps(worker) == 3 * 5 - 1
+    assert Loader(PackedDataset(dataset, 4), 2, epochs=None, max_steps=9).count_steps(worker) == 9
+    packed = Loader(PackedDataset(dataset, 4, pad_token=0), 2, max_steps=9)
+    for loader in (packed, Loader(dataset, 2, epochs=None)):
+        with pytest.raises(UsageError, match="pass epochs=None and max_steps"):
+            loader.count_steps(worker)

@@ -91,8 +91,8 @@ def test_fingerprint_distinguishes_the_weights_that_the_schedule_does():
 
 
 def test_mix_that_was_read_before_the_version_is_known_must_have_that_version(monkeypatch):
-    monkeypatch.setattr(sampler_version, "mix_versions", set())
-    monkeypatch.setattr(opening, "mix_versions", sampler_version.mix_versions)
+    monkeypatch.setattr(sampler_version, "used_versions", set())
+    monkeypatch.setattr(opening, "used_versions", sampler_version.used_versions)
     monkeypatch.setenv("STEPMARK_SAMPLER_VERSION", "1")
     list(Loader(MixedDataset([create_numbers(5)] * 2, [1, 1]), 10))
     sampler_version.select_sampler_version({})

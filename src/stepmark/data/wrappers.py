@@ -1,0 +1,100 @@
+"""Opens a user's dataset, in an order in which the file datasets inside it are cheap to read."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+
+from stepmark.data.contexts import WrapperScope, wrapper_scope
+from stepmark.data.file_dataset import FileDataset
+from stepmark.data.generated import Dataset, compute_layout
+from stepmark.data.layout import Layout, compute_starts, divide_up
+from stepmark.data.source import InputContext
+
+# These limits determine the record order.
+MIN_UNCACHED_BYTES = 256 * 2**20
+_MAX_RUN_BLOCKS = 32
+_MIN_RUN_COUNT = 64
+_MAX_ATTRIBUTE_DEPTH = 4
+
+
+def open_user_dataset(dataset: Dataset, context: InputContext) -> Layout:
+    """A wrapper with the shard sizes of a file dataset gets its order."""
+    scope = WrapperScope(context)
+    token = wrapper_scope.set(scope)
+    try:
+        layout = compute_layout(dataset)
+        for inner, inner_layout in scope.layouts.items():
+            if np.array_equal(inner.get_shard_sizes(), dataset.get_shard_sizes()):
+                return replace(
+                    inner_layout,
+                    fingerprint=layout.fingerprint,
+                    create_reader=layout.create_reader,
+                    read_ahead_records=0,
+                )
+        if context.sampler_version == 1 or not layout.record_count:
+            return layout
+        # A wrapper that has computed its sizes in its constructor calls no file dataset here.
+        inner_layouts = scope.layouts or dict(_find_opened(dataset, _MAX_ATTRIBUTE_DEPTH))
+        if sum(map(_estimate_bytes, inner_layouts.values())) < MIN_UNCACHED_BYTES:
+            return layout
+        return _compute_run_layout(dataset, max(inner_layouts.values(), key=_estimate_bytes))
+    finally:
+        wrapper_scope.reset(token)
+
+
+def _find_opened(value: object, depth: int) -> Iterator[tuple[Dataset, Layout]]:
+    """Search the attributes of datasets, and the containers whose first item is a dataset."""
+    if isinstance(value, FileDataset):
+        if layout := value.get_opened_layout():
+            yield value, layout
+        return
+    items = (
+        value.values()
+        if isinstance(value, dict)
+        else value
+        if isinstance(value, list | tuple)
+        else ()
+    )
+    if _is_dataset(value):
+        items = getattr(value, "__dict__", {}).values()
+    elif not _is_dataset(next(iter(items), None)):
+        return
+    for item in items if depth else ():
+        yield from _find_opened(item, depth - 1)
+
+
+def _is_dataset(value: object) -> bool:
+    return hasattr(type(value), "read_records")
+
+
+def _estimate_bytes(layout: Layout) -> int:
+    return layout.block_bytes * layout.block_count
+
+
+def _compute_run_layout(dataset: Dataset, inner: Layout) -> Layout:
+    """Read runs of consecutive blocks that are as large as those of `inner`.
+
+    The wrapper's mapping of ids is unknown, so each of its blocks may overlap two of `inner`.
+    Within a run, the next block finds the first of its two in the cache.
+    """
+    inner_block_records = divide_up(inner.record_count, inner.block_count)
+    layout = compute_layout(dataset, inner_block_records)
+    if inner.sequential_runs is None:
+        run_blocks = min(divide_up(layout.block_count, _MIN_RUN_COUNT), _MAX_RUN_BLOCKS)
+    else:  # Each run decompresses a file from its start.
+        run_blocks = 2 * int(np.diff(inner.sequential_runs).max())
+    first_blocks = layout.block_starts.searchsorted(
+        compute_starts(np.asarray(dataset.get_shard_sizes()))
+    )
+    offsets = np.arange(layout.block_count) - first_blocks[:-1].repeat(np.diff(first_blocks))
+    block_records = int(np.diff(layout.block_starts).max())
+    return replace(
+        layout,
+        fingerprint=f"{layout.fingerprint}, read from {inner.fingerprint}",
+        block_bytes=inner.block_bytes * max(block_records // inner_block_records, 1),
+        sequential_runs=np.append(np.flatnonzero(offsets % run_blocks == 0), layout.block_count),
+        interleaves_runs=inner.sequential_runs is None,
+        has_rank_windows=True,
+        min_sampler_version=2,
+    )

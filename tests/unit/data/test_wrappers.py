@@ -1,0 +1,126 @@
+"""A user's dataset that selects records of a file dataset."""
+
+import os
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from stepmark.data import (
+    BinaryDataset,
+    GeneratedDataset,
+    Loader,
+    block_readers,
+    indexing,
+    wrappers,
+)
+from tests.unit.data.support import (
+    FORMATS,
+    create_context,
+    read_batches,
+    record_read_sizes,
+    simulate_process_restart,
+    write_dataset,
+)
+
+
+class Selection:
+    """Omits the first `skipped_count` records. It calls `inner` only to read."""
+
+    def __init__(self, inner, skipped_count, has_one_shard=False):
+        self.sources, self.skipped_count = [inner], skipped_count
+        ends = np.cumsum(inner.get_shard_sizes()) - skipped_count
+        self.sizes = ends[-1:] if has_one_shard else np.diff(ends[ends > 0], prepend=0)
+
+    def get_shard_sizes(self):
+        return self.sizes
+
+    def get_fingerprint(self):
+        return "selection"
+
+    def read_records(self, ids):
+        return self.sources[0].read_records(ids + self.skipped_count)
+
+
+class FingerprintedSelection(Selection):
+    def get_fingerprint(self):
+        return self.sources[0].get_fingerprint()
+
+
+def open_rank(dataset, cache_directory, rank, world_size, batch_size, **options):
+    loader = Loader(dataset, batch_size, **options)
+    loader.open(create_context(cache_directory, rank, world_size))
+    return loader
+
+
+@pytest.fixture
+def small_limits(monkeypatch):
+    monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 100)
+    monkeypatch.setattr(block_readers, "CACHE_BYTES", 0)
+    monkeypatch.setattr(wrappers, "MIN_UNCACHED_BYTES", 1)
+
+
+def test_rank_7_of_512_reads_only_its_window_with_a_held_out_shard(tmp_path, monkeypatch):
+    with (tmp_path / "shard").open("wb") as sparse_file:
+        sparse_file.truncate(450_000 * 768)
+    for index in range(20_000):
+        os.link(tmp_path / "shard", tmp_path / f"{index}.bin")
+    scan_shard, results = BinaryDataset.scan_shard, []
+
+    def scan_one_link(self, reader, rule):
+        results[:] = results or [scan_shard(self, reader, rule)]
+        return msgspec.structs.replace(results[0], file=reader.file)
+
+    monkeypatch.setattr(BinaryDataset, "scan_shard", scan_one_link)
+    monkeypatch.setattr("stepmark.data.scanning.save_shard", lambda path, shard: None)
+    inner = BinaryDataset(tmp_path / "*.bin", 768)
+    inner.open(create_context(tmp_path))
+    loader = open_rank(FingerprintedSelection(inner, 450_000), tmp_path, 7, 512, 256, prefetch=0)
+    loader.start(0, None)
+    with record_read_sizes() as sizes:
+        for step in range(3000):
+            assert loader.fetch_batch().records.nbytes == 196_608
+            assert sum(sizes) <= 1.1 * step * 196_608 + 12 * 16 * 2**20  # Blocks have 16 MiB.
+    loader.close()
+    simulate_process_restart()
+
+
+@pytest.mark.parametrize("suffix", ["jsonl", "jsonl.gz", "bin"])
+@pytest.mark.parametrize(
+    ("create_wrapper", "skipped_count", "has_one_shard"),
+    [(FingerprintedSelection, 500, False), (Selection, 500, False), (Selection, 777, True)],
+)
+def test_epoch_of_a_selection_reads_each_byte_about_once(
+    tmp_path, small_limits, suffix, create_wrapper, skipped_count, has_one_shard
+):
+    inner = write_dataset(tmp_path, suffix, [500] * 60)
+    inner.open(create_context(tmp_path))
+    dataset, values = create_wrapper(inner, skipped_count, has_one_shard), []
+    with record_read_sizes() as sizes:
+        for rank in range(3):
+            loader = open_rank(dataset, tmp_path, rank, 3, 30, shuffle_blocks=4)
+            batches = read_batches(loader)
+            values += [FORMATS[suffix][2](record) for batch in batches for record in batch[3]]
+    assert sorted(values) == list(range(skipped_count, 30_000))
+    file_bytes = sum(path.stat().st_size for path in tmp_path.glob(f"*.{suffix}"))
+    is_compressed = suffix.endswith(".gz")
+    assert sum(sizes) < (1.7 if is_compressed and has_one_shard else 1.15) * file_bytes
+    assert repr(read_batches(loader, 300)) == repr(batches[300:])
+    shard_counts = [
+        len({(value + skipped_count) // 500 for value in batch[2]}) for batch in batches
+    ]
+    assert is_compressed or np.median(shard_counts) >= 3
+
+
+def test_order_is_unchanged_without_a_shuffle_and_for_sampler_version_1(tmp_path, small_limits):
+    dataset = FingerprintedSelection(write_dataset(tmp_path, "jsonl", [3000] * 3), 3000)
+
+    def read_ids(dataset, sampler_version, **options):
+        loader = Loader(dataset, 6000, **options)
+        loader.open(replace(create_context(tmp_path), sampler_version=sampler_version))
+        return read_batches(loader)[0][2]
+
+    assert read_ids(dataset, 2, shuffle=False) == list(range(6000))
+    expected = read_ids(GeneratedDataset(np.copy, shard_sizes=[3000] * 2), 1)
+    assert read_ids(dataset, 1) == expected != read_ids(dataset, 2)
