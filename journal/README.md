@@ -43,6 +43,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [measuring.md](measuring.md) | How the benchmark measures and checks |
 | [peer-comparison.md](peer-comparison.md) | Lost time against PyTorch on 20 machines |
 | [two-level-validation.md](two-level-validation.md) | The two-level projection against a long run |
+| [launches.md](launches.md) | The lifetime of `--allow-change` and of requests; recording lost variables |
 | [simulation.md](simulation.md) | The simulator and the bugs that it found |
 | [programs.md](programs.md) | Testing resumes with many programs |
 | [audit.md](audit.md) | Audits of the promises |
