@@ -1,6 +1,6 @@
 """Measures batch digests, and TorchLoader's reads and resumes. journal/torch-loader.md has results.
 
-python journal/experiments/loader_resume.py [digests]
+python journal/experiments/loader_resume.py [digests | large]
 """
 
 import copy
@@ -39,10 +39,15 @@ DATASETS = {
     "Hugging Face stream": create_stream,
     "shuffled Hugging Face stream": lambda: create_stream().shuffle(seed=1, buffer_size=1000),
 }
+LARGE_DATASETS = {
+    "tensors": DATASETS["tensors"],
+    "1e6 dicts": lambda: [{"id": index, "text": f"record {index}"} for index in range(10**6)],
+    "1 GB tensor": lambda: TensorDataset(torch.arange(2**27).reshape(-1, 32)),
+}
 
 
-def open_source(create_dataset, process_count):
-    loader = StatefulDataLoader(create_dataset(), BATCH_SIZE, num_workers=process_count)
+def open_source(dataset, process_count):
+    loader = StatefulDataLoader(dataset, BATCH_SIZE, num_workers=process_count)
     source = TorchLoader(loader, max_batches=4 * STEP_COUNT)
     source.open(InputContext(0, 1, None, lambda own: [own], lambda *_: None))
     return source
@@ -56,19 +61,24 @@ def time_reads(source, step, cursor, batch_count):
     return time.perf_counter() - start_time
 
 
-def measure_loaders():
-    for name, create_dataset in DATASETS.items():
+def measure_loaders(factories):
+    for name, create_dataset in factories.items():
         for process_count in (0, 2):
-            source = open_source(create_dataset, process_count)
-            batch_seconds = time_reads(source, 0, None, STEP_COUNT) / STEP_COUNT
+            dataset, start_time = create_dataset(), time.perf_counter()
+            source = open_source(dataset, process_count)
+            open_seconds = time.perf_counter() - start_time
+            first_seconds = time_reads(source, 0, None, 2)
+            batch_seconds = time_reads(source, 0, None, STEP_COUNT - 2) / (STEP_COUNT - 2)
             cursor_seconds = timeit.timeit(source.get_cursor, number=1)
             cursor = copy.deepcopy(source.get_cursor())
             source.close()
-            source = open_source(create_dataset, process_count)
+            source = open_source(create_dataset(), process_count)
             resume_seconds = time_reads(source, STEP_COUNT, cursor, 1)
             source.close()
             print(
-                f"{name}, {process_count} processes: batch {1e3 * batch_seconds:.2f} ms, "
+                f"{name}, {process_count} processes: open {1e3 * open_seconds:.0f} ms, "
+                f"first two batches {1e3 * first_seconds:.0f} ms, "
+                f"batch {1e3 * batch_seconds:.2f} ms, "
                 f"cursor {1e3 * cursor_seconds:.1f} ms, resume {1e3 * resume_seconds:.0f} ms"
             )
 
@@ -91,4 +101,7 @@ def measure_digests():
 
 if __name__ == "__main__":
     torch.set_num_threads(1)
-    measure_digests() if "digests" in sys.argv else measure_loaders()
+    if "digests" in sys.argv:
+        measure_digests()
+    else:
+        measure_loaders(LARGE_DATASETS if "large" in sys.argv else DATASETS)

@@ -255,6 +255,25 @@ def test_change_by_the_loop_is_refused_by_name_before_any_batch_shows_it(name):
         create_changeable_run(17, run.snapshot)
 
 
+def test_refused_checkpoint_resumes_once_its_variable_is_declared():
+    dataset = kinds.Resumable()
+    (run := Run({"dataset": dataset})).read_until(17, lambda step: setattr(dataset, "note", step))
+    with pytest.raises(MismatchError, match=r"process_local=\['dataset.note'\]"):
+        Run({"dataset": kinds.Resumable()}, 17, run.snapshot)
+    resumed = Run({"dataset": kinds.Resumable()}, 17, run.snapshot, process_local=["dataset.note"])
+    assert resumed.read_until(30) == Run({"dataset": kinds.Resumable()}).read_until(30)[17:]
+
+
+def test_stream_in_the_state_resumes():
+    def create_run(*arguments):
+        dataset = kinds.Resumable()
+        return Run({"dataset": dataset}, *arguments, state={"dataset": dataset})
+
+    first = create_run()
+    results = first.read_until(44) + create_run(44, first.snapshot).read_until(STEP_COUNT)
+    assert results == create_run().read_until(STEP_COUNT)
+
+
 def test_loop_may_draw_from_the_generator_of_the_loader():
     def read_steps(step, end_step, snapshot=None):
         generator, draws = torch.Generator().manual_seed(1), []
@@ -370,6 +389,13 @@ def test_dataset_is_not_digested_at_each_batch(num_workers, monkeypatch):
     monkeypatch.setattr(variable_monitors, "VariableReader", counting_reader)
     run.read_until(20)
     assert pass_count == 1 + num_workers
+
+
+def test_expensive_variable_is_named_until_it_is_declared(monkeypatch, caplog):
+    monkeypatch.setattr(variable_monitors, "EXPENSIVE_SECONDS", 0)
+    for process_local in ([], ["dataset.tensors"]):
+        Run({"dataset": data.TensorDataset(torch.zeros(4))}, process_local=process_local)
+    assert caplog.text.count("to digest dataset.tensors.") == 1
 
 
 def test_last_batch_that_changes_and_cannot_be_copied_is_an_error():

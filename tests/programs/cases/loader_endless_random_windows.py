@@ -23,4 +23,4 @@ class RandomWindows(IterableDataset):
 def train(worker):
     dataset = RandomWindows()
     loader = StatefulDataLoader(dataset, batch_size=2)
-    run_checksum_loop(worker, TorchLoader(loader, max_batches=40))
+    run_checksum_loop(worker, TorchLoader(loader, max_batches=40, endless=True))

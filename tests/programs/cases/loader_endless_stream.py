@@ -16,4 +16,6 @@ class Noise(IterableDataset):
 
 
 def train(worker):
-    run_checksum_loop(worker, TorchLoader(StatefulDataLoader(Noise(), 4), max_batches=40))
+    run_checksum_loop(
+        worker, TorchLoader(StatefulDataLoader(Noise(), 4), max_batches=40, endless=True)
+    )

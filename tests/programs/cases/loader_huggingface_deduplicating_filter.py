@@ -1,6 +1,7 @@
 """Each rank filters its share of a JSON stream through a set of the prefixes seen so far."""
 
 # workers = 2
+# refusal_names = ["prefixes"]
 
 import json
 from pathlib import Path

@@ -1,6 +1,6 @@
 """Features are extracted in inference mode. A handler lists the samples that fail to decode."""
 
-# refusal_names = ["skipped", "embeddings"]
+# changed_names = ["embeddings"]
 
 import json
 from pathlib import Path

@@ -74,6 +74,7 @@ class TorchLoader:
         length = get_length(self._loader.dataset) or 0
         self._total_length = sum(map(int, context.all_gather(b"%d" % length)))
         monitor = VariableMonitor(self._loader, self._process_local, context.create_origin_finder)
+        monitor.report_expensive_variables()
         self._reader = BatchReader(self._loader, monitor, self._epoch_steps, self._is_endless)
 
     def get_fingerprint(self) -> dict[str, str]:

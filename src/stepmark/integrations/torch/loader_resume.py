@@ -115,7 +115,8 @@ class LoaderResume:
 
     def _describe_variables(self) -> str:
         changes = self._saved.changes
-        names = _sort_names(_omit_iterator(changes.digests if changes else ()))
+        names = list_changed_names(self._reader.monitor.initial_state_digests, self._state_digests)
+        names += _omit_iterator(changes.digests if changes else ())
         return f". These variables of the loader had changed: {join_names(names)}" if names else ""
 
     def _try_attempt(self, attempt: Attempt, report_progress: ReportProgress) -> str:

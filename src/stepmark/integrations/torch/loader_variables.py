@@ -9,6 +9,7 @@ import functools
 import gc
 import io
 import itertools
+import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
@@ -48,6 +49,7 @@ These hold the start of the pass or the internal keys of records. A missing name
 
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
 _COMPONENT_METHODS = ("__call__", "__iter__", "__next__", "__getitem__")
+_CONTAINER_TYPES = frozenset({dict, list, tuple})
 _SEQUENCES: list[Any] = [[], (), range(0), np.empty(0)]
 _SEQUENCE_ITERATOR_TYPES = frozenset(type(iter(sequence)) for sequence in _SEQUENCES)
 
@@ -75,6 +77,7 @@ class VariableReader:
         digests: The variables that have been read.
         objects: The mutable objects that they refer to.
         state_objects: The objects of the state that they reach, by name.
+        digest_seconds: The CPU time of each digest.
     """
 
     def __init__(
@@ -86,6 +89,7 @@ class VariableReader:
         self.digests: Digests = {}
         self.objects: list[object] = []
         self.state_objects: dict[str, object] = {}
+        self.digest_seconds: dict[str, float] = {}
         self._find_origin = find_origin
         self._process_local = process_local
         self._is_job_module = functools.cache(is_job_module)
@@ -120,7 +124,9 @@ class VariableReader:
             self._current = name, value, is_seekable = self._leaves.popleft()
             self._item_indexes, self._digester.has_unreadable_iterator = itertools.count(), False
             value = "a clock reading" if is_clock_reading(value) else value
+            start_time = time.thread_time()
             digest = self._digester.compute_digest(value, self._identify_object)
+            self.digest_seconds[name] = time.thread_time() - start_time
             is_hidden = self._digester.has_unreadable_iterator and not is_seekable
             self.digests[name] = digest ^ seek_step if is_hidden else digest
 
@@ -152,6 +158,8 @@ class VariableReader:
         if (name := self._find_name(value)) is not None:
             if name != self._current.name:
                 return name
+        elif type(value) in _CONTAINER_TYPES:
+            return None
         elif self._is_scope(value, False):
             return self._add_variable(f"{self._current.name}[{next(self._item_indexes)}]", value)
         cls: Any = type(value)

@@ -1,5 +1,6 @@
 """Digests a loader's variables in the worker at snapshots, and in its processes at intervals."""
 
+import logging
 import sys
 import time
 from collections.abc import Callable, Collection
@@ -11,10 +12,18 @@ from stepmark.data.digests import compute_value_digest
 from stepmark.data.source import FindOrigin
 from stepmark.integrations.torch.loader_components import list_generators
 from stepmark.integrations.torch.loader_cursor import Changes, Position
-from stepmark.integrations.torch.loader_variables import ITERATOR_NAME, Digests, VariableReader
+from stepmark.integrations.torch.loader_variables import (
+    ITERATOR_NAME,
+    Digests,
+    VariableReader,
+    is_declared,
+)
 from stepmark.integrations.torch.process_seeds import BatchSeeder
 from stepmark.state.codec.generators import get_global_states
 
+logger = logging.getLogger(__name__)
+
+EXPENSIVE_SECONDS = 0.1
 COMPONENT_NAMES = ("dataset", "collate_fn", "sampler", "batch_sampler")
 GLOBAL_GENERATORS_NAME = f"{ITERATOR_NAME}.<global generators>"
 REPORT_INTERVAL_FACTOR = 50
@@ -43,6 +52,7 @@ class VariableMonitor:
         self._create_origin_finder = create_origin_finder
         reader = self.read_variables()
         self.initial_digests = reader.digests
+        self._digest_seconds = reader.digest_seconds
         self._state_objects = reader.state_objects
         self.initial_state_digests = self.compute_state_digests()
 
@@ -57,10 +67,24 @@ class VariableMonitor:
         self.objects = [loader, *self._generators, *reader.objects]
         return reader
 
+    def report_expensive_variables(self) -> None:
+        for name, seconds in self._digest_seconds.items():
+            if seconds >= EXPENSIVE_SECONDS:
+                logger.warning(
+                    "each snapshot takes %.2f s to digest %s. If it never changes, list it: "
+                    "TorchLoader(..., process_local=%r)",
+                    seconds,
+                    name,
+                    [*self.process_local, name],
+                )
+
     def compute_state_digests(self) -> Digests:
         """Cover the state's objects that the loader reaches. Compare them within one process."""
         reader = VariableReader(self.process_local, [self._loader, *self._generators])
-        reader.read_variables(self._state_objects, 0)
+        roots = self._state_objects
+        if isinstance(state := roots.get("state"), dict):  # Name its keys separately.
+            roots = {f"state/{key}": value for key, value in state.items()} | roots
+        reader.read_variables(roots, 0)
         return reader.digests
 
     def compute_changes(self, digests: Digests) -> Changes:
@@ -74,7 +98,7 @@ class VariableMonitor:
         names = [name for name, digest in saved.digests.items() if digests.get(name) != digest]
         if _combine_digests(digests, saved.digests) != saved.unchanged_digest:
             names += self.compute_changes(digests).digests.keys() - saved.digests.keys()
-        return names
+        return [name for name in names if not is_declared(name, self.process_local)]
 
 
 def list_changed_names(before: Digests, after: Digests) -> list[str]:
