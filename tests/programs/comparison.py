@@ -117,7 +117,7 @@ def compare_runs(program, directory):
 
 
 def check_program(program, directory):
-    """A program with `changed_names` or a `limit` must be identical once it is corrected."""
+    """A program with `changed_names`, a `limit` or a patch must be identical once corrected."""
     if program.changed_names:
         outcome = find_refusal(program, directory)
     else:
@@ -125,7 +125,8 @@ def check_program(program, directory):
     if program.limit:
         is_unseen = outcome.kind == "silently different" or "replay check failed" in outcome.detail
         outcome = Outcome("outside the contract" if is_unseen else "failed", outcome.detail)
-    if outcome.kind not in ("named", "outside the contract"):
+    has_correction = outcome.kind == "refused" and program.patch_path.exists()
+    if outcome.kind not in ("named", "outside the contract") and not has_correction:
         return outcome
     corrected = compare_runs(
         program.create_corrected_copy(directory / "source"), directory / "corrected"
