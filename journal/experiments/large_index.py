@@ -1,7 +1,7 @@
 """Index size, peak memory and read time for 9e9 records in 20,000 links to one shard.
 
 Usage, from the repository root: python journal/experiments/large_index.py DIRECTORY FORMAT
-[--s3] [--wrap] [--files N] [--python INTERPRETER]...
+[--s3] [--wrap SHIFT] [--files N] [--python INTERPRETER]...
 
 Each of two workers scans `--scans` links, and copies the result for the others, so the exchanged
 index has its full size. Rank 0 then reads as rank 7 of 512. On S3, all names map to one object.
@@ -97,14 +97,15 @@ def register_linked_s3(file_count):
 
 
 class HeldOut:
-    def __init__(self, inner):
+    def __init__(self, inner, shift):
+        self.shift = shift
         self.inner, self.get_fingerprint = inner, inner.get_fingerprint
 
     def get_shard_sizes(self):
         return self.inner.get_shard_sizes()[1:]
 
     def read_records(self, ids):
-        return self.inner.read_records(ids + ROW_COUNT)
+        return self.inner.read_records(ids + ROW_COUNT - self.shift)
 
 
 def get_peak_megabytes():
@@ -141,12 +142,13 @@ def measure_rank(worker):
             return read_ranges(file, ranges, cancelled)
 
         dataset._files.read_ranges = record_read
-        source = HeldOut(dataset) if options.wrap else dataset
+        source = dataset if options.wrap is None else HeldOut(dataset, options.wrap)
         loader = stepmark.Loader(source, 256, max_steps=options.steps)
-        start_time = time.perf_counter()
+        start_time, cpu_time = time.perf_counter(), time.process_time()
         rank = SimpleNamespace(rank=7, world_size=512, all_gather=None)
         record_count = sum(len(batch.records) for batch in loader.iterate_share(rank))
         figures["us_per_record"] = round((time.perf_counter() - start_time) / record_count * 1e6, 2)
+        figures["cpu_us"] = round((time.process_time() - cpu_time) / record_count * 1e6, 2)
         figures["read_bytes_per_record"] = round(sum(sizes) / record_count)
         Path(options.result).write_text(json.dumps(figures | {"peak_mb": get_peak_megabytes()}))
     for _ in worker.steps({}, range(0)):
@@ -158,7 +160,9 @@ def main():
     parser.add_argument("directory")
     parser.add_argument("format", choices=CLASS_NAMES)
     parser.add_argument("--s3", action="store_true")
-    parser.add_argument("--wrap", action="store_true")
+    parser.add_argument(
+        "--wrap", type=int, help="hold out one shard, and shift the ids by this many"
+    )
     parser.add_argument("--files", type=int, default=20_000)
     parser.add_argument("--scans", type=int, default=16)
     parser.add_argument("--steps", type=int, default=4000)

@@ -1,7 +1,7 @@
 """Readers that load a file dataset's blocks and return its records."""
 
 import threading
-from collections import OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Iterator
 from typing import IO, TYPE_CHECKING, Any
 
@@ -129,6 +129,9 @@ class RandomAccessReader:
         self._window_blocks = layout.choose_window_blocks()
         self._capacity = max(2 * self._window_blocks, CACHE_BYTES // max(layout.block_bytes, 1))
         self._cache: OrderedDict[int, Any] = OrderedDict()
+        self._can_cache_all = layout.block_count <= self._capacity
+        self._read_counts: Counter[int] = Counter()
+        self._finished_blocks: deque[int] = deque(maxlen=2 * self._window_blocks)
         self._lock = threading.Lock()
 
     def read_records(self, ids: ArrayLike) -> Any:
@@ -139,17 +142,27 @@ class RandomAccessReader:
             check_integer("a record id", value, 0, int(starts[-1]) - 1)
         groups, inverse = group_offsets(starts, array.astype(np.int64))
         with self._lock:
-            for block, _ in groups:  # A miss must not evict a block that this call needs.
-                if block in self._cache:
-                    self._cache.move_to_end(block)
-            parts = [
-                self._reader.take_records(self._load_block(block), offsets, starts[block] + offsets)
-                for block, offsets in groups
-            ]
-        records = self._dataset.join_records(parts, self.index.record_type)
+            # The cached blocks go first, so that a miss cannot evict one of them.
+            parts = {
+                block: self._take_records(block, offsets)
+                for block, offsets in sorted(groups, key=lambda group: group[0] not in self._cache)
+            }
+        records = self._dataset.join_records(
+            [parts[block] for block, _ in groups], self.index.record_type
+        )
         if isinstance(records, list):
             return list(map(records.__getitem__, inverse.tolist()))
         return records[inverse]
+
+    def _take_records(self, block: int, offsets: IntArray) -> Any:
+        start, end = self.index.block_starts[block : block + 2].tolist()
+        records = self._reader.take_records(self._load_block(block), offsets, start + offsets)
+        self._read_counts[block] += len(offsets)
+        # An epoch reads each record once, so this block is less useful than the least recent one.
+        if self._read_counts[block] >= end - start and not self._can_cache_all:
+            del self._cache[block], self._read_counts[block]
+            self._finished_blocks.append(block)
+        return records
 
     def _load_block(self, block: int) -> Any:
         if block not in self._cache:
@@ -157,12 +170,13 @@ class RandomAccessReader:
             if self.index.is_compressed:  # Keep the preceding blocks, which are decompressed too.
                 [(_, index_in_shard)] = self.index.locate_blocks(np.array([block]))
                 limit = block - min(index_in_shard, self._window_blocks - 1)
+                limit = max([limit, *(key + 1 for key in self._finished_blocks if key < block)])
                 while first > limit and first - 1 not in self._cache:
                     first -= 1
             loaded_blocks = self._reader.load_blocks(np.arange(first, block + 1))
             for key, loaded in enumerate(loaded_blocks, first):
+                if len(self._cache) == self._capacity:
+                    del self._read_counts[self._cache.popitem(last=False)[0]]
                 self._cache[key] = self._dataset.decode_window(iter([loaded]), loaded.record_count)
-                if len(self._cache) > self._capacity:
-                    self._cache.popitem(last=False)
         self._cache.move_to_end(block)
         return self._cache[block]

@@ -207,6 +207,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
             if is_large:
                 for block in group:
                     yield self._decode_row_groups([block])
+                    block.data = b""  # Release it before the next block is read.
                     # The pool would keep the buffers that the growing columns have left.
                     pyarrow.default_memory_pool().release_unused()
             else:

@@ -78,7 +78,8 @@ def _compute_run_layout(dataset: Dataset, inner: Layout) -> Layout:
     The wrapper's mapping of ids is unknown, so each of its blocks may overlap two of `inner`.
     Within a run, the next block finds the first of its two in the cache.
     """
-    inner_block_records = divide_up(inner.record_count, inner.block_count)
+    # The upper quartile is a full block, also if every second block ends a file.
+    inner_block_records = int(np.sort(np.diff(inner.block_starts))[3 * inner.block_count // 4])
     layout = compute_layout(dataset, inner_block_records)
     if inner.sequential_runs is None:
         run_blocks = min(divide_up(layout.block_count, _MIN_RUN_COUNT), _MAX_RUN_BLOCKS)

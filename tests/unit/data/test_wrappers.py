@@ -61,7 +61,8 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(wrappers, "MIN_UNCACHED_BYTES", 1)
 
 
-def test_rank_7_of_512_reads_only_its_window_with_a_held_out_shard(tmp_path, monkeypatch):
+@pytest.mark.parametrize("skipped_count", [450_000, 450_000 + 11_000])
+def test_rank_7_of_512_reads_each_block_once(tmp_path, monkeypatch, skipped_count):
     with (tmp_path / "shard").open("wb") as sparse_file:
         sparse_file.truncate(450_000 * 768)
     for index in range(20_000):
@@ -74,9 +75,11 @@ def test_rank_7_of_512_reads_only_its_window_with_a_held_out_shard(tmp_path, mon
 
     monkeypatch.setattr(BinaryDataset, "scan_shard", scan_one_link)
     monkeypatch.setattr("stepmark.data.scanning.save_shard", lambda path, shard: None)
+    monkeypatch.setattr(block_readers, "CACHE_BYTES", 0)  # Two windows, as for larger blocks.
     inner = BinaryDataset(tmp_path / "*.bin", 768)
     inner.open(create_context(tmp_path))
-    loader = open_rank(FingerprintedSelection(inner, 450_000), tmp_path, 7, 512, 256, prefetch=0)
+    dataset = FingerprintedSelection(inner, skipped_count, skipped_count != 450_000)
+    loader = open_rank(dataset, tmp_path, 7, 512, 256, prefetch=0)
     loader.start(0, None)
     with record_read_sizes() as sizes:
         for step in range(3000):
