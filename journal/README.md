@@ -33,6 +33,9 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [shuffle-and-index.md](shuffle-and-index.md) | The computed shuffle and the shard index |
 | [parquet.md](parquet.md) | Reading Parquet in shuffled order |
 | [corpora.md](corpora.md) | Compressed shards, mixing and packing |
+| [mix-order.md](mix-order.md) | Independent orders and exact weights in a mix |
+| [changed-input.md](changed-input.md) | Resuming with changed input |
+| [never-guess-input-and-worker.md](never-guess-input-and-worker.md) | Limits and fallbacks of the input, the worker and `check` |
 | [pytorch.md](pytorch.md) | DistributedDataParallel with exact sums |
 | [sharded-training.md](sharded-training.md) | FSDP2, DTensors and their step times |
 | [rank-variables.md](rank-variables.md) | torchrun's environment variables, and Accelerate |

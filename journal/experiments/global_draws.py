@@ -1,4 +1,4 @@
-"""The cost of draw detection: python journal/experiments/global_draws.py"""
+"""The cost of draw detection: OMP_NUM_THREADS=1 python -m journal.experiments.global_draws"""
 
 import time
 
