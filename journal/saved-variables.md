@@ -1,5 +1,8 @@
 # A restore by origins, and saved variables
 
+The restore by origins is still in use. The saving of variables was released in 0.2.0 and then
+[replaced by a check](checked-variables.md).
+
 ## Problem
 
 `state["w"] = state["w"] + initial` and `state["w"] = w = w + 1` start from the same objects and need

@@ -1,9 +1,10 @@
-"""Times snapshots beside large constants, and state digests. See journal/saved-variables.md."""
+"""Times snapshots beside large constants, and state digests. See journal/checked-variables.md."""
 
 import statistics
 import time
 
 import numpy as np
+import pandas as pd
 import torch
 import xxhash
 
@@ -46,12 +47,31 @@ def create_model(width, depth):
     return torch.nn.Sequential(*[torch.nn.Linear(width, width) for _ in range(depth)])
 
 
-data = np.random.default_rng(0).random(50_000_000)
-print("XXH3 of 400 MB:", measure_milliseconds(xxhash.xxh3_64_intdigest, data))
-run_loop("state of 400 MB in 25 arrays", np.split(data, 25), 0)
+class Node:
+    def __init__(self):
+        self.children = {}
+
+
+def create_trie():
+    root = Node()
+    for word in np.random.default_rng(0).integers(26, size=(50_000, 6)).tolist():
+        node = root
+        for letter in word:
+            node = node.children.setdefault(letter, Node())
+    return root
+
+
+def create_data():
+    return np.random.default_rng(0).random(50_000_000)
+
+
+print("XXH3 of 400 MB:", measure_milliseconds(xxhash.xxh3_64_intdigest, create_data()))
+run_loop("state of 400 MB in 25 arrays", np.split(create_data(), 25), 0)
 run_loop("state of 10,000 tensors", [torch.rand(256) for _ in range(10_000)], 0)
 run_loop("state of 5,000 submodules", [create_model(16, 5000)], 0)
-run_loop("constant array of 400 MB", {}, data)
+run_loop("constant array of 400 MB", {}, create_data())
 run_loop("frozen model of 400 MB", {}, create_model(1000, 100))
 run_loop("table of 50,000 pairs", {}, {(str(i), str(-i)): i for i in range(50_000)})
 run_loop("list of 1M dicts", {}, [{"text": str(i), "label": i} for i in range(1_000_000)])
+run_loop("DataFrame of 5M rows", {}, pd.DataFrame({"a": np.arange(5_000_000), "b": 1.0, "c": "x"}))
+run_loop("trie of 50,000 words", {}, create_trie())

@@ -167,10 +167,10 @@ class VariableCheck:
         yield from self.scopes.list_variables()
 
     def _find_variables(self, reader: VariableReader) -> Iterator[Variable]:
-        reader.compute_digest(reader.state_objects.list_classes())
         for variable in self._list_variables(reader):
             if not self._declarations.covers(variable.name) and reader.is_read(variable.value):
                 self.scopes.add_instance(variable)
+        reader.compute_digest(reader.state_objects.list_classes())
         return self._follow_code(reader, self._list_variables(reader))
 
     def _follow_code(

@@ -4,11 +4,14 @@ import bisect
 import functools
 import gc
 import marshal
+import operator
 import pickle
 import re
 import sys
 import types
-from collections.abc import Callable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence, Set
+from itertools import chain, compress
 from pathlib import Path
 from typing import Any
 
@@ -21,8 +24,21 @@ from stepmark.state.variables.exemptions import is_exempt_class, is_output_file
 
 Parts = tuple[object, Sequence[Any]]
 """What `marshal` can encode of an object, and the objects that make up the rest of it."""
+Identify = Callable[[Any], object]
+_CONTAINER_TYPES = frozenset({dict, list, tuple, set, frozenset})
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 _FILE_MAPPING = re.compile(rb"^(\w+)-(\w+) (?:r-..|...s) [^/\n]*/(?!dev/|memfd:)", re.MULTILINE)
+
+
+def _group_by_class(values: list[Any]) -> tuple[list[int], dict[type, list[Any]]]:
+    """Also return the index of each value's group, if there are several."""
+    classes = list(map(type, values))
+    codes = {cls: index for index, cls in enumerate(dict.fromkeys(classes))}
+    if len(codes) == 1:
+        return [], {classes[0]: values}
+    groups: dict[type, list[Any]] = {cls: [] for cls in codes}
+    deque(map(list.append, map(groups.__getitem__, classes), values), maxlen=0)
+    return list(map(codes.__getitem__, classes)), groups
 
 
 class Digester:
@@ -48,40 +64,65 @@ class Digester:
         self._is_job_module = functools.cache(is_job_module)
 
     @suspend_garbage_collection()
-    def compute_digest(self, root: object, identify: Callable[[Any], object] | None = None) -> int:
-        """`identify` may return scalars that stand for an object, which is then not traversed."""
-        choose_splitter = functools.cache(self._choose_splitter)
-        # It also keeps temporary objects alive, so that their ids stay unique.
-        queue: list[Any] = [root]
+    def compute_digest(
+        self, root: object, identify: Identify | None = None, known_ids: Set[int] | None = None
+    ) -> int:
+        """Traverse breadth first. The objects of one level and class are read without a loop.
+
+        Args:
+            identify: May return scalars that stand for an object, which is then not traversed.
+            known_ids: If given, the only containers and plain instances that `identify` knows.
+        """
+        hasher, level = xxhash.xxh3_64(), [root]
         indexes: dict[int, int] = {}
-        tokens: list[Any] = []
-        for value in queue:
-            cls: Any = type(value)
-            if cls in _SCALAR_TYPES:
-                tokens.append(value)
-            elif (identity := id(value)) in indexes:
-                tokens.append([indexes[identity]])
-            elif identify and (token := identify(value)) is not None:
-                tokens.append((token,))
-            else:
-                indexes[identity] = len(indexes)
-                token, children = choose_splitter(cls)(value)
-                if _SCALAR_TYPES.issuperset(map(type, children)):
-                    tokens.append((token, children))
-                else:
-                    tokens.append((token, len(children)))
-                    queue += children
-        # From version 3 on, the encoding depends on reference counts and on interning.
-        return xxhash.xxh3_64_intdigest(marshal.dumps(tokens, 2))
+        visited: list[Any] = []  # Keeps temporary objects alive, so that their ids stay unique.
+        while level:
+            codes, groups = _group_by_class(level)
+            tokens: list[Any] = [codes]
+            level = []
+            for cls, values in groups.items():
+                if cls in _SCALAR_TYPES:
+                    tokens.append(values)
+                    continue
+                new_indexes = range(len(visited), len(visited) + len(values))
+                first_indexes = list(map(indexes.setdefault, map(id, values), new_indexes))
+                visited += values
+                values = list(compress(values, map(operator.eq, first_indexes, new_indexes)))
+                token, children = self._split_values(cls, values, identify, known_ids)
+                tokens.append((first_indexes, token))
+                level += children
+            # From version 3 on, the encoding depends on reference counts and on interning.
+            hasher.update(marshal.dumps(tokens, 2))
+        return hasher.intdigest()
+
+    def _split_values(
+        self, cls: type, values: list[Any], identify: Identify | None, known_ids: Set[int] | None
+    ) -> Parts:
+        """Containers are read in one call, during which no other thread can change them."""
+        is_plain = cls in _CONTAINER_TYPES or self._is_plain_class(cls)
+        identified: dict[int, object] = {}
+        is_unknown = is_plain and known_ids is not None and known_ids.isdisjoint(map(id, values))
+        if identify and not is_unknown:
+            identified = {i: t for i, t in enumerate(map(identify, values)) if t is not None}
+            values = [value for index, value in enumerate(values) if index not in identified]
+        token: object = cls.__name__
+        if not values:
+            return identified, ()
+        if not is_plain:
+            token, values = map(list, zip(*map(self._choose_splitter(cls), values), strict=True))
+        elif cls not in _CONTAINER_TYPES:
+            return (identified, self.split_code(cls)), list(map(object.__getstate__, values))
+        children = list(chain.from_iterable(values))
+        if cls is dict:
+            children += chain.from_iterable(map(dict.values, values))
+        return (identified, token, list(map(len, values))), children
+
+    def _is_plain_class(self, cls: type) -> bool:
+        return all(self._is_job_module(str(base.__module__)) for base in cls.__mro__[:-1])
 
     def _choose_splitter(self, cls: type) -> Callable[[Any], Parts]:
-        """Containers are copied first, in one call, because another thread may change them."""
         name, torch = cls.__name__, sys.modules.get("torch")
         is_job_class = self._is_job_module(str(cls.__module__))
-        if cls is dict:
-            return lambda value: (name, [*(copy := value.copy()), *copy.values()])
-        if cls in (list, tuple, set, frozenset):
-            return lambda value: (name, list(value))
         if is_exempt_class(cls) or cls is types.FrameType:
             return lambda _: ("exempt", ())
         if issubclass(cls, types.ModuleType):
@@ -102,9 +143,6 @@ class Digester:
             return lambda storage: (str(storage.dtype), [storage._untyped_storage])
         if torch and issubclass(cls, torch.Tensor):
             return self._split_tensor
-        if all(self._is_job_module(str(base.__module__)) for base in cls.__mro__[:-1]):
-            token = self.split_code(cls)[0]
-            return lambda value: (token, [object.__getstate__(value)])
         return self._split_job_object if is_job_class else self._split_object
 
     def _split_object(self, value: Any) -> Parts:

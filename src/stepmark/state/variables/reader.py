@@ -1,5 +1,6 @@
 """The digests of the job's variables at one moment."""
 
+import functools
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any
@@ -44,8 +45,14 @@ class VariableReader:
 
     def _compute_digest(self, value: object, identify: Callable[[Any], object]) -> int | None:
         self.digester.has_unreadable_iterator, self.state_objects.lost_alias_count = False, 0
-        digest = self.digester.compute_digest(value, identify) ^ self.state_objects.lost_alias_count
+        digest = self.digester.compute_digest(value, identify, self._known_ids)
+        digest ^= self.state_objects.lost_alias_count
         return None if self.digester.has_unreadable_iterator else digest
+
+    @functools.cached_property
+    def _known_ids(self) -> set[int]:
+        """Instances become scopes before the first digest."""
+        return self._exempt_ids.union(self._scopes.list_ids(), self.state_objects.list_ids())
 
     def _identify(self, value: object) -> object:
         if id(value) in self._exempt_ids:

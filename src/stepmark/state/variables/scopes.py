@@ -94,6 +94,9 @@ class Scopes:
         ):
             self._add_scope(variable.value, variable.name, _read_instance)
 
+    def list_ids(self) -> list[int]:
+        return list(self._scopes)
+
     def get_prefix(self, value: object) -> str | None:
         """Return the name of an object that is a scope, whose variables are listed separately."""
         scope = self._scopes.get(id(value))

@@ -43,6 +43,9 @@ class StateObjects:
     def __contains__(self, value: object) -> bool:
         return id(value) in self._ids
 
+    def list_ids(self) -> set[int]:
+        return self._ids.union(self._group_paths)
+
     def list_classes(self) -> list[type]:
         owners = (member for owner in self._graph.owners for member in owner.members.values())
         return [*self._graph.classes.values(), *map(type, owners)]
