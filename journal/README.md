@@ -29,6 +29,8 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [stragglers.md](stragglers.md) | When to wait and when to evict |
 | [saved-variables.md](saved-variables.md) | Restoring by origin, and saving the loop's variables |
 | [checked-variables.md](checked-variables.md) | Saving, checking or ignoring the variables outside the state |
+| [attributes.md](attributes.md) | Attributes that a `state_dict` omits, and changed arguments |
+| [never-guess-state.md](never-guess-state.md) | Each limit and fallback in `state/` |
 | [small-objects.md](small-objects.md) | Packing containers of small objects |
 | [exchange.md](exchange.md) | The collectives, against Gloo |
 | [shuffle-and-index.md](shuffle-and-index.md) | The computed shuffle and the shard index |
