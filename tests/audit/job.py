@@ -28,7 +28,6 @@ DRY_RUN_STEPS = 6
 """No early write occurs in a process's first steps, so that the background copy is enabled."""
 RECENT_ID_COUNT = 20
 RARE_READ_STEPS = 17
-TOTALS = {"record_count": 0}
 
 
 def create_job_directory(scenario, directory, step_limit):
@@ -71,14 +70,16 @@ def train(worker, prepare=prepare_without_network):
     # The generation that computed each step. It affects neither the digest nor the output.
     state["generations"] = np.zeros(workload.step_count, np.int64)
     loader, train_network = prepare(worker, workload, directory, state)
-    # These, TOTALS and the index of the loop are carried outside the state.
-    id_sum, recent_ids, rng = 0, deque(maxlen=RECENT_ID_COUNT), random.Random(worker.rank)
+    totals = {"index": 0, "id_sum": 0, "record_count": 0}
+    recent_ids, rng = deque(maxlen=RECENT_ID_COUNT), random.Random(worker.rank)
     parity_counts = np.zeros(2, np.int64)
     odd_id_count = parity_counts[1:]
-    batches = worker.steps(state, loader, unverified_keys=["generations"])
+    # The loop uses these through its own variables, so they must be restored in place.
+    state["variables"] = [totals, recent_ids, rng, parity_counts]
+    batches = worker.steps(state, loader, unverified_keys=["generations", "variables"])
     log.append("restore", **describe_state(state))
-    for index, batch in enumerate(batches):
-        with _write_early(workload, worker.rank, generation, index, state):
+    for batch in batches:
+        with _write_early(workload, worker.rank, generation, batch.step, state):
             _delay_step(directory, workload, worker.rank, batch.step)
         if json.loads((directory / "failing_step").read_text()) == [worker.rank, batch.step]:
             log.append("exception")
@@ -92,18 +93,17 @@ def train(worker, prepare=prepare_without_network):
         state["generations"][batch.step] = generation
         digest = computation.compute_state_digest(state)
         ids = [record["id"] for record in records]
-        id_sum += sum(ids)
+        totals["id_sum"] += sum(ids)
         recent_ids.extend(ids)
         np.add.at(parity_counts, np.array(ids, np.int64) % 2, 1)
-        TOTALS["record_count"] += len(ids)
+        totals["record_count"] += len(ids)
         variables = {
-            "index": index,
+            **totals,
             "draw": rng.random(),
-            "id_sum": id_sum,
             "recent_ids": list(recent_ids),
-            "record_count": TOTALS["record_count"],
             "odd_id_count": None if batch.step % RARE_READ_STEPS else odd_id_count.item(),
         }
+        totals["index"] += 1
         log.append(
             "apply", step=batch.step, epoch=batch.epoch, ids=ids, digest=digest, variables=variables
         )

@@ -145,13 +145,6 @@ BUGS = {
             [], options=(*OPTIONS, "--trial-restore-seconds", "2"), step_seconds=0.2
         ),
     ),
-    "variables_not_restored": PlantedBug(
-        "state/loop_state.py",
-        "self._variables.apply_changes(",
-        "id(",
-        "variables_restored",
-        KILLS,
-    ),
     "token_offset_not_restored": PlantedBug(
         "data/packing.py",
         'cursor.get("token", 0)',

@@ -1,4 +1,4 @@
-"""Checks of what the job's program sees: its records, and its variables outside `state`."""
+"""Checks of what the job's program sees: its records, and its variables that refer to `state`."""
 
 import random
 from collections import Counter

@@ -40,7 +40,7 @@ def train(worker):
         "model": model,
         "optimizer": optimizer,
     }
-    total_loss = torch.zeros(())
+    total_loss = state["total_loss"] = torch.zeros(())
     for _ in worker.steps(state, range(step_count)):
         wait_for_permit(worker)
         optimizer.zero_grad()  # The gradients are still there at the next snapshot.
