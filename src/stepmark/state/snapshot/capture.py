@@ -205,6 +205,7 @@ def capture_state(state: object, cursor: object = None, origins: Origins | None 
     if origins is None:
         origins = Origins(state)
         origins.attributes.mark_all_changed()
+        origins.release_objects()  # Its reference cycle would keep the arrays alive.
     graph, structure = describe_state(state, cursor, origins)
     structure.origins = origins.label_nodes(graph)
     return Capture(graph, structure)

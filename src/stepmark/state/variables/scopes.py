@@ -48,12 +48,15 @@ def _read_globals(namespace: dict[str, Any]) -> dict[str, Any]:
 
 
 def read_class_attributes(cls: type) -> dict[str, Any]:
-    """Leave out the caches of `abc`, `enum` and `copyreg`."""
+    """Leave out the caches of `abc`, `enum` and `copyreg`.
+
+    Since Python 3.14, the function that evaluates the annotations refers to every other attribute.
+    """
     is_enumeration = issubclass(type(cls), enum.EnumType)
     return {
         name: value
         for name, value in vars(cls).copy().items()
-        if type(value) is FunctionType
+        if (type(value) is FunctionType and name != "__annotate_func__")
         or not name.startswith("_" if is_enumeration else ("__", "_abc_"))
     } | {"__bases__": cls.__bases__}
 
