@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import os
 import random
 import tempfile
 import threading
@@ -335,6 +336,15 @@ def test_dataset_with_a_cache_and_a_lazily_opened_file_resumes(
     results, second = first.read_until(44), create_run(44, first.snapshot)
     assert results + second.read_until(STEP_COUNT) == create_run().read_until(STEP_COUNT)
     assert second.reread_count == reread_count
+
+
+def test_process_id_does_not_prevent_a_seek():
+    def create_options():
+        dataset = kinds.Augmented(lambda _: setattr(dataset, "reader_pid", os.getpid()) or 0)
+        dataset.creator_pid = os.getpid()
+        return {"dataset": dataset}
+
+    assert Run(create_options(), 17, take_snapshot_at(create_options(), 17)).reread_count == 5
 
 
 def test_unseeded_constant_in_the_state_dict_resumes():

@@ -9,6 +9,7 @@ import functools
 import gc
 import io
 import itertools
+import os
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
@@ -52,6 +53,9 @@ _COMPONENT_METHODS = ("__call__", "__iter__", "__next__", "__getitem__")
 _CONTAINER_TYPES = frozenset({dict, list, tuple})
 _SEQUENCES: list[Any] = [[], (), range(0), np.empty(0)]
 _SEQUENCE_ITERATOR_TYPES = frozenset(type(iter(sequence)) for sequence in _SEQUENCES)
+_process_ids = {os.getpid()}
+"""Of this process and of those from which it was forked."""
+os.register_at_fork(after_in_child=lambda: _process_ids.add(os.getpid()))
 
 
 def is_declared(name: str, process_local: Iterable[str]) -> bool:
@@ -123,7 +127,7 @@ class VariableReader:
                 continue
             self._current = name, value, is_seekable = self._leaves.popleft()
             self._item_indexes, self._digester.has_unreadable_iterator = itertools.count(), False
-            value = "a clock reading" if is_clock_reading(value) else value
+            value = "process-local" if _describes_process(name, value) else value
             start_time = time.thread_time()
             digest = self._digester.compute_digest(value, self._identify_object)
             self.digest_seconds[name] = time.thread_time() - start_time
@@ -256,6 +260,12 @@ def _read_instance(instance: object) -> dict[str, Any]:
 def _omit_seek_variables(values: dict[str, Any], package: str) -> dict[str, Any]:
     omitted_names = SEEK_VARIABLES.get(package, ())
     return {name: value for name, value in values.items() if name not in omitted_names}
+
+
+def _describes_process(name: str, value: object) -> bool:
+    """Libraries store a process id to notice a fork, as the collators of `transformers` do."""
+    is_process_id = name.endswith("pid") and type(value) is int and value in _process_ids
+    return is_process_id or is_clock_reading(value)
 
 
 def _is_mutable(value: object) -> bool:
