@@ -17,7 +17,7 @@ The counts of the last three rows are from a prototype's logs of 329 programs.
 
 | Option | Silently different | Correct, but needs a declaration | Other results |
 |---|---|---|---|
-| Save all (0.2.0) | Not counted on the 329; 19 of 48 other programs failed, some silently | None | Stores secrets. About 1,900 lines, with writes to CPython's frames and tuples. |
+| Save all (0.2.0) | Not counted on the 329; 19 of 48 other programs failed, some silently | None | Stores secrets. About 1,600 lines, with writes to CPython's frames and tuples. |
 | Do nothing | 97 | None | |
 | Compare only after a resume | Missed a buffer that was flushed in the compared step | 36 | |
 | **Compare at each snapshot** | 13, of which the final rules cover 10 | 78 | 114 identical, 109 wrong and named, 13 refused by other checks, 2 crashed |
