@@ -40,6 +40,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [changed-input.md](changed-input.md) | Resuming with changed input |
 | [never-guess-input-and-worker.md](never-guess-input-and-worker.md) | Limits and fallbacks of the input, the worker and `check` |
 | [pytorch.md](pytorch.md) | DistributedDataParallel with exact sums |
+| [never-guess-torch.md](never-guess-torch.md) | The limits and fallbacks of `TorchLoader` and of batch digests |
 | [sharded-training.md](sharded-training.md) | FSDP2, DTensors and their step times |
 | [rank-variables.md](rank-variables.md) | torchrun's environment variables, and Accelerate |
 | [exported-weights.md](exported-weights.md) | Files for `from_pretrained`, and PEFT adapters |

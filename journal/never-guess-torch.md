@@ -81,7 +81,8 @@ from the global generators are unknown, a fork first reads with other draws, and
 of 0.1.0 must reproduce its `state_dict`. One of 0.2.0 must reproduce its batches and its scalar attributes, and reading
 must change each other variable that it lists. For unknown batch types, it holds only their names to compare.
 
-Of 60 stored cursors, 55 resume exactly as they are, 3 after a declaration, and 2 of 0.1.0 are refused.
+Of 60 stored cursors, 58 resume exactly, 5 of them with a declaration, and 2 of 0.1.0 are refused. Version 0.1.0 stored
+nothing about a change that the loop made outside `state`, so that cannot be found.
 
 ## Measurements
 

@@ -1,5 +1,7 @@
 # Resuming another library's loader
 
+This describes version 0.2.0. [never-guess-torch.md](never-guess-torch.md) has the later changes.
+
 ## Problem
 
 `TorchLoader` trusted `state_dict`. A Hugging Face stream with a shuffle buffer lost 27 of 400 records

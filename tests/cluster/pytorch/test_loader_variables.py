@@ -265,6 +265,23 @@ def test_refused_checkpoint_resumes_once_its_variable_is_declared():
     assert resumed.read_until(30) == Run({"dataset": kinds.Resumable()}).read_until(30)[17:]
 
 
+@pytest.mark.parametrize("change_step", [24, 30])
+def test_state_that_loader_processes_read_may_change_only_between_epochs(change_step):
+    def read_steps(step, end_step, snapshot=None):
+        options = {"offset": 0}
+        dataset = kinds.Augmented(lambda index: options["offset"] * (index == 45))
+        run = Run({"dataset": dataset, "num_workers": 2}, step, snapshot, {"options": options})
+        results = run.read_until(end_step, lambda i: i == change_step and options.update(offset=1))
+        return results, run.snapshot
+
+    results, snapshot = read_steps(0, 41)
+    if change_step == 24:
+        assert results + read_steps(41, 50, snapshot)[0] == read_steps(0, 50)[0]
+    else:
+        with pytest.raises(MismatchError, match="options"):
+            read_steps(41, 50, snapshot)
+
+
 def test_stream_in_the_state_resumes():
     def create_run(*arguments):
         dataset = kinds.Resumable()
