@@ -20,8 +20,8 @@ class MismatchError(StepmarkError):
 class DataError(StepmarkError):
     """An input shard is malformed, changed or missing. Another machine may retry the rank."""
 
-    origin_rank: int | None = None
-    """The rank that met the error, if a collective has raised it on every rank."""
+    is_from_peer = False
+    """Another rank met the error, and a collective has raised it on every rank."""
 
 
 class CorruptionError(StepmarkError):

@@ -12,6 +12,7 @@ from stepmark.quorum.record import has_majority
 from tests.simulation.checker import require
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.event_loop import Disk, Host
+from tests.simulation.machine_faults import MachineFaults, adapt_settings
 from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
 
 FAULT_SECONDS = 10.0
@@ -23,6 +24,8 @@ SHARING_SEEDS = range(7_000_000, 8_000_000)
 """With these seeds, ranks have common content, which is stored once."""
 VARIABLE_SEEDS = range(17_000_000, 18_000_000)
 """With these seeds, the loop changes variables that the operator declares once the job fails."""
+BAD_MACHINE_SEEDS = range(19_000_000, 20_000_000)
+"""These seeds add bad machines, store outages and bursts of failures."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -77,11 +80,15 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in VARIABLE_SEEDS:
         settings.options["allowed_changes"] = ("code",)
         settings = replace(settings, has_unsaved_variables=True)
+    if seed in BAD_MACHINE_SEEDS:
+        settings = adapt_settings(settings, rng)
     cluster = Cluster(settings, seed)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
     RandomFaults(cluster, rng)
+    if seed in BAD_MACHINE_SEEDS:
+        MachineFaults(cluster, rng)
     return cluster
 
 

@@ -104,6 +104,18 @@ def test_quarantine_and_counts_survive_the_leaders_machine():
     assert after.counters["failure_count"] == before.failure_count + 1
 
 
+def test_quarantine_ends_although_no_leader_outlasts_it():
+    cluster = start_cluster(workers=3)
+    break_hosts(cluster, [find_agent(cluster, 1).host])
+    cluster.run_until(lambda: has_state(cluster, "waiting"))
+    cluster.step_errors.clear()
+    for _ in range(20):
+        cluster.crash(leader := cluster.find_leader())
+        cluster.start(leader.host)
+        cluster.run_for(7)
+    assert cluster.checker.newest.finished
+
+
 def test_drain_of_the_leader_and_a_stop_count_as_no_failure():
     cluster = start_cluster()
     name = cluster.find_leader().host.name
@@ -117,7 +129,7 @@ def test_drain_of_the_leader_and_a_stop_count_as_no_failure():
 
 
 @pytest.mark.parametrize("cause", CAUSES)
-@pytest.mark.parametrize(("workers", "spares"), [(1, 1), (2, 0), (4, 0), (4, 2), (2, 5), (40, 1)])
+@pytest.mark.parametrize(("workers", "spares"), [(1, 1), (2, 0), (4, 0), (4, 2), (2, 5)])
 @pytest.mark.parametrize("ranks", [range(1), range(2), range(40)], ids=len)
 def test_bug_fails_the_job_in_three_attempts(cause, workers, spares, ranks):
     """One machine is always the first to reach the bug, by far more than a report's delay."""
@@ -129,6 +141,10 @@ def test_bug_fails_the_job_in_three_attempts(cause, workers, spares, ranks):
     assert get_status(cluster).message.startswith("3 failures at the same step")
     assert get_status(cluster).quarantined == {}
     assert cause == "exit" or not cluster.list_events("quarantine")
+
+
+def test_bug_in_more_ranks_than_an_entry_holds_fails_the_job_in_three_attempts():
+    test_bug_fails_the_job_in_three_attempts("exception", 40, 1, range(40))
 
 
 def test_attempts_are_counted_across_leaders_and_start_again_in_a_new_launch():

@@ -16,8 +16,10 @@ from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation import test_sharing_scenarios as sharing
 from tests.simulation.checker import Violation
+from tests.simulation.machine_faults import MACHINE_FAULT_KINDS
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.random_faults import (
+    BAD_MACHINE_SEEDS,
     FAULT_KINDS,
     FIRST_TWO_LEVEL_SEED,
     MOVING_SEEDS,
@@ -147,6 +149,13 @@ def test_job_with_unsaved_variables_records_each_loss_under_random_faults():
     assert {result.seed: result.error for result in results if result.error} == {}
     messages = [e.fields["message"] for r in results for e in r.events if e.name == "declaration"]
     assert {"all steps have run" in message for message in messages} == {False, True}
+
+
+def test_job_finishes_despite_bad_machines_store_outages_and_bursts_of_failures():
+    results = [run_seed(seed) for seed in BAD_MACHINE_SEEDS[: SEEDS_PER_TEST // 3]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    names = {event.name for result in results for event in result.events}
+    assert names >= {*MACHINE_FAULT_KINDS, "quarantine"}
 
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)

@@ -197,7 +197,10 @@ class Session:
             if error.cause == "exit":
                 worker.agent.kill_worker(error.exit_code)
             else:
-                self._send(Failure(self._generation, error.cause, step, "injected error"))
+                fingerprint = {"dataset": "simulated"} if error.cause == "input" else {}
+                self._send(
+                    Failure(self._generation, error.cause, step, "", input_fingerprint=fingerprint)
+                )
             yield from self._wait_until(lambda _: False)
 
     def _draw_work_seconds(self) -> float:

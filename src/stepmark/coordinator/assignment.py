@@ -84,9 +84,17 @@ def assign_ranks(
     ranks_by_digest = {p.digest: r for r, p in enumerate(checkpoint.parts)} if checkpoint else {}
 
     def get_penalty(report: AgentReport) -> tuple[int, ...]:
-        machine = report.info.machine
-        failure_count = health.failure_counts[machine] if report.last_rank is None else 0
-        return machine in health.quarantined, get_delay_penalty(report), failure_count
+        """A machine that has failed keeps its rank, but takes none for a quicker start."""
+        machine, is_evicted = report.info.machine, report.info.process_id in evicted
+        has_rank = report.last_rank is not None and not is_evicted
+        failure_count = 0 if has_rank else health.failure_counts[machine]
+        delay_penalty = max(get_delay_penalty(report), failure_count > 0)
+        return (
+            machine in health.quarantined,
+            delay_penalty,
+            failure_count,
+            is_evicted and failure_count > 0,
+        )
 
     def get_delay_penalty(report: AgentReport) -> int:
         if report.info.machine in busy_machines:

@@ -95,7 +95,16 @@ class FailureRecorder:
         return Attribution(config, self.log, agents, record.get_committed_step())
 
     def needs_write(self, record: ControlRecord) -> bool:
-        return self.log.total_count != record.failure_log.total_count
+        """A wait is written too, or it would start again with each new leader."""
+        log, stored = self.log, record.failure_log
+        running_seconds = log.running_seconds - stored.running_seconds
+        idle_seconds = log.elapsed_seconds - stored.elapsed_seconds - running_seconds
+        return log.total_count != stored.total_count or (
+            idle_seconds > self._context.config.failure_timeout
+            and any(
+                q.is_blocking for q in self.create_attribution(record).list_quarantines().values()
+            )
+        )
 
     def update_record(self, record: ControlRecord, is_ending: bool) -> ControlRecord:
         """is_ending says that this leader's end is planned."""

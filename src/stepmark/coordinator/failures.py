@@ -145,11 +145,8 @@ class FailureDetector:
             self._may_still_fail(reports, r) for r in range(len(reports)) if r not in failures
         ):
             return None  # Otherwise a bug of all ranks would seem to follow the fastest machine.
-        similar = {
-            other.peer_rank if other.peer_rank in range(len(reports)) else other_rank: other
-            for other_rank, other in failures.items()
-            if other.cause == failure.cause
-        }
+        similar = {r: other for r, other in failures.items() if other.cause == failure.cause}
+        similar = {r: other for r, other in similar.items() if other.peer_rank == r} or similar
         return FailureDiagnosis(failure.cause, tuple(sorted(similar)), message, failures=similar)
 
     def _may_still_fail(self, reports: list[AgentReport], rank: int) -> bool:

@@ -57,7 +57,8 @@ class GroupFormation:
             if self.message and quarantines:
                 self.message = _describe_quarantines(quarantines)
             return {}
-        busy = list_busy_machines(self._context, record)
+        health = self._recorder.create_attribution(record).assess_machines()
+        busy = {*list_busy_machines(self._context, record), *health.displaced_ranks.values()}
         is_loading = len(eligible_agents) < len(usable)
         if (
             is_loading

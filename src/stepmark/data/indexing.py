@@ -214,9 +214,11 @@ class Indexer:
         except DataError as error:
             message = b"E" + str(error).encode(errors="backslashreplace")
         messages = self.context.all_gather(message)
-        for message in messages:
-            if message.startswith(b"E"):
-                raise DataError(message[1:].decode())
+        for other in messages:
+            if other.startswith(b"E"):
+                shared_error = DataError(other[1:].decode())
+                shared_error.is_from_peer = not message.startswith(b"E")
+                raise shared_error
         decoder = msgspec.msgpack.Decoder(value_type)
         return [decoder.decode(memoryview(message)[1:]) for message in messages]
 

@@ -114,7 +114,7 @@ def _create_failure(session: Session, error: BaseException) -> Failure:
         return Failure(generation, "replay", step, str(error), origin)
     error_type = type(error).__name__
     if isinstance(error, DataError):
-        origin = session.assignment.rank if error.origin_rank is None else error.origin_rank
+        origin = NOT_WAITING if error.is_from_peer else session.assignment.rank
         fingerprint = session.input_fingerprint
         return Failure(generation, "input", step, message, origin, error_type, fingerprint)
     is_starting = session.page.read().activity == "starting"

@@ -1,10 +1,12 @@
 """The limits on one host, and the log's bounds. The simulator covers several machines."""
 
+from collections import Counter
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from stepmark.coordinator.assignment import assign_ranks
+from stepmark.coordinator.assignment import MachineHealth, assign_ranks
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failure_recorder import FailureRecorder
 from stepmark.coordinator.failures import FailureDiagnosis
@@ -62,9 +64,18 @@ def test_second_exit_at_one_step_moves_the_rank():
         assert assign_ranks(1, reports, None, (), (), health=health) == [expected.info.process_id]
 
 
+def test_spare_that_has_failed_replaces_a_straggler_but_no_worker_that_is_loading():
+    reports = [replace(create_report(0), last_rank=None), replace(create_report(1), last_rank=0)]
+    health = MachineHealth(failure_counts=Counter(["agent-0", "agent-1"]))
+    assert assign_ranks(1, reports, None, {101}, (), health=health) == [100]
+    reports[1] = replace(reports[1], worker_is_ready=False)
+    assert assign_ranks(1, reports, None, (), (), health=health) == [101]
+
+
 def test_input_error_that_every_rank_raises_blames_only_its_origin():
-    failure = Failure(GENERATION, "input", 0, "text", peer_rank=2)
+    failure = Failure(GENERATION, "input", 0, "text")
     reports, detector = [create_report(r, failure=failure) for r in range(4)], create_detector()
+    reports[2] = create_report(2, failure=replace(failure, peer_rank=2))
     assert (detector.check(0, reports, 1) or detector.check(1, reports, 2)).ranks == (2,)
 
 
