@@ -433,3 +433,13 @@ def test_change_deep_inside_a_large_container_is_named(change_records):
                 change_records(records)
 
     assert list_lost_names(train) == ["records"]
+
+
+def test_variable_that_is_rebound_between_two_saved_objects_is_named():
+    def train(worker):
+        generator = random.random.__self__
+        for _ in worker.steps({}):
+            generator = np.random.random.__self__
+        return generator
+
+    assert list_lost_names(train) == ["generator"]

@@ -59,6 +59,7 @@ class VariableCheck:
         self._list_verified_objects = list_verified_objects
         self.scopes = Scopes(self._is_job_module)
         self._wrapper_ids: set[int] = set()
+        self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], Baseline] = {}
         self._state_keys: set[object] = set()
@@ -159,7 +160,9 @@ class VariableCheck:
         exempt_objects = [*list_global_generators(), *self._list_verified_objects(), *skipped]
         exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
         state_objects = StateObjects(graph, self._origins)
-        return VariableReader(self._is_job_module, self.scopes, state_objects, exempt_ids)
+        return VariableReader(
+            self._is_job_module, self.scopes, state_objects, exempt_ids, self._exempt_indexes
+        )
 
     def _list_variables(self, reader: VariableReader) -> Iterator[Variable]:
         for origin, value in reader.state_objects.list_unsaved_objects():

@@ -19,7 +19,11 @@ class VariableReader:
         scopes: Scopes,
         state_objects: StateObjects,
         exempt_ids: set[int],
+        exempt_indexes: dict[int, int],
     ) -> None:
+        """`exempt_indexes` numbers the exempt objects, so that rebinding one to another counts."""
+        self._exempt_indexes = exempt_indexes
+        self._local_cell_ids: set[int] = set()
         self.state_objects = state_objects
         self.digester = Digester(is_job_module)
         self._scopes, self._exempt_ids = scopes, exempt_ids
@@ -56,11 +60,13 @@ class VariableReader:
 
     def _identify(self, value: object) -> object:
         if id(value) in self._exempt_ids:
-            return "exempt"
+            return self._exempt_indexes.setdefault(id(value), len(self._exempt_indexes))
+        if id(value) in self._local_cell_ids:
+            return "local"
         if value in self.state_objects:
             return self.state_objects.identify_owner(value)
         if type(value) is FunctionType:
-            self._exempt_ids.update(map(id, self._scopes.list_local_cells(value)))
+            self._local_cell_ids.update(map(id, self._scopes.list_local_cells(value)))
         return self._scopes.get_prefix(value)
 
     def _identify_with_data(self, value: object) -> object:
