@@ -11,6 +11,7 @@ reference   An object that existed before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
 """
 
+import contextlib
 import copyreg
 import dataclasses
 import datetime
@@ -18,8 +19,10 @@ import decimal
 import enum
 import fractions
 import functools
+import importlib
 import io
 import pathlib
+import sys
 import types
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Collection, Iterator
@@ -98,7 +101,7 @@ def build_instance(
     kind: str, name: str, keys: list[Any], items: list[Any], target: Any, classes: dict[str, Any]
 ) -> Any:
     """Return None if it cannot be built. `classes` has those that are not at module level."""
-    cls = classes.get(name) or find_class(name)
+    cls = _resolve_class(name, classes) if kind in ("global", "enum") else None
     if kind == "value" and UnsavedValue not in map(type, items):
         return _VALUE_CLASSES[name](*items)
     if kind == "iterator":
@@ -118,12 +121,27 @@ def build_instance(
 
 def allocate_instance(name: str, classes: dict[str, Any]) -> Any:
     """Return an instance without fields, or None if the class needs its constructor."""
-    cls = classes.get(name) or find_class(name)
+    cls = _resolve_class(name, classes)
     if isinstance(cls, type) and (
         is_plain_class(cls, name in classes) or has_default_pickling(cls)
     ):
         return _find_builtin_base(cls).__new__(cls)
     return None
+
+
+def _resolve_class(name: str, classes: dict[str, Any]) -> Any:
+    """A library may import a submodule on first use, as NumPy does with `numpy.polynomial`.
+
+    No other module is imported, so a checkpoint cannot run a package that the job does not use.
+    """
+    if cls := classes.get(name) or find_class(name):
+        return cls
+    module_name = name.partition(":")[0]
+    package = module_name.partition(".")[0]
+    if package in sys.modules and is_installed_module(package) and "__main__" not in module_name:
+        with contextlib.suppress(ImportError):
+            importlib.import_module(module_name)
+    return find_class(name)
 
 
 @functools.lru_cache(maxsize=1024)
