@@ -5,6 +5,7 @@ import ctypes
 import functools
 import os
 import sys
+from array import ArrayType
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -28,6 +29,7 @@ _memmove_with_gil = ctypes.PYFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p, ct
     ("memmove", ctypes.pythonapi)
 )
 
+BUFFER_TYPES = (bytearray, ArrayType)
 # Destination address, source address and size.
 Copy = tuple[int, int, int]
 
@@ -145,6 +147,13 @@ def get_address(array: NDArray[Any]) -> int:
 
 def get_buffer_address(buffer: memoryview) -> int:
     return get_address(np.frombuffer(buffer, np.uint8))
+
+
+def find_viewed_buffer(array: Any) -> Any:
+    """Return the instance of BUFFER_TYPES that owns the memory of `array`, or None."""
+    while isinstance(array, np.ndarray | memoryview):
+        array = array.base if isinstance(array, np.ndarray) else array.obj
+    return array if type(array) in BUFFER_TYPES else None
 
 
 def copy_elements(

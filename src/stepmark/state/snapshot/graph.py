@@ -1,7 +1,6 @@
 """Converts live objects to the node table of the snapshot format."""
 
 import sys
-from array import ArrayType
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
@@ -14,7 +13,12 @@ from stepmark.state.codec.dtypes import UnsupportedValueError
 from stepmark.state.codec.library_objects import PureDataFinder
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.codec.scalars import encode_scalar
-from stepmark.state.memory.ranges import describe_ndarray, get_address
+from stepmark.state.memory.ranges import (
+    BUFFER_TYPES,
+    describe_ndarray,
+    find_viewed_buffer,
+    get_address,
+)
 from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Node, Value
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.sources import is_installed_module
@@ -22,7 +26,6 @@ from stepmark.state.sources import is_installed_module
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
 IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
 _IN_PROGRESS = (-1,)
-_BUFFER_TYPES = (bytearray, ArrayType)
 Fields = dict[str, Any]
 
 
@@ -311,12 +314,9 @@ class Graph:
         may_hold_objects = dtype.kind == "O" and (self._owner_ids or self._is_reducing)
         if may_hold_objects or (dtype.kind == "T" and dtype == np.dtypes.StringDType()):
             return self._describe_object(array)
-        if (base := array.base) is not None:
-            while isinstance(base, np.ndarray | memoryview):
-                base = base.base if isinstance(base, np.ndarray) else base.obj
-            if type(base) in _BUFFER_TYPES:
-                self._viewed_buffer_ids.add(id(base))
-                self._check_buffer(base)
+        if array.base is not None and (buffer := find_viewed_buffer(array)) is not None:
+            self._viewed_buffer_ids.add(id(buffer))
+            self._check_buffer(buffer)
         return describe_ndarray(array)
 
     def _check_buffer(self, value: object) -> None:
@@ -343,7 +343,7 @@ class Graph:
         owner_ids = self._owner_ids
         if owner_ids and (id(value) in owner_ids or instances.is_input_source(value_type)):
             raise UnsupportedValueError("it is saved elsewhere")
-        if value_type in _BUFFER_TYPES:
+        if value_type in BUFFER_TYPES:
             self._check_buffer(value)
         # Digests of release 0.2.0 count it as a function.
         if containers.is_bound_method(value) and self._is_in_instance and self._mode != "digest":

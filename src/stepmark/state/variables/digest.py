@@ -20,6 +20,7 @@ import xxhash
 
 from stepmark.state.digests import hash_block
 from stepmark.state.garbage_collection import suspend_garbage_collection
+from stepmark.state.memory.ranges import find_viewed_buffer, get_buffer_address
 from stepmark.state.variables.exemptions import is_exempt_class, is_output_file
 
 Parts = tuple[object, Sequence[Any]]
@@ -193,6 +194,8 @@ class Digester:
         if array.dtype.hasobject:
             return layout, [attributes, *array.ravel().tolist()]
         start, end = np.lib.array_utils.byte_bounds(array)
+        if start < end and (buffer := find_viewed_buffer(array)):  # It may be in the state.
+            return (layout, start - get_buffer_address(buffer)), [attributes, buffer]
         return (layout, self._hash_memory(start, end - start, array.base is None)), [attributes]
 
     def _split_buffer(self, buffer: Any) -> Parts:
