@@ -1,6 +1,6 @@
 """A Gibbs sampler imputes masked values, and adapts its proposal from the first 125 draws."""
 
-# refusal_names = ["trace"]
+# changed_names = ["trace"]
 
 from types import SimpleNamespace
 

@@ -1,5 +1,7 @@
 """worker.steps is called before the loop, and variables are then read from the restored state."""
 
+# changed_names = ["record_count", "weights"]
+
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values
 

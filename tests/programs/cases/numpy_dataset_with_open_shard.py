@@ -1,5 +1,7 @@
 """A dataset keeps its current shard open, and is read by the prefetch thread."""
 
+# changed_names = ["dataset.file"]
+
 import json
 from pathlib import Path
 

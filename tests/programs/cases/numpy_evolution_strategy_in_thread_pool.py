@@ -1,5 +1,7 @@
 """An evolution strategy evaluates its population in a thread pool that a class creates lazily."""
 
+# changed_names = ["Evaluator.pool"]
+
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np

@@ -1,5 +1,7 @@
 """A closure is rebuilt whenever the batch's epoch differs from a local variable."""
 
+# changed_names = ["current_epoch", "schedule"]
+
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values
 

@@ -1,6 +1,6 @@
 """A multi-object tracker creates and drops tracks, whose ids come from a class-level counter."""
 
-# refusal_names = ["id_counter"]
+# changed_names = ["Track.id_counter"]
 
 import itertools
 

@@ -1,5 +1,7 @@
 """A network written from scratch caches views of its inputs. Its optimizer aliases the weights."""
 
+# changed_names = ["data"]
+
 import numpy as np
 from project.regression import emit_values
 

@@ -1,5 +1,7 @@
 """A flag records that this process has opened its log file."""
 
+# changed_names = ["logger.is_initialized", "logger.writer"]
+
 import csv
 from pathlib import Path
 

@@ -1,5 +1,7 @@
 """Locals are read from the state after the restore, and written back at the end of each step."""
 
+# changed_names = ["best", "duration_count", "durations", "learning_rates", "step"]
+
 import time
 
 import numpy as np

@@ -1,5 +1,7 @@
 """The log file is closed, and the next one opened, when the epoch changes."""
 
+# changed_names = ["log_epoch"]
+
 from pathlib import Path
 
 import numpy as np

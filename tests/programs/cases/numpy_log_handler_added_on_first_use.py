@@ -1,5 +1,7 @@
 """A log handler is attached once in each process, and a global flag records that."""
 
+# changed_names = ["is_configured"]
+
 import logging
 
 import numpy as np

@@ -1,5 +1,7 @@
 """A flag records that an in-memory SQLite database has received its constant table."""
 
+# changed_names = ["table.connection", "table.is_loaded"]
+
 import sqlite3
 
 import numpy as np

@@ -1,5 +1,7 @@
 """A module-level dict and an lru_cache hold the results of pure functions."""
 
+# changed_names = ["RATE_CACHE", "create_mask"]
+
 import functools
 import math
 

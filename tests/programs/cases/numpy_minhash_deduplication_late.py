@@ -1,6 +1,6 @@
 """Near-duplicate removal with banded MinHash tables. Documents repeat after 110 steps."""
 
-# refusal_names = ["tables"]
+# changed_names = ["tables"]
 
 import collections
 

@@ -1,5 +1,7 @@
 """Velocity Verlet on a structured array writes its frames to a memory-mapped .npy file."""
 
+# changed_names = ["forces"]
+
 import os
 
 import numpy as np

@@ -1,5 +1,7 @@
 """An optional library is imported on first use, and a separate flag records the attempt."""
 
+# changed_names = ["has_attempted_import", "special"]
+
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values
 

@@ -1,6 +1,7 @@
 """Two ranks run chains at different temperatures, and sum their local counters at step 130."""
 
 # workers = 2
+# changed_names = ["accepted_count"]
 
 import numpy as np
 from project.regression import create_loader, emit_values

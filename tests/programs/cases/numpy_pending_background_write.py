@@ -1,5 +1,7 @@
 """Each step waits for the previous step's background write before it submits the next."""
 
+# changed_names = ["pending_writes"]
+
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np

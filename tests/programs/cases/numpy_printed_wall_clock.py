@@ -1,5 +1,7 @@
 """Timers in local variables are only printed."""
 
+# changed_names = ["durations"]
+
 import time
 
 import numpy as np

@@ -1,5 +1,7 @@
 """An annealing schedule is sliced at the restored step, and zipped with the steps."""
 
+# changed_names = ["zip"]
+
 import numpy as np
 from project.regression import emit_values
 

@@ -1,5 +1,7 @@
 """The global step is the restored step plus the index in this process, and matters at step 130."""
 
+# changed_names = ["enumerate", "start_step"]
+
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values
 

@@ -1,6 +1,6 @@
 """A tokenization job fills a preallocated buffer, and saves it whenever it is full."""
 
-# refusal_names = ["buffer", "token_count", "shard_index"]
+# changed_names = ["buffer", "token_count"]
 
 import numpy as np
 from project.regression import emit_values

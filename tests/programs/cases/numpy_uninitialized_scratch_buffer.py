@@ -1,5 +1,7 @@
 """A scratch array from np.empty is overwritten in each step."""
 
+# changed_names = ["step_seconds", "update"]
+
 import time
 
 import numpy as np

@@ -1,5 +1,7 @@
 """A Mesa-style wealth model: agents with slots refer to their model, and are added and removed."""
 
+# changed_names = ["Agent.ids", "model.agents", "model.random"]
+
 import itertools
 import random
 from pathlib import Path

@@ -1,6 +1,6 @@
 """A variable and a key are rebound together, to an array of another dtype."""
 
-# refusal_names = ["weights"]
+# changed_names = ["weights"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

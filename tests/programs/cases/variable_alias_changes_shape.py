@@ -1,6 +1,6 @@
 """A variable and a key are rebound together, to a longer array."""
 
-# refusal_names = ["targets"]
+# changed_names = ["targets"]
 
 import numpy as np
 from project.regression import create_loader, emit_values

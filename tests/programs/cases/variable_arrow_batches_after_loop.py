@@ -1,6 +1,6 @@
 """Filtered Arrow tables are collected in a list, and concatenated after the loop."""
 
-# refusal_names = ["tables"]
+# changed_names = ["tables"]
 
 import json
 from pathlib import Path

@@ -1,6 +1,6 @@
 """A config dict is its own __dict__. The loop counts loss spikes in it, for use at step 130."""
 
-# refusal_names = ["CONFIG"]
+# changed_names = ["CONFIG"]
 
 import json
 from pathlib import Path

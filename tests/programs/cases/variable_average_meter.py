@@ -1,6 +1,6 @@
 """A meter with slots, outside the state, is replaced in each epoch."""
 
-# refusal_names = ["meter"]
+# changed_names = ["meter"]
 
 from dataclasses import dataclass
 

@@ -1,6 +1,6 @@
 """A random search keeps its best polynomial and score, and saves the polynomial after the loop."""
 
-# refusal_names = ["best_polynomial"]
+# changed_names = ["best_error", "best_polynomial"]
 
 import numpy as np
 from project.regression import emit_values

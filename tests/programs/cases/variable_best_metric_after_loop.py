@@ -1,6 +1,6 @@
 """The best loss and weights are local variables that are used only after the loop."""
 
-# refusal_names = ["best_loss", "best_weights"]
+# changed_names = ["best_loss", "best_weights"]
 
 import math
 

@@ -1,6 +1,6 @@
 """A crawler's Bloom filter writes through a memoryview. URLs repeat after 110 steps."""
 
-# refusal_names = ["seen", "bits"]
+# changed_names = ["seen.bits"]
 
 import zlib
 

@@ -1,6 +1,6 @@
 """A bootstrap caches bound methods in locals. Only the method refers to its generator."""
 
-# refusal_names = ["draw_sample", "append_mean", "means"]
+# changed_names = ["append_mean", "draw_sample", "means"]
 
 import numpy as np
 from project.regression import emit_values

@@ -1,6 +1,6 @@
 """A class attribute counts the clipped gradients, and is written after the loop."""
 
-# refusal_names = ["clip_count", "Statistics"]
+# changed_names = ["Statistics.clip_count"]
 
 from pathlib import Path
 

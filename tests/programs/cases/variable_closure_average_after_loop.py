@@ -1,6 +1,6 @@
 """A closure keeps a moving average of the weights in a nonlocal variable."""
 
-# refusal_names = ["average", "update_average"]
+# changed_names = ["update_average"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

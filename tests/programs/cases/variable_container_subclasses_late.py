@@ -1,5 +1,7 @@
 """Deduplication uses an OrderedDict subclass as a window, and a vocabulary that grows on access."""
 
+# changed_names = ["recent_keys", "vocabulary"]
+
 from collections import OrderedDict, defaultdict
 
 import numpy as np

@@ -1,6 +1,6 @@
 """A primed coroutine accumulates the losses into a report, which is written after the loop."""
 
-# refusal_names = ["averager"]
+# changed_names = ["averager", "report"]
 
 import itertools
 import json

@@ -1,6 +1,6 @@
 """Coordinate descent takes its coordinate from itertools.cycle."""
 
-# refusal_names = ["coordinates"]
+# changed_names = ["coordinates"]
 
 import itertools
 

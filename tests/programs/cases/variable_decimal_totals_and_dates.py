@@ -1,5 +1,7 @@
 """A ledger keeps Decimal balances and opening dates, which matter only after the loop."""
 
+# changed_names = ["balances", "first_dates"]
+
 from collections import defaultdict
 from datetime import date, timedelta
 from decimal import Decimal

@@ -1,6 +1,6 @@
 """A callback in a list finishes the job after 120 steps without improvement."""
 
-# refusal_names = ["callbacks", "stale_count", "best_loss"]
+# changed_names = ["callbacks"]
 
 import math
 

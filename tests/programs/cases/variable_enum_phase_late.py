@@ -1,6 +1,6 @@
 """An enumeration member records that the warmup has ended, which first matters at step 130."""
 
-# refusal_names = ["phase"]
+# changed_names = ["phase"]
 
 import enum
 

@@ -1,6 +1,6 @@
 """The index of enumerate first matters at step 130."""
 
-# refusal_names = ["iteration", "enumerate"]
+# changed_names = ["enumerate"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """enumerate wraps tqdm, and its index selects the steps to report."""
 
-# refusal_names = ["iteration", "enumerate"]
+# changed_names = ["enumerate"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

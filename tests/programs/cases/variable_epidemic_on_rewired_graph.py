@@ -1,6 +1,6 @@
 """An epidemic on a NetworkX graph counts contacts on its edges, and writes them after the loop."""
 
-# refusal_names = ["graph"]
+# changed_names = ["graph"]
 
 import random
 

@@ -1,6 +1,6 @@
 """The learning rate is halved whenever the batch's epoch differs from a local variable."""
 
-# refusal_names = ["current_epoch"]
+# changed_names = ["current_epoch"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """An inventory simulation schedules deliveries 120 steps ahead in a PriorityQueue."""
 
-# refusal_names = ["deliveries"]
+# changed_names = ["deliveries"]
 
 import queue
 import random

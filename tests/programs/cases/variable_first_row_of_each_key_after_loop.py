@@ -1,6 +1,6 @@
 """Deduplication keeps the first row of each key as a pandas Series, and writes them at the end."""
 
-# refusal_names = ["first_rows"]
+# changed_names = ["first_rows"]
 
 import pandas as pd
 from project.regression import create_loader, emit_values

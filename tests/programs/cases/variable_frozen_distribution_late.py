@@ -1,6 +1,6 @@
 """A frozen SciPy distribution with its own generator perturbs the weights every 130 steps."""
 
-# refusal_names = ["perturbation"]
+# changed_names = ["perturbation"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

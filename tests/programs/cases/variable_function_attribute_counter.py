@@ -1,6 +1,6 @@
 """A decorator counts calls in a function attribute, and the job ends on a budget of calls."""
 
-# refusal_names = ["call_count", "evaluate_objective"]
+# changed_names = ["evaluate_objective"]
 
 import functools
 

@@ -1,6 +1,6 @@
 """A Python generator yields learning rates, and lowers them after 130 steps."""
 
-# refusal_names = ["learning_rates"]
+# changed_names = ["learning_rates"]
 
 import itertools
 

@@ -1,6 +1,6 @@
 """A helper increments a global counter, which lowers the learning rate at 130."""
 
-# refusal_names = ["global_step"]
+# changed_names = ["global_step"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

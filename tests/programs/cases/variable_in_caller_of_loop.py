@@ -1,6 +1,6 @@
 """The loop is in a helper, and a bound method appends to a list of its caller."""
 
-# refusal_names = ["losses", "report_loss"]
+# changed_names = ["losses", "report_loss"]
 
 import json
 from pathlib import Path

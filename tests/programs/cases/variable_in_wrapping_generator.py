@@ -1,6 +1,6 @@
 """A generator around worker.steps counts the records, for a curriculum that ends at 520."""
 
-# refusal_names = ["record_count"]
+# changed_names = ["generator", "record_count"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """functools.cache keeps a random vector for each token, and tokens repeat from step 130."""
 
-# refusal_names = ["get_vector"]
+# changed_names = ["get_vector"]
 
 import functools
 

@@ -1,6 +1,6 @@
 """Another module of the project collects metrics, which are written after the loop."""
 
-# refusal_names = ["HISTORY"]
+# changed_names = ["project.metrics.HISTORY"]
 
 import numpy as np
 from project.metrics import log_metric, write_summary

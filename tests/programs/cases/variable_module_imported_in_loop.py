@@ -1,6 +1,6 @@
 """The module that collects metrics is first imported inside a step."""
 
-# refusal_names = ["HISTORY", "project.metrics"]
+# changed_names = ["project.metrics.HISTORY"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

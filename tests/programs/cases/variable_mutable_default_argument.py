@@ -1,6 +1,6 @@
 """A helper keeps its window of losses in a default argument."""
 
-# refusal_names = ["window", "smooth_loss"]
+# changed_names = ["smooth_loss"]
 
 from collections import deque
 

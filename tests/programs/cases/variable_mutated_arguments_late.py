@@ -1,6 +1,6 @@
 """Step 3 calibrates a field of the parsed arguments, which is first used at step 130."""
 
-# refusal_names = ["args", "clip_norm"]
+# changed_names = ["args.clip_norm"]
 
 import argparse
 

@@ -1,6 +1,6 @@
 """A nested step function rebinds a variable of the job's function."""
 
-# refusal_names = ["velocity"]
+# changed_names = ["velocity"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """A Series of counts starts as None, is added to in each step, and is written after the loop."""
 
-# refusal_names = ["totals"]
+# changed_names = ["totals"]
 
 import pandas as pd
 from project.regression import create_loader, emit_values

@@ -1,6 +1,6 @@
 """A DataFrame outside the state gets a row in each step, and is written after the loop."""
 
-# refusal_names = ["history"]
+# changed_names = ["history"]
 
 import numpy as np
 import pandas as pd

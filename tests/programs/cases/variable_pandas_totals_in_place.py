@@ -1,6 +1,6 @@
 """Group sums are added in place to a Series and a DataFrame, which are written after the loop."""
 
-# refusal_names = ["totals", "counts"]
+# changed_names = ["counts", "totals"]
 
 import pandas as pd
 from project.regression import create_loader, emit_values

@@ -1,6 +1,6 @@
 """Each step appends a Polars aggregate to a list, which is combined after the loop."""
 
-# refusal_names = ["partial_sums"]
+# changed_names = ["partial_sums"]
 
 import polars as pl
 from project.regression import create_loader, emit_values

@@ -1,6 +1,6 @@
 """Early steps lower a field of a Pydantic configuration, which is first read at step 130."""
 
-# refusal_names = ["config"]
+# changed_names = ["config"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """A generator outside the state is used at step 2, and next at step 132."""
 
-# refusal_names = ["rng"]
+# changed_names = ["rng"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

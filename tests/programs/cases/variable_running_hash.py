@@ -1,6 +1,6 @@
 """A hashlib object digests the records, and is written after the loop."""
 
-# refusal_names = ["input_hash"]
+# limit = "A hashlib object is a C object that exposes no data."
 
 import hashlib
 from pathlib import Path

@@ -1,6 +1,6 @@
 """A running loss in a local variable is reported every 10 steps."""
 
-# refusal_names = ["running_loss"]
+# changed_names = ["running_loss"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """A SciPy sparse matrix counts the transitions of a random walk, and is saved after the loop."""
 
-# refusal_names = ["transition_counts"]
+# changed_names = ["transition_counts"]
 
 import numpy as np
 from project.regression import emit_values

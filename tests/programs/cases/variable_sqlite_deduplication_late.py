@@ -1,6 +1,6 @@
 """An in-memory SQLite table removes duplicate keys, the first of which arrives at step 130."""
 
-# refusal_names = ["connection"]
+# changed_names = ["connection"]
 
 import sqlite3
 

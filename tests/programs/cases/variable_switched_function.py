@@ -1,6 +1,6 @@
 """A local variable is rebound to another function at step 8."""
 
-# refusal_names = ["transform_gradient"]
+# changed_names = ["transform_gradient"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

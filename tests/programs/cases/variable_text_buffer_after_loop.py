@@ -1,5 +1,7 @@
 """A CSV report accumulates in a StringIO, and is written after the loop."""
 
+# changed_names = ["report", "writer"]
+
 import csv
 import io
 from pathlib import Path

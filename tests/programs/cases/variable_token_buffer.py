@@ -1,6 +1,6 @@
 """Tokens that do not fill a sequence stay in a local list for the next step."""
 
-# refusal_names = ["token_buffer"]
+# changed_names = ["token_buffer"]
 
 import numpy as np
 from project.regression import emit_values

@@ -1,6 +1,6 @@
 """A trainer class counts its steps, and decays its learning rate at step 130."""
 
-# refusal_names = ["global_step", "losses"]
+# changed_names = ["self.global_step", "self.losses"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """A Gibbs sampler appends its trace to an array.array, which is saved after the loop."""
 
-# refusal_names = ["trace"]
+# changed_names = ["trace"]
 
 import array
 import random

@@ -1,6 +1,6 @@
 """A validation job keeps the exceptions of rejected records, and reports them after the loop."""
 
-# refusal_names = ["errors"]
+# changed_names = ["errors"]
 
 from pathlib import Path
 

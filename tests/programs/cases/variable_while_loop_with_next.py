@@ -1,6 +1,6 @@
 """A while loop calls next, and keeps the previous gradient in a local variable."""
 
-# refusal_names = ["previous_gradient"]
+# changed_names = ["previous_gradient"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values

@@ -1,6 +1,6 @@
 """A conversion job adds each record to an XML tree, which is written after the loop."""
 
-# refusal_names = ["root", "images"]
+# changed_names = ["images", "root"]
 
 from xml.etree import ElementTree
 

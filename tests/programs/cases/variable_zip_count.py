@@ -1,6 +1,6 @@
 """zip numbers the batches with itertools.count."""
 
-# refusal_names = ["iteration", "zip"]
+# changed_names = ["zip"]
 
 import itertools
 

@@ -1,6 +1,6 @@
 """zip pairs the batches with learning rates that are constant for 130 steps."""
 
-# refusal_names = ["learning_rate", "learning_rates", "zip"]
+# changed_names = ["zip"]
 
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values
