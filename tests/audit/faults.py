@@ -206,6 +206,8 @@ def request_stop(run):
     event = run.clients.run_command("stop", *COMMAND_TIMEOUT)
     if "is pending after" in (event["error"] or ""):
         run.deployment.kill(run.deployment.machines)
+    if "took effect: stopped" in (event["error"] or ""):  # Another fault prevented the checkpoint.
+        return event | {"reply": event["error"], "error": None}
     return event
 
 

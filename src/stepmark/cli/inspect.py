@@ -26,7 +26,7 @@ from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.run_directory import count_nodes_per_disk
-from stepmark.reader.verify import check_still_serving, verify_job
+from stepmark.reader.verify import verify_job
 
 JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
 
@@ -124,20 +124,24 @@ def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
 
 @use_options(job=open_job)
 def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
-    """Read every retained byte and report the remaining redundancy. Exit 1 if data is lost."""
+    """Read every retained byte and report the remaining redundancy.
+
+    Exit 1 if data is lost, and 75 if it is only unreachable.
+    """
     try:
         checkpoint = job.get_view().record.get_newest_checkpoint()
         with keep_readable(job, checkpoint.step if checkpoint else None):
             results = verify_job(job)
-        if job.local_dir is None and any(health.has_silent_holder for health in results):
-            check_still_serving(job)
     except UnreachableError as error:
         print(escape_controls(f"not verified: {error}"), file=sys.stderr)
         raise typer.Exit(os.EX_TEMPFAIL) from None
     nodes_per_disk = count_nodes_per_disk(job.local_dir) if job.local_dir else None
     problems = [problem for health in results for problem in health.problems]
     redundancy = min((health.redundancy for health in results), default=None)
-    lost_count = sum(health.redundancy < 0 for health in results)
+    lost_count = sum(health.is_lost for health in results)
+    unreachable_count = sum(health.redundancy < 0 for health in results) - lost_count
+    if unreachable_count:
+        print(f"not verified: {unreachable_count} objects are unreachable", file=sys.stderr)
     size = sum(health.stored.size for health in results)
     lost_variables = job.get_view().record.lost_variables
     if as_json:
@@ -145,6 +149,7 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
         print_json(
             {
                 **counts,
+                "unreachable_objects": unreachable_count,
                 "redundancy": redundancy,
                 "storage_nodes_per_disk": nodes_per_disk,
                 "problems": problems,
@@ -155,9 +160,11 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
         summary = f"verified {len(results)} objects ({size} bytes): "
         if lost_count:
             summary += f"{lost_count} cannot be read"
+        elif unreachable_count:
+            summary = f"verified {len(results) - unreachable_count} of {len(results)} objects"
         elif redundancy is not None:
             summary += f"all are readable; redundancy {redundancy}"
             summary += _describe_shared_disk(nodes_per_disk)
         print(escape_controls("\n".join([*problems, summary.removesuffix(": ")])))
         warn_of_lost_variables(lost_variables)
-    raise typer.Exit(1 if lost_count else 0)
+    raise typer.Exit(1 if lost_count else os.EX_TEMPFAIL if unreachable_count else 0)

@@ -31,9 +31,20 @@ Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
 @use_options(job=open_job)
 def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint and end the job. The same run command resumes it."""
-    status = _repeat_until(job, Command("stop"), timeout, _has_ended)
+    reached_step: int | None = None
+
+    def has_ended(status: JobStatus) -> bool:
+        nonlocal reached_step
+        if reached_step is None and status.state == "running":
+            reached_step = status.step
+        return _has_ended(status)
+
+    status = _repeat_until(job, Command("stop"), timeout, has_ended)
     while job.local_dir and job.is_running():  # The directory is free for a resume on return.
         time.sleep(POLL_SECONDS)
+    # The step after a held snapshot counts in status.step, and is never committed.
+    if status.state in ("failed", "interrupted") or status.committed_step + 1 < (reached_step or 0):
+        raise StepmarkError(f"the job ended before stop took effect: {format_status_line(status)}")
     print(format_status_line(status))
 
 
@@ -70,6 +81,7 @@ def drain_machine(
             f"{machine!r} must name one live machine of: {join_names(matches or machines)}"
         )
     command = Command("drain", machine=matches[0])
+    storage_names = {n.name for n in status.nodes if (n.role, n.machine) == ("storage", matches[0])}
     is_seen, drained_time, drained_pids = False, math.inf, set[int]()
 
     def is_drained(status: JobStatus) -> bool:
@@ -77,8 +89,11 @@ def drain_machine(
         nonlocal is_seen, drained_time, drained_pids
         pids = {node.pid for node in status.nodes if node.machine == command.machine}
         is_relaunched = bool(drained_pids) and drained_pids.isdisjoint(pids)
-        if _has_ended(status) or (status.is_leader and (is_relaunched or (is_seen and not pids))):
+        if _has_ended(status):
             return True
+        if status.is_leader and (is_relaunched or (is_seen and not pids)):
+            # The machine may have failed instead. Repairs then replace its fragments.
+            return bool(drained_pids) or not _holds_fragments(job, storage_names)
         is_seen = is_seen or command.machine in (*status.draining, *status.drained)
         if command.machine not in status.drained:
             drained_time = math.inf
@@ -89,7 +104,10 @@ def drain_machine(
 
     check_can_drain(status, command.machine)
     status = _repeat_until(job, command, timeout, is_drained)
-    print(format_status_line(status) if _has_ended(status) else f"{command.machine} is drained")
+    is_complete = bool(drained_pids) or command.machine in status.drained
+    if status.state in ("failed", "interrupted") or (_has_ended(status) and not is_complete):
+        raise StepmarkError(f"the job ended before drain took effect: {format_status_line(status)}")
+    print(f"{command.machine} is drained")
 
 
 @use_options(job=open_job)
@@ -136,6 +154,12 @@ def check_can_drain(status: JobStatus, machine: str) -> None:
 
 def _has_ended(status: JobStatus) -> bool:
     return status.state in (*FINAL_STATES, "interrupted")
+
+
+def _holds_fragments(job: Job, node_names: set[str]) -> bool:
+    record = job.get_view(refresh=True).record
+    holders = {node_id for stored in record.iterate_objects() for node_id in stored.holders}
+    return any(record.node_names[node_id] in node_names for node_id in holders)
 
 
 def _repeat_until(

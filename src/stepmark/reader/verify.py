@@ -1,6 +1,5 @@
 """Reads every retained byte, and counts the intact fragments of each object."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
@@ -13,15 +12,12 @@ from stepmark.parts.download import allocate_buffer, describe_object, is_lost, r
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.upload import ROUND_BYTES, Transfer
 from stepmark.protocol.agent import Holder
-from stepmark.protocol.control import FINAL_STATES
 from stepmark.quorum.record import StoredObject
-from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job, UnreachableError
+from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job
 from stepmark.reader.run_directory import read_launch_info
 from stepmark.reader.view import CommittedView
 
 PARALLEL_OBJECTS = 4
-SHUTDOWN_SECONDS = 5.0
-"""After the job's end, its storage nodes exit within this time of each other."""
 
 
 @dataclass(frozen=True)
@@ -30,7 +26,12 @@ class ObjectHealth:
     redundancy: int
     """How many more fragments may be lost. It is negative if the object cannot be read."""
     problems: list[str]
-    has_silent_holder: bool = False
+    unreachable_count: int = 0
+    """The fragments that could not be read, and that are not known to be damaged."""
+
+    @property
+    def is_lost(self) -> bool:
+        return self.redundancy + self.unreachable_count < 0
 
 
 def verify_job(job: Job) -> list[ObjectHealth]:
@@ -46,22 +47,6 @@ def verify_job(job: Job) -> list[ObjectHealth]:
     if damaged and job.local_dir and job.is_running():
         _request_scrub(job, job.local_dir, view, damaged)
     return results
-
-
-def check_still_serving(job: Job) -> None:
-    """Raise UnreachableError if holders are silent because the job's nodes are exiting."""
-    deadline = time.monotonic() + SHUTDOWN_SECONDS
-    status = job.send_commands()
-    if status and status.state not in FINAL_STATES:
-        return
-    while status and status.has_quorum:
-        if time.monotonic() > deadline:
-            return
-        time.sleep(0.1)
-        status = job.send_commands()
-    raise UnreachableError(
-        "the job's nodes have exited; `stepmark node` without a target serves the stored job"
-    )
 
 
 def _request_scrub(
@@ -80,11 +65,12 @@ def _request_scrub(
 
 def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     if not stored.holders:
-        return ObjectHealth(stored, -1, [f"{describe_object(stored)} is not yet imported"])
+        problem = f"{describe_object(stored)} is not yet imported"
+        return ObjectHealth(stored, -1, [problem], unreachable_count=1)
     blocks = BlockView(allocate_buffer(stored.size))
     code = ErasureCode(blocks, stored.data_count, len(stored.holders) - stored.data_count)
     intact: dict[int, list[memoryview]] = {}
-    problems, has_silent_holder = [], False
+    problems, unreachable_count = [], 0
     for number, node_id in enumerate(stored.holders):
         ranges = code.list_data_ranges(number, 0, code.share_size)
         if code.is_parity(number) or (stored.data_count == 1 and intact):
@@ -92,7 +78,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
         try:
             read_fragment(view.source, stored, number, ranges, Transfer(view.record.job_id))
         except OSError as error:
-            has_silent_holder |= not is_lost(error)
+            unreachable_count += not is_lost(error)
             problems.append(
                 f"{describe_object(stored)} on {view.source.get_name(node_id)}: {error}"
             )
@@ -100,7 +86,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
             intact[number] = ranges
     redundancy = len(intact) - stored.data_count
     if redundancy < 0:
-        return ObjectHealth(stored, redundancy, problems, has_silent_holder)
+        return ObjectHealth(stored, redundancy, problems, unreachable_count)
     missing = [number for number in range(stored.data_count) if number not in intact]
     if missing and stored.data_count > 1:
         parity = [(n, ranges[0]) for n, ranges in intact.items() if code.is_parity(n)]
@@ -112,7 +98,7 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
         name = view.source.get_name(stored.holders[number])
         problems.append(f"{describe_object(stored)} on {name}: fragment does not match the object")
         redundancy -= 1
-    return ObjectHealth(stored, redundancy, problems, has_silent_holder)
+    return ObjectHealth(stored, redundancy, problems, unreachable_count)
 
 
 def _find_inconsistent_fragments(

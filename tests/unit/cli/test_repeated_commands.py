@@ -61,3 +61,44 @@ def test_drain_is_repeated_until_the_launcher_has_acted(monkeypatch, last_status
     )
     operate.drain_machine.__wrapped__(job, "a")
     assert not replies
+
+
+def create_job(replies, **methods):
+    return SimpleNamespace(
+        local_dir=None,
+        get_leader_status=lambda: create_status([7]),
+        get_status=lambda _: replies.pop(0),
+        **methods,
+    )
+
+
+@pytest.mark.parametrize("state", ["failed", "interrupted", "stopped", "finished"])
+def test_drain_fails_if_the_job_ends_first(state):
+    job = create_job([create_status([7], draining=("a",)), JobStatus(state=state)])
+    with pytest.raises(StepmarkError, match=f"before drain took effect: {state}"):
+        operate.drain_machine.__wrapped__(job, "a")
+
+
+def test_drain_of_a_machine_that_fails_waits_for_the_repair_of_its_fragments():
+    holders = [(1, 2), (2,)]
+    record = SimpleNamespace(
+        node_names={1: "storage", 2: "other"},
+        iterate_objects=lambda: [SimpleNamespace(holders=holders.pop(0))],
+    )
+    replies = [create_status([7], draining=("a",)), create_status([]), create_status([])]
+    job = create_job(replies, get_view=lambda refresh: SimpleNamespace(record=record))
+    operate.drain_machine.__wrapped__(job, "a")
+    assert not replies
+
+
+def test_stop_succeeds_only_if_it_commits_all_but_the_reference_step():
+    def stop_at(step):
+        replies = [
+            JobStatus(state="running", step=9),
+            JobStatus(state="stopped", committed_step=step),
+        ]
+        operate.stop_job.__wrapped__(create_job(replies))
+
+    stop_at(8)
+    with pytest.raises(StepmarkError, match="before stop took effect"):
+        stop_at(7)
