@@ -32,7 +32,7 @@ class StartUnitListing:
 class StartUpload:
     """Answered by handle_upload_done, also after a Cancel, once its I/O has ended.
 
-    It fails if the buffer of an earlier generation's snapshot no longer matches seal.
+    It fails unless every byte that it stores matches seal.
     """
 
     snapshot: Snapshot

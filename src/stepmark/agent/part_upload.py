@@ -36,7 +36,7 @@ class PartUpload:
     used_bases: dict[bytes, list[bytes]] = field(default_factory=dict)
 
     def prepare_part(self, output: memoryview) -> PreparedPart:
-        """Raises TransferError."""
+        """Raises TransferError, or CorruptionError if a byte that it uses is not as sealed."""
         action, snapshot = self.action, self.action.snapshot
         key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
         references, shared_digests, shares = [], [], []
@@ -106,7 +106,7 @@ class PartUpload:
         return Share(extents.size, digest, base, delta, encode_bitmap(changed) if delta else b"")
 
     def _store_compressed(self, extents: ExtentList, key: ObjectKey) -> Share:
-        data = extents.create_view(self.part).read_range(0, extents.size)
+        data = extents.read_verified(self.part, self.digests)
         view = BlockView(memoryview(zlib.compress(data)))
         digest = combine_digests(view.compute_block_digests())
         return Share(view.size, digest, self._upload_object(view, key, digest))

@@ -15,7 +15,7 @@ from stepmark.agent.part_upload import PartUpload
 from stepmark.agent.workspaces import BufferWorkspace, Spool, SpoolView
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import read_archive_object
-from stepmark.parts.blocks import BlockView, combine_digests
+from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockHasher, BlockView, combine_digests
 from stepmark.parts.download import download_object, download_part, get_buffer_size, matches_digest
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
@@ -61,7 +61,7 @@ class Transfers:
         part, _ = self._split_buffer(action.snapshot, action.buffer_index)
         try:
             units = list_units(part, self._get_sealed_digests(action, transfer), action.stride)
-        except TransferError as error:
+        except CorruptionError as error:
             return Upload(action.snapshot, error=str(error))
         return Upload(action.snapshot, seal=action.seal, unit_ids=b"".join(units))
 
@@ -72,7 +72,7 @@ class Transfers:
             digests = self._get_sealed_digests(action, transfer)
             upload = PartUpload(action, part, digests, self._uploader, transfer, known_bases)
             prepared = upload.prepare_part(output)
-        except TransferError as error:
+        except (TransferError, CorruptionError) as error:
             return Upload(action.snapshot, error=str(error))
         self._cache_bases(upload.used_bases)
         return Upload(action.snapshot, prepared, seal=action.seal)
@@ -105,14 +105,10 @@ class Transfers:
 
     def rewrite(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
         lower_thread_priority()
-        key, (first, *others) = action.rewrite.key, action.rewrite.sources
+        key = action.rewrite.key
         try:
-            view = self._spool_sources(action.rewrite, transfer)
-            digest = combine_digests(view.compute_block_digests()) if others else first.digest
+            view, digest = self._spool_sources(action.rewrite, transfer)
             stored = self._rewrite_uploader.upload(view, key, digest, action.placement, transfer)
-            # The fragments' checksums cover whatever the upload read from the temporary file.
-            if combine_digests(view.compute_block_digests()) != digest:
-                raise CorruptionError(f"a temporary file in {self._data_dir} was corrupted")
         except (TransferError, CorruptionError, OSError) as error:
             return RewriteResult(key, None, str(error))
         return RewriteResult(key, stored)
@@ -126,11 +122,11 @@ class Transfers:
     def _get_sealed_digests(
         self, action: StartUnitListing | StartUpload, transfer: Transfer
     ) -> list[bytes]:
-        """An earlier generation's snapshot is digested again. Raises TransferError."""
+        """An earlier generation's snapshot is digested again. Raises CorruptionError."""
         is_sealed = self._sealed and self._sealed[0] == action.snapshot
         start_seal = StartSeal(action.snapshot, action.buffer_index)
         if not is_sealed and self.seal(start_seal, transfer).seal != action.seal:
-            raise TransferError("the local snapshot changed after it was sealed")
+            raise CorruptionError(CHANGED_BUFFER_ERROR)
         assert self._sealed
         return self._sealed[1]
 
@@ -138,16 +134,21 @@ class Transfers:
         others = [known for known in self._known_bases if known.keys() != bases.keys()]
         self._known_bases = [*others, bases][-KNOWN_BASE_COUNT:]
 
-    def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> BlockView:
-        """Concatenate the sources in a temporary file."""
+    def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> tuple[BlockView, bytes]:
+        """Concatenate the sources in a temporary file. Return it with the digest it must have."""
         spool = Spool(self._data_dir)
         buffer = spool.allocate(sum(source.size for source in rewrite.sources))
-        offset = 0
+        offset, hasher = 0, BlockHasher()
         for source, size in zip(rewrite.sources, rewrite.sizes, strict=True):
             target = buffer[offset : offset + source.size]
-            if rewrite.archive_url and not source.holders:
+            view = SpoolView(spool, target)
+            if rewrite.archive_url and not source.holders:  # An import has one source.
                 read_archive_object(rewrite.archive_url, source, target)
-            else:
-                download_object(self.source, source, SpoolView(spool, target), transfer, spool)
-            offset += size
-        return SpoolView(spool, buffer[:offset])
+                return view, source.digest
+            digests = download_object(self.source, source, view, transfer, spool)
+            if rewrite.sizes == (source.size,):
+                return view, source.digest
+            for data in view.iterate_verified(0, size, digests):
+                hasher.update(offset, memoryview(data))
+                offset += len(data)
+        return SpoolView(spool, buffer[:offset]), hasher.compute_digest()

@@ -6,10 +6,12 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from stepmark.errors import CorruptionError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
 from stepmark.parts.archive import OBJECT_DIRECTORY, RECORD_NAME, get_object_name
-from stepmark.parts.blocks import BlockView, combine_digests
+from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView, combine_digests
+from stepmark.parts.download import matches_digest
 from stepmark.parts.extents import find_remainder, locate_shares
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
 from stepmark.quorum.envelope import encode_envelope
@@ -58,6 +60,11 @@ def _flatten_share(share: Share) -> Share:
     return Share(share.size, share.digest, StoredObject(key, share.size, share.digest, 1, ()))
 
 
+def _check_unchanged(data: memoryview, digest: bytes) -> None:
+    if not matches_digest(data, digest):
+        raise CorruptionError(f"{CHANGED_BUFFER_ERROR}, so the archive is incomplete")
+
+
 class _RankArchiver:
     def __init__(self, reader: CheckpointReader, directory: ExternalDirectory) -> None:
         self._reader = reader
@@ -73,6 +80,8 @@ class _RankArchiver:
             self._write_once(_flatten_share(share).base, extents.create_view(buffer))
         remainder = find_remainder(part.size, part.shared).create_view(buffer)
         base = self._store_object(remainder, 0, rank, "part")
+        if base.digest != part.digest:  # The remainder's digest is only as good as the buffer.
+            _check_unchanged(buffer, part.digest)
         segments, offset = [], 0
         for index, data in enumerate(self._reader.iterate_output(rank)):
             stored = self._store_object(BlockView(data), index, rank, "output")
@@ -94,4 +103,6 @@ class _RankArchiver:
             is_new = stored.digest not in self._claimed_digests
             self._claimed_digests.add(stored.digest)
         if is_new:
-            self._directory.write(get_object_name(stored), view.read_range(0, view.size))
+            data = view.read_range(0, view.size)
+            self._directory.write(get_object_name(stored), data)
+            _check_unchanged(data, stored.digest)

@@ -1,10 +1,13 @@
 """An object as a sequence of blocks in a buffer: digests, and the blocks that changed."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import xxhash
 
+from stepmark.errors import CorruptionError
+
 BLOCK_BYTES = 256 << 10
+CHANGED_BUFFER_ERROR = "a buffer was corrupted: it changed after it was sealed"
 
 
 class BlockView:
@@ -28,6 +31,49 @@ class BlockView:
             xxhash.xxh3_128_digest(self.read_range(start, start + BLOCK_BYTES))
             for start in range(0, self.size, BLOCK_BYTES)
         ]
+
+    def iterate_verified(self, start: int, end: int, digests: Sequence[bytes]) -> Iterator[bytes]:
+        """Yield copies of bytes start to end. Raises CorruptionError unless digests match."""
+        for offset in range(start - start % BLOCK_BYTES, end, BLOCK_BYTES):
+            block = bytes(self.read_range(offset, offset + BLOCK_BYTES))
+            if xxhash.xxh3_128_digest(block) != digests[offset // BLOCK_BYTES]:
+                raise CorruptionError(f"{CHANGED_BUFFER_ERROR}, in the block at offset={offset}")
+            yield block[max(0, start - offset) : end - offset]
+
+
+class BlockHasher:
+    """Computes the digest of an object from its ranges, which may arrive in any order."""
+
+    def __init__(self) -> None:
+        self._digests: dict[int, bytes] = {}
+        """Of complete blocks, by the offset of their end."""
+        self._hashers: dict[int, xxhash.xxh3_128] = {}
+        """Of incomplete blocks, by the offset of their next byte."""
+        self._deferred: dict[int, bytes] = {}
+        """Bytes that arrived before the preceding bytes of their block, by offset."""
+
+    def update(self, offset: int, data: memoryview) -> None:
+        while data:
+            size = min(len(data), BLOCK_BYTES - offset % BLOCK_BYTES)
+            self._update_block(offset, data[:size])
+            offset, data = offset + size, data[size:]
+
+    def compute_digest(self) -> bytes:
+        digests = self._digests | {end: hasher.digest() for end, hasher in self._hashers.items()}
+        return combine_digests([digests[end] for end in sorted(digests)])
+
+    def _update_block(self, offset: int, data: bytes | memoryview) -> None:
+        hasher = self._hashers.pop(offset, None) if offset % BLOCK_BYTES else xxhash.xxh3_128()
+        if hasher is None:
+            self._deferred[offset] = bytes(data)
+            return
+        hasher.update(data)
+        if (end := offset + len(data)) % BLOCK_BYTES == 0:
+            self._digests[end] = hasher.digest()
+            return
+        self._hashers[end] = hasher
+        if end in self._deferred:
+            self._update_block(end, self._deferred.pop(end))
 
 
 def combine_digests(block_digests: Sequence[bytes]) -> bytes:

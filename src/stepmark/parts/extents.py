@@ -49,6 +49,11 @@ class ExtentList:
         for offset, (start, end) in zip(self._offsets, self.extents, strict=False):
             buffer[start:end] = data[offset : offset + end - start]
 
+    def read_verified(self, buffer: memoryview, digests: Sequence[bytes]) -> bytes:
+        """Raises CorruptionError unless the buffer's blocks that it reads still have digests."""
+        view = BlockView(buffer)
+        return b"".join(data for e in self.extents for data in view.iterate_verified(*e, digests))
+
     def derive_block_digests(self, buffer: memoryview, digests: Sequence[bytes]) -> list[bytes]:
         """digests are those of the buffer's blocks. Only other blocks are hashed."""
         if self.extents == ((0, len(buffer)),):
@@ -60,7 +65,8 @@ class ExtentList:
             if extents[0] == (index * BLOCK_BYTES, (index + 1) * BLOCK_BYTES):
                 derived.append(digests[index])
             else:
-                derived.append(xxhash.xxh3_128_digest(b"".join(buffer[s:e] for s, e in extents)))
+                data = ExtentList(extents).read_verified(buffer, digests)
+                derived.append(xxhash.xxh3_128_digest(data))
         return derived
 
 

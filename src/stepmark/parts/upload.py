@@ -10,9 +10,11 @@ from dataclasses import dataclass, field
 import msgspec
 import xxhash
 
-from stepmark.parts.blocks import BlockView
+from stepmark.errors import CorruptionError
+from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView
 from stepmark.parts.coding import ErasureCode, choose_data_count
 from stepmark.parts.messages import Accepted, FragmentEnd, Refusal, RefusedError, WriteFragment
+from stepmark.parts.stripe_copy import StripeCopy
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import FragmentId, ObjectKey, StoredObject
@@ -86,7 +88,10 @@ class Uploader:
         placement: Placement,
         transfer: Transfer,
     ) -> StoredObject:
-        """Return once every fragment is verified and synced. Raises TransferError."""
+        """Return once every fragment is verified and synced.
+
+        Raises TransferError, or CorruptionError if the bytes that it sends do not have digest.
+        """
         parity_count = placement.parity_count
         nodes = self._select_nodes(placement)
         errors: list[str] = []
@@ -96,9 +101,10 @@ class Uploader:
             )
         ) >= 1:
             code = ErasureCode(view, data_count, parity_count)
-            if holders := self._place_fragments(code, key, placement, nodes, errors, transfer):
+            stored = StoredObject(key, view.size, digest, data_count, holders=())
+            if holders := self._place_fragments(code, stored, placement, nodes, errors, transfer):
                 self._timeout = max(self._config.failure_timeout, self._timeout * 0.9)
-                return StoredObject(key, view.size, digest, data_count, holders)
+                return msgspec.structs.replace(stored, holders=holders)
         raise TransferError(
             f"fewer than {parity_count + 1} storage nodes accept fragments: {'; '.join(errors)}"
         )
@@ -112,7 +118,7 @@ class Uploader:
     def _place_fragments(
         self,
         code: ErasureCode,
-        key: ObjectKey,
+        stored: StoredObject,
         placement: Placement,
         nodes: list[Holder],
         errors: list[str],
@@ -126,7 +132,7 @@ class Uploader:
         streams = [_Stream(number, holder) for number, holder in enumerate(chosen)]
         while streams:
             may_drop_node = len(nodes) > code.parity_count + 1
-            self._send_fragments(code, key, streams, may_drop_node, placement, transfer)
+            self._send_fragments(code, stored, streams, may_drop_node, placement, transfer)
             failed = [stream for stream in streams if stream.error]
             for stream in failed:
                 nodes.remove(stream.holder)
@@ -149,24 +155,30 @@ class Uploader:
     def _send_fragments(
         self,
         code: ErasureCode,
-        key: ObjectKey,
+        stored: StoredObject,
         streams: list[_Stream],
         may_drop_node: bool,
         placement: Placement,
         transfer: Transfer,
     ) -> None:
         """Send all streams from one thread, which encodes each stripe once and while cached."""
+        key, copy = stored.key, StripeCopy(code, ROUND_BYTES)
+        copy_code = ErasureCode(copy, code.data_count, code.parity_count)
         try:
             with ThreadPoolExecutor(len(streams)) as executor:
                 list(executor.map(lambda s: self._open_stream(code, key, s, transfer), streams))
             next_round_time = time.monotonic()
             for start in range(0, code.share_size, ROUND_BYTES):
                 transfer.check_cancelled(max(0.0, next_round_time - time.monotonic()))
-                round_bytes = self._send_round(code, start, streams, placement, transfer)
+                copy.load_ranges(start)
+                round_bytes = self._send_round(copy_code, start, streams, placement, transfer)
+                copy.hash_ranges()
                 if rate := transfer.bytes_per_second:
                     next_round_time = max(next_round_time + round_bytes / rate, time.monotonic())
                 if may_drop_node and self._drop_slow_stream(streams):
                     may_drop_node = False
+            if copy.hasher.compute_digest() != stored.digest:
+                raise CorruptionError(f"{CHANGED_BUFFER_ERROR}, so its {key.kind} was not stored")
             self._finish_streams(streams)
         finally:
             for stream in streams:

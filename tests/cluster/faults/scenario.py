@@ -46,16 +46,18 @@ class Scenario(Cluster):
     def configure_job(self, **settings):
         self.settings = JobSettings(str(self.control_directory), **settings)
 
-    def launch(self, **options):
-        """Options last until a later launch replaces them. None removes one."""
-        self.options = {k: v for k, v in (self.options | options).items() if v is not None}
+    def create_environment(self):
         search_path = [str(Path(__file__).with_name("injection")), os.environ.get("PYTHONPATH")]
-        environment = {
+        return {
             "PYTHONPATH": os.pathsep.join(filter(None, search_path)),
             "DISK_FAULT_DIRECTORY": str(self.control_directory),
         }
+
+    def launch(self, **options):
+        """Options last until a later launch replaces them. None removes one."""
+        self.options = {k: v for k, v in (self.options | options).items() if v is not None}
         arguments = json.dumps(asdict(self.settings))
-        return self.start(TARGET, arguments, environment=environment, **self.options)
+        return self.start(TARGET, arguments, environment=self.create_environment(), **self.options)
 
     def launch_and_commit(self, **options):
         return self.launch(**options).wait_for_commits()

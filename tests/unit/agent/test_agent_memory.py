@@ -11,7 +11,7 @@ import pytest
 from stepmark.agent.actions import StartRestore, StartRewrite
 from stepmark.agent.memory_reserve import CHUNK_BYTES, MemoryReserve
 from stepmark.agent.transfers import Transfers
-from stepmark.parts.download import matches_digest
+from stepmark.parts.download import download_object, matches_digest
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.upload import Transfer, Uploader
 from stepmark.protocol.agent import Placement, Restore, Rewrite
@@ -120,6 +120,29 @@ def test_repair_fails_if_its_temporary_file_is_corrupted(storage, transfers, mon
     result = transfers.rewrite(action, Transfer(JOB_ID))
     assert result.stored is None
     assert "was corrupted" in result.error
+
+
+@pytest.mark.parametrize("is_corrupted", [False, True])
+def test_merge_stores_only_the_bytes_of_its_sources(storage, transfers, monkeypatch, is_corrupted):
+    contents = [np.random.default_rng(size).bytes(size) for size in (700_001, 5, 600_000)]
+    sources = tuple(storage.upload(content, storage.holders, 2) for content in contents)
+    sizes = (300_000, 5, 600_000)
+
+    def download_and_corrupt(source, stored, view, *arguments):
+        digests = download_object(source, stored, view, *arguments)
+        view.list_ranges(0, 1)[0][0] ^= is_corrupted
+        return digests
+
+    monkeypatch.setattr("stepmark.agent.transfers.download_object", download_and_corrupt)
+    rewrite = Rewrite(sources[0].key._replace(attempt=97), sources, sizes, (), None)
+    action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
+    result = transfers.rewrite(action, Transfer(JOB_ID))
+    if is_corrupted:
+        assert result.stored is None and "was corrupted" in result.error
+    else:
+        expected = b"".join(content[:size] for content, size in zip(contents, sizes, strict=True))
+        assert matches_digest(memoryview(expected), result.stored.digest)
+        assert restore_object(transfers, result.stored) == (True, None)
 
 
 def test_restore_decodes_within_the_snapshot_buffers(damaged, buffers, transfers):

@@ -15,8 +15,9 @@ FAULTS = {
     "failing_fragment_fsync": ("fsync", "/incoming/", errno.EIO),
     "full": ("pwrite", "/incoming/", errno.ENOSPC),
     "stalled": ("pwrite", "/incoming/", None),
+    "logged_reads": ("preadv", "/fragments/", 0),
 }
-"""The affected function, a substring of the affected paths, and the error; None blocks."""
+"""The function, a substring of the affected paths, and the error: 0 for none, None to block."""
 
 
 def read_fault(fault_path):
@@ -39,7 +40,7 @@ def inject_faults(function_name, fault_path):
                 log.write(b".")
             if error_number:
                 raise OSError(error_number, os.strerror(error_number))
-            while read_fault(fault_path) == fault:
+            while error_number is None and read_fault(fault_path) == fault:
                 time.sleep(0.02)
         return original(descriptor, *arguments)
 
@@ -47,5 +48,5 @@ def inject_faults(function_name, fault_path):
 
 
 if sys.orig_argv[-1].startswith("storage-"):
-    for name in ("fsync", "pwrite"):
+    for name in ("fsync", "pwrite", "preadv"):
         inject_faults(name, Path(os.environ["DISK_FAULT_DIRECTORY"]) / sys.orig_argv[-1])
