@@ -10,6 +10,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [control-record.md](control-record.md) | Elections, old disks, relaying the record, output segments |
 | [whole-restart.md](whole-restart.md) | Restarting without a minority of the disks |
 | [verified-commits.md](verified-commits.md) | Reading fragments back before a commit |
+| [changed-buffers.md](changed-buffers.md) | Comparing the bytes of an upload with their seal |
 | [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
 | [encryption.md](encryption.md) | Encryption by default |
 | [coding.md](coding.md) | Code width; colocated against dedicated storage |

@@ -27,6 +27,25 @@ failures in a row, placement avoids the node for 10 minutes. One failure is not 
 narrow the code. A disk that reads slowly but steadily still delays commits: comparing holders' times, as uploads do,
 would blame the holders of the largest part.
 
+## The age of a read-back
+
+A confirmation used to stay valid for good. The trial restore's held snapshot was read back during a long step, its
+fragments were deleted, and `stop` committed it. A slow holder, a pending record write and a repair that waits for a
+restore open the same gap. So the rule is in `HolderConfirmation`, which every commit of an object passes through.
+
+| Option | Verdict |
+|---|---|
+| Read back only when a commit is allowed | Fixes the trial restore and none of the others. |
+| Expire a read-back after a few seconds | Repeats 130 ms of CPU time for each part whenever one holder is late. |
+| A long-lived read-back, then a short-lived check of presence | Chosen. It adds one round trip, and one 4 KiB read for each fragment. |
+
+A read-back is valid for 24 failure timeouts plus the mean holder's bytes at 10 MB/s, or 160 s for 400 MB. Presence
+is valid for one failure timeout. Ages count from the request, because a reply may wait in the socket of a paused
+leader. With a fixed limit a slower disk would never commit, so a repetition also gets twice the last round's duration.
+
+Damage within those limits is committed, and so is damage after the proposal. A later leader must write that
+record back unchecked, because it may already count as saved. Parity and repair cover these like any later damage.
+
 ## Cost
 
 Measured in one run for each state that alternates by checkpoint, 6 checkpoints each, with 2 ranks of 400 MB in a

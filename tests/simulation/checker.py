@@ -3,6 +3,7 @@
 It shares the record's data types with the production code, and none of its decisions.
 """
 
+import math
 from collections import defaultdict
 
 import msgspec
@@ -25,6 +26,9 @@ from tests.simulation.event_loop import Disk, EventLoop
 from tests.simulation.sharing_model import assemble_part, list_shared_objects
 
 MAX_SEGMENTS_PER_RANK = 40
+MAX_REMOVAL_AGE_SECONDS = 10.0
+MAX_CORRUPTION_AGE_SECONDS = 45.0
+"""A leader that proposes an object must know of damage that is older than these."""
 
 
 class Violation(AssertionError):
@@ -76,6 +80,10 @@ class Checker:
         self._loss_times: dict[tuple[int, FragmentId], float] = {}
         self._removal_times: dict[tuple[int, FragmentId], float] = {}
         """The losses that show without a read of the data."""
+        self._read_back_times: dict[tuple[int, int], float] = {}
+        self._proposal_times: dict[tuple[int, int], float] = {}
+        self._corrupted_buffers: dict[int, tuple[object, object]] = {}
+        """By the id of a corrupted content: that content, and what the worker wrote."""
         self._checked_manifests: set[tuple[int, int]] = set()
         self._collected_keys: set[ObjectKey] = set()
         self._checked_keys: set[ObjectKey] = set()
@@ -123,7 +131,21 @@ class Checker:
         self._prepare_times[stored.key[:2]] = self._loop.now
 
     def observe_upload_end(self, at_start: object, at_end: object) -> None:
-        require(at_start is at_end, "buffer", "a buffer was overwritten during its upload")
+        is_same = self._get_written_content(at_start) is self._get_written_content(at_end)
+        require(is_same, "buffer", "a buffer was overwritten during its upload")
+
+    def observe_buffer_corruption(self, before: object, after: object) -> None:
+        self._corrupted_buffers[id(after)] = (after, self._get_written_content(before))
+
+    def observe_read_back(
+        self, attempt: tuple[int, int], fragments: tuple[FragmentId, ...]
+    ) -> None:
+        if any(fragment.key[:2] == attempt for fragment in fragments):
+            self._read_back_times[attempt] = self._loop.now
+
+    def observe_proposal(self, record: ControlRecord) -> None:
+        for stored in (*record.iterate_objects(), *list_shared_objects(record)):
+            self._proposal_times.setdefault(stored.key[:2], self._loop.now)
 
     def observe_intact(self, disk: Disk, fragment: FragmentId) -> None:
         self._loss_times.pop((disk.state.node_id, fragment), None)
@@ -180,7 +202,7 @@ class Checker:
         objects = {stored.key: stored for stored in record.iterate_objects()}
         objects |= {stored.key: stored for stored in list_shared_objects(record)}
         for key in sorted(objects.keys() - self._checked_keys):
-            self._check_redundancy(objects[key], self._prepare_times[key[:2]])
+            self._check_redundancy(objects[key], key[:2])
         self._checked_keys.update(objects)
         if self.newest is None or record.version > self.newest.version:
             self.newest, self.live_objects = record, objects
@@ -195,6 +217,18 @@ class Checker:
             is_done = len(self._returned_ranks) == self._world_size
             require(is_done, "complete", f"finished with {self._returned_ranks} returned")
             require(get_step(record) == self._step_count, "complete", "finished before the end")
+
+    def _get_written_content(self, content: object) -> object:
+        return self._corrupted_buffers.get(id(content), (None, content))[1]
+
+    def _get_damage_deadlines(self, attempt: tuple[int, int]) -> tuple[float, float]:
+        """Return the times before which attempt must find a corruption, and a removal."""
+        prepare_time, proposal_time = self._prepare_times[attempt], self._proposal_times[attempt]
+        read_back_time = self._read_back_times.get(attempt, prepare_time)
+        return (
+            max(prepare_time, proposal_time - MAX_CORRUPTION_AGE_SECONDS),
+            max(prepare_time, read_back_time, proposal_time - MAX_REMOVAL_AGE_SECONDS),
+        )
 
     def _check_history(self, record: ControlRecord, content: bytes) -> None:
         generation, sequence = record.version
@@ -219,29 +253,32 @@ class Checker:
         ):
             return
         self._checked_manifests.add(attempt)
-        prepare_time = self._prepare_times[attempt]
+        _, removal_deadline = self._get_damage_deadlines(attempt)
         for stored in added.list_objects():
             if stored.key[:2] <= attempt:  # A later key is of a repair, with a time of its own.
-                self._check_redundancy(stored, prepare_time)
+                self._check_redundancy(stored, attempt)
         for previous in record.checkpoints[-2:-1]:
             is_independent = set(previous.list_objects()).isdisjoint(added.list_objects())
             require(is_independent, "independent", f"step {added.step} shares an object")
         for stored in () if self.accepts_lost_output else record.iterate_output_objects():
             present_count = sum(
-                self._removal_times.get((node_id, fragment), prepare_time) >= prepare_time
+                self._removal_times.get((node_id, fragment), math.inf) >= removal_deadline
                 for fragment, node_id in stored.list_fragments()
             )
             require(present_count >= stored.data_count, "durable", f"{stored.key} is unreadable")
 
-    def _check_redundancy(self, stored: StoredObject, prepare_time: float) -> None:
-        """A holder may fail while the commit is in flight, but not before every part is stored."""
+    def _check_redundancy(self, stored: StoredObject, attempt: tuple[int, int]) -> None:
+        """A holder may fail while the commit is in flight, but not long before it is proposed."""
+        loss_deadline, removal_deadline = self._get_damage_deadlines(attempt)
         distinct_count = len(set(stored.holders))
         require(distinct_count > stored.data_count, "durable", f"{stored} has no redundancy")
         for fragment, node_id in stored.list_fragments():
             if (node_id, fragment) not in self.write_times:
                 raise Violation("durable", f"{fragment} was never synced on its holder")
-            if self._loss_times.get((node_id, fragment), prepare_time) < prepare_time:
-                raise Violation("durable", f"{fragment} was lost before its attempt was prepared")
+            if self._loss_times.get((node_id, fragment), math.inf) < loss_deadline:
+                raise Violation("durable", f"{fragment} was damaged before a read-back was due")
+            if self._removal_times.get((node_id, fragment), math.inf) < removal_deadline:
+                raise Violation("durable", f"{fragment} was missing before it was proposed")
         is_equal = job.compute_digest(self._contents[stored.key]) == stored.digest
         require(is_equal, "durable", f"{stored.key} does not match its digest")
 

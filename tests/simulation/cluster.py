@@ -102,6 +102,8 @@ class Cluster:
         self.step_errors: list[StepError] = []
         self.store_outages: list[list[Host]] = []
         """For each outage, the hosts that cannot read the dataset."""
+        self.held_step_seconds = 0.0
+        """Added to each step that follows a held snapshot."""
         self._host_numbers = itertools.count()
         counts = {
             "storage": settings.storage_nodes,
@@ -206,6 +208,14 @@ class Cluster:
         for fragment in fragments:
             self.checker.observe_loss(disk, fragment, is_silent=True)
             disk.corrupt.add(fragment)
+
+    def corrupt_buffer(self, host: Host, index: int, offset: int) -> None:
+        """Flip a bit in a buffer's part or output. offset wraps around."""
+        part, output = before = host.buffers[index]
+        if data := bytearray(part + output):
+            data[offset % len(data)] ^= 1
+            host.buffers[index] = (bytes(data[: len(part)]), bytes(data[len(part) :]))
+            self.checker.observe_buffer_corruption(before, host.buffers[index])
 
     def replace_disk(self, host: Host, image: Disk | None = None) -> None:
         """Kill the storage node or witness, and give it an empty disk or an old image."""

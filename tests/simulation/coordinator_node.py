@@ -16,7 +16,7 @@ class CoordinatorNode(Node):
         rng = random.Random(self.info.process_id)
         self.machine = CoordinatorMachine(self.info, config, priority, rng)
         self._is_advance_scheduled = False
-        self._committed = None
+        self._committed = self._proposed = None
         self.call_periodically(config.heartbeat_seconds, self._wake)
         self.call_periodically(
             config.retry_seconds, lambda: self.publish(self.machine.create_report())
@@ -56,7 +56,13 @@ class CoordinatorNode(Node):
         try:
             actions = self.machine.advance(self.read_clock())
         finally:  # A wrong commit is reported as such, also if the leader then crashes on it.
-            if (committed := self.machine.proposer.committed) is not self._committed:
+            proposer = self.machine.proposer
+            if (
+                proposed := proposer.pending or proposer.committed
+            ) and proposed is not self._proposed:
+                self._proposed = proposed
+                self.cluster.checker.observe_proposal(proposed)
+            if (committed := proposer.committed) is not self._committed:
                 self._committed = committed
                 self.cluster.observe_commit(committed)
         for action in actions:

@@ -132,6 +132,33 @@ def plant_unread_fragments() -> AbstractContextManager:
     return _wrap_method(ConfirmationRound, "_create_request", create_request)
 
 
+def plant_lasting_read_back() -> AbstractContextManager:
+    return patch("stepmark.coordinator.confirmation.READ_BACK_AGE_TIMEOUTS", float("inf"))
+
+
+def plant_lasting_presence() -> AbstractContextManager:
+    return patch("stepmark.coordinator.confirmation.PRESENCE_AGE_TIMEOUTS", float("inf"))
+
+
+def plant_unchecked_presence() -> AbstractContextManager:
+    def create_request(original, round_, check):
+        return replace(original(round_, check), presence_only=tuple(check.output_fragments))
+
+    return _wrap_method(ConfirmationRound, "_create_request", create_request)
+
+
+def plant_unchecked_upload() -> AbstractContextManager:
+    """The buffer is compared with its seal before the upload, and not as it is sent."""
+
+    def read_buffer(original, transfers, action) -> Iterator[float]:
+        if not transfers._matches_seal(action):
+            return (yield from original(transfers, action))
+        yield next(original(transfers, action))
+        return transfers._agent.buffers[action.buffer_index]
+
+    return _wrap_method(Transfers, "_read_buffer", read_buffer)
+
+
 def plant_shared_base() -> AbstractContextManager:
     return patch.object(
         ControlRecord, "find_reusable_objects", lambda self: set(self.iterate_objects())
@@ -283,6 +310,10 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "no_holder_confirmation": plant_no_holder_confirmation,
     "unverified_base": plant_unverified_base,
     "unread_fragments": plant_unread_fragments,
+    "lasting_read_back": plant_lasting_read_back,
+    "lasting_presence": plant_lasting_presence,
+    "unchecked_presence": plant_unchecked_presence,
+    "unchecked_upload": plant_unchecked_upload,
     "shared_base": plant_shared_base,
     "unchecked_output": plant_unchecked_output,
     "unsynced_witness": plant_unsynced_witness,

@@ -12,6 +12,7 @@ from stepmark.quorum.record import has_majority
 from tests.simulation.checker import require
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.event_loop import Disk, Host
+from tests.simulation.late_damage import LateDamage
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
 from tests.simulation.tolerance import can_lose_fragments, keeps_quorum
 
@@ -22,6 +23,8 @@ MOVING_SEEDS = range(5_000_000, 6_000_000)
 """With these seeds, hosts also change their speeds, so ranks move and spares take fragments."""
 SHARING_SEEDS = range(7_000_000, 8_000_000)
 """With these seeds, ranks have common content, which is stored once."""
+LATE_DAMAGE_SEEDS = range(19_000_000, 20_000_000)
+"""With these seeds, buffers and fragments are also damaged between a snapshot and its commit."""
 VARIABLE_SEEDS = range(17_000_000, 18_000_000)
 """With these seeds, the loop changes variables that the operator declares once the job fails."""
 BAD_MACHINE_SEEDS = range(19_000_000, 20_000_000)
@@ -82,11 +85,15 @@ def create_faulty_cluster(seed: int) -> Cluster:
         settings = replace(settings, has_unsaved_variables=True)
     if seed in BAD_MACHINE_SEEDS:
         settings = adapt_settings(settings, rng)
+    if seed in LATE_DAMAGE_SEEDS:
+        settings.options.update(checkpoint_steps=rng.choice((1, 2, 5)), trial_restore_seconds=1.0)
     cluster = Cluster(settings, seed)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
-    RandomFaults(cluster, rng)
+    faults = RandomFaults(cluster, rng)
+    if seed in LATE_DAMAGE_SEEDS:
+        LateDamage(cluster, rng, FAULT_SECONDS, faults.stop_job)
     if seed in BAD_MACHINE_SEEDS:
         MachineFaults(cluster, rng)
     return cluster

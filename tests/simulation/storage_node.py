@@ -102,6 +102,8 @@ class StorageNode(Node):
                     network.send(self, network.nodes_by_address.get(action.address), action.message)
 
     def _verify(self, request: ConfirmFragments, sender: Node) -> None:
+        attempt = (request.generation, request.attempt)
+        self.cluster.checker.observe_read_back(attempt, request.fragments)
         self.discard_if_damaged(request.fragments)
         self.discard_if_damaged(request.presence_only, check_data=False)
         self._execute(self.machine.handle_verified(self.read_clock(), request), sender)

@@ -11,6 +11,7 @@ import pytest
 from tests.simulation import test_checkpoint_scenarios as checkpoints
 from tests.simulation import test_damage_scenarios as damage
 from tests.simulation import test_election_scenarios as elections
+from tests.simulation import test_late_damage_scenarios as late_damage
 from tests.simulation import test_launch_scenarios as launches
 from tests.simulation import test_local_snapshot_scenarios as local_sets
 from tests.simulation import test_restart_scenarios as restarts
@@ -22,6 +23,7 @@ from tests.simulation.random_faults import (
     BAD_MACHINE_SEEDS,
     FAULT_KINDS,
     FIRST_TWO_LEVEL_SEED,
+    LATE_DAMAGE_SEEDS,
     MOVING_SEEDS,
     SHARING_SEEDS,
     VARIABLE_SEEDS,
@@ -66,6 +68,19 @@ CATCHING_SCENARIOS = {
     ),
     "unverified_base": (lambda: damage.test_corrupt_base_is_uploaded_again(3, "stop"), "durable"),
     "unread_fragments": (damage.test_disk_that_corrupts_every_write_is_avoided, "durable"),
+    "lasting_read_back": (
+        lambda: late_damage.test_stop_finds_damage_during_a_long_step("corrupt_fragments", 60.0),
+        "durable",
+    ),
+    "lasting_presence": (
+        late_damage.test_presence_expires_while_another_write_is_pending,
+        "durable",
+    ),
+    "unchecked_presence": (
+        lambda: late_damage.test_stop_finds_damage_during_a_long_step("delete_fragments", 12.0),
+        "durable",
+    ),
+    "unchecked_upload": (lambda: late_damage.test_changed_buffer_aborts_the_attempt(0), "complete"),
     "shared_base": (damage.test_checkpoints_alternate_between_two_bases, "independent"),
     "unchecked_output": (damage.test_lost_output_stops_the_job_until_it_is_accepted, "durable"),
     "unsynced_witness": (
@@ -156,6 +171,13 @@ def test_job_finishes_despite_bad_machines_store_outages_and_bursts_of_failures(
     assert {result.seed: result.error for result in results if result.error} == {}
     names = {event.name for result in results for event in result.events}
     assert names >= {*MACHINE_FAULT_KINDS, "quarantine"}
+
+
+def test_job_commits_no_damage_that_follows_a_snapshot_under_random_faults():
+    results = [run_seed(seed) for seed in LATE_DAMAGE_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    names = {event.name for result in results for event in result.events}
+    assert {"buffer_corrupted", "read_fragments_damaged", "stop_in_long_step"} <= names
 
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)

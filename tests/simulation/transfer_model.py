@@ -10,12 +10,19 @@ from stepmark.agent.actions import (
     StartUnitListing,
     StartUpload,
 )
-from stepmark.parts.blocks import combine_digests, encode_bitmap, find_changed_blocks
+from stepmark.parts.blocks import (
+    CHANGED_BUFFER_ERROR,
+    combine_digests,
+    encode_bitmap,
+    find_changed_blocks,
+)
 from stepmark.parts.units import sample_digests
 from stepmark.protocol.agent import Holder, Placement, PreparedPart, RewriteResult, Seal, Upload
 from stepmark.quorum.record import FragmentId, ObjectKey, OutputSegment, Share, StoredObject
 from tests.simulation import sharing_model
 from tests.simulation.job import SLOW_BLOCK_BYTES, compute_digest, split_units
+
+READ_DELAY_SECONDS = 0.001
 
 
 class TransferFailed(Exception):
@@ -47,17 +54,16 @@ class Transfers:
     def list_unit_ids(self, action: StartUnitListing) -> Iterator[float]:
         yield self._draw_seconds(0.002)
         if not self._matches_seal(action):
-            return Upload(action.snapshot, error="the local snapshot changed after it was sealed")
+            return Upload(action.snapshot, error=CHANGED_BUFFER_ERROR)
         unit_ids = sharing_model.encode_unit_ids(self._agent.buffers[action.buffer_index][0])
         return Upload(action.snapshot, seal=action.seal, unit_ids=unit_ids)
 
     def upload(self, action: StartUpload) -> Iterator[float]:
         buffers = self._agent.buffers
         content = buffers[action.buffer_index]
-        if not self._matches_seal(action):
-            return Upload(action.snapshot, error="the local snapshot changed after it was sealed")
         try:
-            prepared = yield from self._prepare_part(action, *content)
+            sent = yield from self._read_buffer(action)
+            prepared = yield from self._prepare_part(action, *sent)
             upload = Upload(action.snapshot, prepared, seal=action.seal)
         except TransferFailed as error:
             upload = Upload(action.snapshot, error=str(error))
@@ -101,6 +107,13 @@ class Transfers:
         except TransferFailed as error:
             return RewriteResult(rewrite.key, None, str(error))
         return RewriteResult(rewrite.key, stored)
+
+    def _read_buffer(self, action: StartUpload) -> Iterator[float]:
+        """Return the copy that is sent. It is made some time after the upload has started."""
+        yield READ_DELAY_SECONDS
+        if not self._matches_seal(action):
+            raise TransferFailed(CHANGED_BUFFER_ERROR)
+        return self._agent.buffers[action.buffer_index]
 
     def _compute_seal(self, buffer_index: int) -> Seal:
         part, output = self._agent.buffers[buffer_index]
@@ -149,7 +162,7 @@ class Transfers:
             )
             segment = OutputSegment(snapshot.output_offset, len(output), stored)
         return PreparedPart(
-            digest,
+            action.seal.part_digest,
             base,
             delta,
             output=segment,

@@ -164,6 +164,8 @@ class Session:
         while self.worker.hangs_in_next_step:
             yield
         start_time, seconds = cluster.loop.now, self._draw_work_seconds()
+        if machine.pending and machine.pending.held:
+            seconds += cluster.held_step_seconds
         yield from self._wait_until(lambda _: False, seconds)
         yield from self._inject_error()
         gradient = job.compute_gradient(self._rank, self._state, batch)
