@@ -14,7 +14,7 @@ from stepmark.data.file_reader import LARGE_READ_BYTES, FileReader, LoadedBlock
 from stepmark.data.index import Block, Shard, ShardIndex
 from stepmark.data.layout import IntArray, Layout, Segment, group_offsets
 from stepmark.data.shard_files import ShardFile, ShardFiles
-from stepmark.data.skipping import MalformedRecordError
+from stepmark.data.skipping import create_malformed_error
 from stepmark.errors import UsageError
 
 if TYPE_CHECKING:
@@ -65,7 +65,7 @@ class WindowReader:
             shard_starts = self._index.block_starts[self._index.first_blocks]
             shard_index = int(shard_starts.searchsorted(ids[0], side="right")) - 1
             path = self._files.get_path(self._index.data.shards[shard_index].file.name)
-            raise MalformedRecordError(
+            raise create_malformed_error(
                 f"{path!r}, row index {ids[0] - shard_starts[shard_index]}: a string has invalid "
                 f"UTF-8: {error}"
             ) from None

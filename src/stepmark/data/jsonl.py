@@ -16,7 +16,7 @@ from stepmark.data.index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
 from stepmark.data.scan_stream import ScanStream, open_scan_stream
 from stepmark.data.shard_files import Paths
-from stepmark.data.skipping import MalformedRecordError
+from stepmark.data.skipping import create_malformed_error
 from stepmark.errors import DataError
 
 MAX_LINE_BYTES = 256 * 2**20
@@ -140,7 +140,7 @@ def _decode_python_json(line: bytes, block: LoadedBlock, start: int) -> Any:
             else error
         )
         # The recursion limit may differ between processes, so such a record is never skipped.
-        raise (DataError if isinstance(error, RecursionError) else MalformedRecordError)(
+        raise (DataError if isinstance(error, RecursionError) else create_malformed_error)(
             f"{_describe_record(block, start)}: expected one JSON value per line in "
             f"uncompressed UTF-8, or in a file named *.gz or *.zst: {reason}. "
             f"The line starts with {line[:60]!r}"

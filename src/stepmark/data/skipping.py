@@ -15,11 +15,15 @@ from stepmark.errors import DataError
 logger = logging.getLogger(__name__)
 
 
-class MalformedRecordError(DataError):
-    """The verified bytes of one record cannot be decoded, on any machine."""
+def create_malformed_error(reason: str) -> DataError:
+    """Return the error for a record whose verified bytes cannot be decoded on any machine."""
+    error = DataError(f"{reason}. Loader(skip_malformed=True) omits such records.")
+    vars(error)["skip_reason"] = reason
+    return error
 
-    def __str__(self) -> str:
-        return f"{self.args[0]}. Loader(skip_malformed=True) omits such records from their batches."
+
+def is_skippable(error: DataError) -> bool:
+    return "skip_reason" in vars(error)
 
 
 def remove_malformed(
@@ -45,8 +49,10 @@ def _find_malformed(
     try:
         read_records(part.ids, [part])
         return
-    except MalformedRecordError as error:
-        reason = error.args[0]
+    except DataError as error:
+        if not is_skippable(error):
+            raise
+        reason = vars(error)["skip_reason"]
     if len(indexes) == 1:
         yield int(indexes[0]), reason
         return

@@ -14,7 +14,7 @@ import xxhash
 from stepmark.data.layout import IntArray, Layout, divide_up
 from stepmark.data.order import EpochOrder, compute_rank_range
 from stepmark.data.permutation import derive_key
-from stepmark.data.skipping import MalformedRecordError, remove_malformed
+from stepmark.data.skipping import is_skippable, remove_malformed
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
@@ -156,8 +156,8 @@ class EpochReader:
         ids = np.concatenate([NO_IDS, *(segment.ids for segment in segments)])
         try:
             records = self._read_records(ids, segments)
-        except MalformedRecordError:
-            if not (skip_malformed and segments):
+        except DataError as error:
+            if not (skip_malformed and segments and is_skippable(error)):
                 raise
             ids, segments = remove_malformed(self._read_records, segments, self._order.epoch)
             records = self._read_records(ids[ids >= 0], segments)
