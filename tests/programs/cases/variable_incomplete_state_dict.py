@@ -1,7 +1,5 @@
 """An object's state_dict omits a counter that each step uses."""
 
-# refusal_names = ["update_count", "averager"]
-
 import numpy as np
 from project.regression import create_loader, emit_values
 

@@ -1,7 +1,5 @@
 """An object's state_dict omits a counter that first matters at step 130."""
 
-# refusal_names = ["good_step_count", "scaler"]
-
 from project.regression import create_loader, emit_values
 
 
