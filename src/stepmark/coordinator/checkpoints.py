@@ -1,13 +1,13 @@
 """The sequence of checkpoint attempts in one generation: when each is due, and how it ended."""
 
-import enum
 import math
 import statistics
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.attempt import CheckpointAttempt
+from stepmark.coordinator.committer import Committer
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.intervals import CheckpointCosts, Intervals, choose_intervals
 from stepmark.coordinator.placement import StorageMap
@@ -20,15 +20,7 @@ STOP_TIMEOUTS = 4
 """In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
 
 
-class AttemptPhase(enum.Enum):
-    OPEN = enum.auto()
-    PREPARED = enum.auto()
-    """The next record write may add the manifest."""
-    PROPOSED = enum.auto()
-    """The pending record holds the manifest, so the attempt can no longer be aborted."""
-
-
-class Checkpoints:
+class Checkpoints(Committer):
     def __init__(
         self,
         context: CoordinatorContext,
@@ -36,23 +28,16 @@ class Checkpoints:
         record: ControlRecord,
         allocate_attempt: Callable[[], int],
     ) -> None:
-        self.attempt: CheckpointAttempt | None = None
-        self.permit: Permit | None = None
+        super().__init__(context, record.version.generation, allocate_attempt)
         self.committed: Snapshot | None = None
         """Rank 0's snapshot in the last checkpoint that this generation committed."""
         self.slow_machines: frozenset[str] = frozenset()
         self.last_error = ""
-        self.has_garbage = False
-        """An aborted attempt has left fragments that the next record write retires."""
         self.boundary_time = now
         """When the job was at the step that it would roll back to."""
         self.local_time = now
         """The same, if no machine is lost."""
         self.local_attempt = 0
-        self._context = context
-        self._generation = record.version.generation
-        self._allocate_attempt = allocate_attempt
-        self._phase = AttemptPhase.OPEN
         self._abort_count = 0
         self._is_retry_due = False
         self._retry_time = now
@@ -94,28 +79,23 @@ class Checkpoints:
         may_commit: bool = True,
         is_local_due: bool = False,
     ) -> None:
-        if self._phase is AttemptPhase.PROPOSED or (self.committed and self.committed.held):
+        if self._is_proposed() or (self.committed and self.committed.held):
             return
-        if self.attempt is None:
+        if (attempt := self.attempt) is None:
             if now < self._retry_time or not may_start:
                 return
             timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
-            timeout *= 2 ** min(self._abort_count, 6)
-            number = self._allocate_attempt()
-            self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
+            attempt = self._open_attempt(timeout * 2 ** min(self._abort_count, 6))
         if self._is_reference_overdue(now, reports, hold):
-            self.attempt.needs_references = False
-        attempt, permit = self.attempt, self.permit
+            self.waive_references()
+        permit = self.permit
         due = due or hold or self._is_retry_due
         # An agent starts its upload as soon as the permit is not local, so that is never undone.
         is_open = not (permit and permit.due) and attempt.snapshot_time is None
         attempt.is_local = not due and (attempt.is_local or (is_open and is_local_due))
-        try:
-            is_prepared = attempt.advance(now, record, reports, may_commit)
-        except AttemptFailed as error:
-            self._abort(now, error)
+        self._advance_attempt(now, record, reports, may_commit)
+        if self.attempt is None:
             return
-        self._phase = AttemptPhase.PREPARED if is_prepared else AttemptPhase.OPEN
         if attempt.is_local and attempt.uploads:
             self._complete_local_attempt(attempt)
         elif attempt.snapshot_time is None or permit is None:
@@ -127,37 +107,27 @@ class Checkpoints:
         self, now: float, record: ControlRecord, reports: list[AgentReport], storage: StorageMap
     ) -> ControlRecord:
         """Add the manifest if it is ready. The caller must propose the result."""
-        if self.attempt is None or self._phase is not AttemptPhase.PREPARED:
-            return record
-        unix_time = now + self._context.unix_time_offset
-        try:
-            record = self.attempt.add_checkpoint(record, reports, storage, unix_time)
-        except AttemptFailed as error:
-            self._abort(now, error)
-        else:
-            self._phase = AttemptPhase.PROPOSED
+        updated = self._add_manifest(now, record, reports, storage)
+        if self.attempt and updated is not record:
             self._update_slow_machines(reports, self.attempt.uploads)
-        return record
+        return updated
 
-    def list_open_attempts(self) -> list[int]:
-        is_open = self._phase is not AttemptPhase.PROPOSED
-        return [self.attempt.number] if self.attempt and is_open else []
+    def handle_ranks_restored(self, now: float) -> None:
+        self.boundary_time = now
 
-    def handle_write_committed(self, now: float) -> None:
-        attempt = self.attempt
-        if (
-            attempt is None
-            or attempt.snapshot_time is None
-            or self._phase is not AttemptPhase.PROPOSED
-        ):
-            return
+    def waive_references(self) -> None:
+        """Let the open attempt commit without the digests of the step after its snapshot."""
+        if self.attempt:
+            self.attempt.needs_references = False
+
+    def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
+        assert attempt.snapshot_time is not None
         metrics = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
         self._context.gauges.update(metrics)
         self._update_costs(attempt.uploads, now - attempt.snapshot_time)
         self.committed = attempt.uploads[0].snapshot
         self.boundary_time = self.local_time = attempt.snapshot_time
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
-        self._close_attempt()
 
     def _is_reference_overdue(self, now: float, reports: list[AgentReport], hold: bool) -> bool:
         """A held snapshot ends the generation even if hold has been withdrawn since."""
@@ -194,16 +164,9 @@ class Checkpoints:
         )
         self.slow_machines = choose_slow_machines(work_seconds, self.slow_machines, slowdown)
 
-    def _abort(self, now: float, error: AttemptFailed) -> None:
-        assert self.attempt
-        self._context.log_event("abort", attempt=self.attempt.number, message=str(error))
-        self.last_error = f"the last checkpoint was aborted: {error}"
-        self.has_garbage = True
+    def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
+        self.last_error = f"the last checkpoint was aborted: {reason}"
         self._retry_time = now + min(0.1 * 2 ** min(self._abort_count, 10), 10.0)
         self._abort_count += 1
-        self._is_retry_due |= not self.attempt.is_local
-        self._close_attempt()
-
-    def _close_attempt(self) -> None:
-        self.attempt = self.permit = None
-        self._phase = AttemptPhase.OPEN
+        self._is_retry_due |= not attempt.is_local
+        return reason

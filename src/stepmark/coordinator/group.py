@@ -102,10 +102,8 @@ class RankGroup:
             is_allowed=not (due or hold or is_at_end),
         )
         if trial.phase is TrialPhase.HOLDING and is_held and all(r.reference for r in reports):
-            trial.phase, self._history.trial_end_step = (
-                TrialPhase.COMPLETE,
-                _get_snapshot_step(reports),
-            )
+            trial.mark_complete()
+            self._history.trial_end_step = _get_snapshot_step(reports)
         is_due = is_local_due = False
         if self.step > self._history.trial_end_step:
             is_due, is_local_due = checkpoints.find_due_levels(now, record)
@@ -129,8 +127,8 @@ class RankGroup:
         if self.trial.phase is TrialPhase.HOLDING:
             return False
         is_ending = self.checkpoints.is_held(failed or self.reports)
-        if is_ending and failed and self.checkpoints.attempt:
-            self.checkpoints.attempt.needs_references = False
+        if is_ending and failed:
+            self.checkpoints.waive_references()
         return is_ending
 
     def get_detection_seconds(self, ranks: Collection[int]) -> float:
@@ -182,7 +180,8 @@ class RankGroup:
         if not self.is_running:
             self.is_running = True
             self._history.recovery_seconds = now - self._start_time
-            self._start_time = self._event_time = self.checkpoints.boundary_time = now
+            self._start_time = self._event_time = now
+            self.checkpoints.handle_ranks_restored(now)
             self._context.log_event("running", step=self._start_step)
         elif now - self._event_time >= PROGRESS_EVENT_SECONDS:
             self._event_time = now

@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec import to_builtins
 from msgspec.structs import replace
 
+from stepmark.coordinator.committer import Committer
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.failure_recorder import FailureRecorder
@@ -88,7 +89,7 @@ class Leader:
         return outcome if outcome.blocking and not is_accepted else None
 
     def handle_confirmation(self, reply: FragmentsConfirmed) -> None:
-        attempt = self.group.checkpoints.attempt if self.group else self.set_commit.attempt
+        attempt = self._get_committer().attempt
         tasks = self.rewrites.tasks.values()
         for confirmation in (attempt and attempt.confirmation, *(t.confirmation for t in tasks)):
             if confirmation:
@@ -115,6 +116,10 @@ class Leader:
             self._send_directives(now, is_last=decision is LeaderDecision.START_GENERATION)
         return decision
 
+    def _get_committer(self) -> Committer:
+        """A group is formed only once the commit of the local snapshots has ended."""
+        return self.group.checkpoints if self.group else self.set_commit
+
     def _allocate_attempt(self) -> int:
         self._next_attempt += 1
         return self._next_attempt - 1
@@ -124,9 +129,7 @@ class Leader:
         if committed is None or committed is self.record:
             return
         previous, self.record = self.record, committed
-        self.set_commit.handle_write_committed(now)
-        if self.group:
-            self.group.checkpoints.handle_write_committed(now)
+        self._get_committer().handle_write_committed(now)
         if committed.voters != previous.voters:
             self._context.log_event("membership", voter_count=len(committed.voters))
         if (outcome := committed.outcome) and outcome != previous.outcome:
@@ -276,18 +279,17 @@ class Leader:
         if not self._is_restoring():
             record = self.rewrites.update_record(record)
         record = self._operations.update_record(record)
-        has_garbage = self.rewrites.has_garbage or (group and group.checkpoints.has_garbage)
+        committer = self._get_committer()
+        has_garbage = self.rewrites.has_garbage or committer.has_garbage
         is_changed = record is not self.record or self.recorder.needs_write(record)
         if not (is_changed or has_garbage or proposer.needs_confirming_write(nodes)):
             return
         is_ending = outcome is not None or self._context.info.process_id in self.draining
         record = self.recorder.update_record(record, is_ending)
-        self.rewrites.has_garbage = False
+        self.rewrites.handle_write_proposed()
+        committer.handle_write_proposed()
         open_attempts = self.rewrites.list_open_attempts()
-        open_attempts += self.set_commit.list_open_attempts() if outcome is None else []
-        if group:
-            group.checkpoints.has_garbage = False
-            open_attempts += group.checkpoints.list_open_attempts() if outcome is None else []
+        open_attempts += committer.list_open_attempts() if outcome is None else []
         record = replace(
             record, next_attempt=self._next_attempt, open_attempts=tuple(open_attempts)
         )
@@ -306,8 +308,8 @@ class Leader:
         """The last ones cancel uploads and start downloads, which need no election."""
         group, tasks = self.group, {} if is_last else self.rewrites.tasks
         committed = group and group.checkpoints.committed
-        permit = group.checkpoints.permit if group else self.set_commit.get_permit()
-        attempt = (group.checkpoints if group else self.set_commit).attempt
+        committer = self._get_committer()
+        permit, attempt = committer.permit, committer.attempt
         inputs = DirectiveInputs(
             self.record,
             self.storage,

@@ -15,7 +15,8 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.attempt import CheckpointAttempt
+from stepmark.coordinator.committer import Committer
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.placement import StorageMap
 from stepmark.protocol.agent import AgentReport, LocalSnapshot, Permit
@@ -29,8 +30,7 @@ LocalSet = dict[int, LocalSnapshot]
 
 class SetPhase(enum.Enum):
     SEARCHING = "A missing snapshot, or storage for a complete set, may still be reported."
-    UPLOADING = "The set's agents upload it."
-    PREPARED = "Its manifest may be committed."
+    UPLOADING = "An attempt commits the set."
     ABANDONED = "The generation restarts from the last commit."
     PROPOSED = "The write that names the generation is in flight or committed."
 
@@ -49,59 +49,48 @@ def list_local_sets(record: ControlRecord, reports: Iterable[AgentReport]) -> li
     return [dict(sets[key][rank] for rank in sorted(sets[key])) for key in sorted(sets)]
 
 
-class SetCommit:
+class SetCommit(Committer):
     def __init__(
         self,
         context: CoordinatorContext,
         record: ControlRecord,
         allocate_attempt: Callable[[], int],
     ) -> None:
-        self._generation = record.version.generation
+        super().__init__(context, record.version.generation, allocate_attempt)
         self._name = self._generation if context.config.uses_local_snapshots else 0
         is_named = record.running_generation == self._name
         self.phase = SetPhase.PROPOSED if is_named else SetPhase.SEARCHING
         self.snapshots: LocalSet = {}
-        self.attempt: CheckpointAttempt | None = None
-        self._context = context
-        self._allocate_attempt = allocate_attempt
+        self._reports: list[AgentReport] = []
         self._start_time = self._deadline = 0.0
         self._storage_deadline: float | None = None
 
     def is_complete(self, record: ControlRecord) -> bool:
         return record.running_generation == self._name
 
-    def get_permit(self) -> Permit | None:
-        return Permit(self.attempt.number, due=True, hold=True) if self.attempt else None
-
-    def list_open_attempts(self) -> list[int]:
-        return [self.attempt.number] if self.attempt and self.phase is not SetPhase.PROPOSED else []
-
     def advance(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
         if self.phase is SetPhase.SEARCHING:
             self._search(now, record, can_store, may_wait)
-        if self.attempt and self.phase is not SetPhase.PROPOSED:
-            try:
-                is_ready = self.attempt.advance(now, record, self._list_reports())
-                if not is_ready and now > self._deadline:
-                    raise AttemptFailed(f"timeout after {now - self._start_time:.0f} s")
-                self.phase = SetPhase.PREPARED if is_ready else SetPhase.UPLOADING
-            except AttemptFailed as error:
-                self._abandon(error)
+        if self.phase is not SetPhase.UPLOADING:
+            return
+        agents = self._context.registry.agents
+        for process_id, local in self.snapshots.items():
+            if process_id not in agents or local not in agents[process_id].local_snapshots:
+                self._abort_attempt(now, f"the snapshot of rank {local.rank} is lost")
+                return
+        self._reports = [agents[process_id] for process_id in self.snapshots]
+        self._advance_attempt(now, record, self._reports)
+        if self.attempt and not self._is_prepared() and now > self._deadline:
+            self._abort_attempt(now, f"timeout after {now - self._start_time:.0f} s")
 
     def update_record(
         self, now: float, record: ControlRecord, storage: StorageMap
     ) -> ControlRecord:
         """Name the generation, with the manifest if there is one. The caller must propose it."""
-        if self.attempt and self.phase is SetPhase.PREPARED:
-            unix_time = now + self._context.unix_time_offset
-            try:
-                record = self.attempt.add_checkpoint(
-                    record, self._list_reports(), storage, unix_time
-                )
-                record = replace(record, environment=self.attempt.uploads[0].snapshot.environment)
-            except AttemptFailed as error:
-                self._abandon(error)
-        if self.phase not in (SetPhase.PREPARED, SetPhase.ABANDONED):
+        record = self._add_manifest(now, record, self._reports, storage)
+        if self.attempt and self._is_proposed():
+            record = replace(record, environment=self.attempt.uploads[0].snapshot.environment)
+        elif self.phase is not SetPhase.ABANDONED:
             return record
         is_failure = bool(self.attempt or record.running_generation)
         self.phase = SetPhase.PROPOSED
@@ -112,12 +101,6 @@ class SetCommit:
             machine_loss_count=record.machine_loss_count
             + (is_failure and self._lacks_rank(record)),
         )
-
-    def handle_write_committed(self, now: float) -> None:
-        if self.attempt and self.phase is SetPhase.PROPOSED:
-            self.attempt.snapshot_time = self._start_time
-            self.attempt.log_commit(now, on_demand=True)
-            self.attempt, self.snapshots = None, {}
 
     def _search(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
         config, registry = self._context.config, self._context.registry
@@ -130,8 +113,7 @@ class SetCommit:
             saved_seconds = step_count * statistics.median(local.work_seconds for local in members)
             timeout = DEADLINE_TIMEOUTS * config.failure_timeout
             self._deadline = now + max(timeout, saved_seconds)
-            number = self._allocate_attempt()
-            self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
+            self.permit = Permit(self._open_attempt(timeout).number, due=True, hold=True)
             return
         if complete:  # A restarted storage node takes fragments only once it is confirmed.
             self._storage_deadline = self._storage_deadline or now + config.failure_timeout
@@ -149,15 +131,10 @@ class SetCommit:
         ranks = {report.last_rank for report in self._context.registry.agents.values()}
         return not ranks.issuperset(range(record.world_size))
 
-    def _list_reports(self) -> list[AgentReport]:
-        agents = self._context.registry.agents
-        for process_id, local in self.snapshots.items():
-            if process_id not in agents or local not in agents[process_id].local_snapshots:
-                raise AttemptFailed(f"the snapshot of rank {local.rank} is lost")
-        return [agents[process_id] for process_id in self.snapshots]
+    def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
+        attempt.log_commit(now, commit_latency_seconds=now - self._start_time, on_demand=True)
+        self.snapshots = {}
 
-    def _abandon(self, error: AttemptFailed) -> None:
-        assert self.attempt
-        message = f"cannot commit the local snapshots: {error}"
-        self._context.log_event("abort", attempt=self.attempt.number, message=message)
-        self.phase, self.attempt, self.snapshots = SetPhase.ABANDONED, None, {}
+    def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
+        self.phase, self.snapshots = SetPhase.ABANDONED, {}
+        return f"cannot commit the local snapshots: {reason}"

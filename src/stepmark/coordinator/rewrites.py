@@ -125,6 +125,9 @@ class Rewrites:
             self._context.log_event("rewrite", rank=key.rank, kind=key.kind, sources=source_count)
         return record.replace_objects(replacements) if replacements else record
 
+    def handle_write_proposed(self) -> None:
+        self.has_garbage = False
+
     def list_open_attempts(self) -> list[int]:
         return [task.rewrite.key.attempt for task in self.tasks.values()]
 

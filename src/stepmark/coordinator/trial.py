@@ -62,6 +62,10 @@ class TrialRestore:
             ):
                 self.phase = TrialPhase.HOLDING
 
+    def mark_complete(self) -> None:
+        """Call once every rank has reported the digests of the step after the held snapshot."""
+        self.phase = TrialPhase.COMPLETE
+
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Note a complete trial, and withdraw the note if an operator's request cancels it."""
         step = record.checkpoints[-1].step if self.phase is TrialPhase.COMPLETE else None

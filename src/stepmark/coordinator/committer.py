@@ -1,0 +1,96 @@
+"""The one path from an attempt's start to its commit or abort. Subclasses decide when to start."""
+
+import abc
+import enum
+from collections.abc import Callable
+
+from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.placement import StorageMap
+from stepmark.protocol.agent import AgentReport, Permit
+from stepmark.quorum.record import ControlRecord
+
+
+class AttemptPhase(enum.Enum):
+    OPEN = "The attempt, if there is one, waits for snapshots, uploads or confirmations."
+    PREPARED = "The next record write may add the manifest."
+    PROPOSED = "The pending record holds the manifest, so the attempt can no longer be aborted."
+
+
+class Committer(abc.ABC):
+    def __init__(
+        self, context: CoordinatorContext, generation: int, allocate_attempt: Callable[[], int]
+    ) -> None:
+        self.attempt: CheckpointAttempt | None = None
+        self.permit: Permit | None = None
+        """The subclass issues it. It ends with the attempt."""
+        self.has_garbage = False
+        """An aborted attempt has left fragments that the next record write retires."""
+        self._context = context
+        self._generation = generation
+        self._allocate_attempt = allocate_attempt
+        self._attempt_phase = AttemptPhase.OPEN
+
+    def list_open_attempts(self) -> list[int]:
+        return [self.attempt.number] if self.attempt and not self._is_proposed() else []
+
+    def handle_write_proposed(self) -> None:
+        self.has_garbage = False
+
+    def handle_write_committed(self, now: float) -> None:
+        if self.attempt and self._is_proposed():
+            self._handle_commit(now, self.attempt)
+            self._close_attempt()
+
+    @abc.abstractmethod
+    def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None: ...
+
+    @abc.abstractmethod
+    def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
+        """Return the message of the abort event."""
+
+    def _is_prepared(self) -> bool:
+        return self._attempt_phase is AttemptPhase.PREPARED
+
+    def _is_proposed(self) -> bool:
+        return self._attempt_phase is AttemptPhase.PROPOSED
+
+    def _open_attempt(self, timeout: float) -> CheckpointAttempt:
+        number = self._allocate_attempt()
+        self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
+        return self.attempt
+
+    def _advance_attempt(
+        self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
+    ) -> None:
+        assert self.attempt
+        try:
+            is_prepared = self.attempt.advance(now, record, reports, may_commit)
+        except AttemptFailed as error:
+            self._abort_attempt(now, str(error))
+        else:
+            self._attempt_phase = AttemptPhase.PREPARED if is_prepared else AttemptPhase.OPEN
+
+    def _add_manifest(
+        self, now: float, record: ControlRecord, reports: list[AgentReport], storage: StorageMap
+    ) -> ControlRecord:
+        """Return record itself unless the attempt is prepared. The caller must propose another."""
+        if self.attempt and self._is_prepared():
+            unix_time = now + self._context.unix_time_offset
+            try:
+                record = self.attempt.add_checkpoint(record, reports, storage, unix_time)
+                self._attempt_phase = AttemptPhase.PROPOSED
+            except AttemptFailed as error:
+                self._abort_attempt(now, str(error))
+        return record
+
+    def _abort_attempt(self, now: float, reason: str) -> None:
+        assert self.attempt and not self._is_proposed()
+        message = self._handle_abort(now, self.attempt, reason)
+        self._context.log_event("abort", attempt=self.attempt.number, message=message)
+        self.has_garbage = True
+        self._close_attempt()
+
+    def _close_attempt(self) -> None:
+        self.attempt = self.permit = None
+        self._attempt_phase = AttemptPhase.OPEN
