@@ -54,8 +54,9 @@ must therefore be found here.
 - A change that the loop undoes before the next snapshot, or makes inside a C object or a file. Only batches show it.
 - Data that neither process has changed is compared only through the batches that are read again. Comparing it would
   refuse every dataset that holds a temporary path.
-- Batch digests of known types are stored, so they still omit a DataFrame's index and extra attributes of a dict
-  subclass or a dataclass.
+- Batch digests omit the order of a dict's keys, and the metadata of a library's own types, such as an image's `info`.
+  A DataFrame's index and the extra attributes of a dataclass or a subclass get the generic digest, in a second pass.
+  Using that digest for the whole batch would have made it depend on which records share an object.
 
 ## Options
 

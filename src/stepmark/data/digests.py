@@ -3,6 +3,7 @@
 A digest is the hash of a MessagePack encoding. msgspec encodes plain records and dataclasses in C,
 and calls `_describe_value` for other types. Unlike the encoding of exchanged values, this one is
 never decoded and accepts every value: an unknown type gets the generic digest of variables.
+So do the attributes of a known type that its encoding omits, such as a DataFrame's index.
 Checkpoints store these digests, so they must not change.
 """
 
@@ -22,6 +23,7 @@ import numpy as np
 import xxhash
 
 from stepmark.data.batch import Batch
+from stepmark.data.omitted_attributes import list_omitted_attributes
 from stepmark.state.variables.digest import Digester
 
 logger = logging.getLogger(__name__)
@@ -43,31 +45,43 @@ def compute_batch_digest(batch: object) -> int:
 
 
 def compute_released_batch_digest(batch: object) -> int:
-    """Return the digest that version 0.2.0 stored, which has only the name of an unknown type."""
+    """Return the digest that version 0.2.0 stored, without unknown types and extra attributes."""
     value = (batch._ids.tobytes(), batch._records) if isinstance(batch, Batch) else batch
-    return compute_value_digest(value, is_complete=False)
+    return _hash_encoding(value, _describe_known_value)
 
 
-def compute_value_digest(
-    value: object, ancestor_ids: tuple[int, ...] = (), is_complete: bool = True
-) -> int:
+def compute_value_digest(value: object) -> int:
     """Return a 64-bit digest of any value."""
-    describe = _describe_value if is_complete else _describe_known_value
+    encoded_values = [value]
+
+    def describe_value(item: object) -> object:
+        encoded_values.append(_describe_known_value(item, _compute_generic_digest))
+        return encoded_values[-1]
+
+    digest = _hash_encoding(value, describe_value)
+    if attributes := list_omitted_attributes(encoded_values):
+        return _hash_encoding((digest, _compute_generic_digest(attributes)), describe_value)
+    return digest
+
+
+def _hash_encoding(
+    value: object, describe: Callable[[object], object], ancestor_ids: tuple[int, ...] = ()
+) -> int:
     # msgspec refuses cycles, integers beyond 64 bits, surrogates and keys that it cannot sort.
     with suppress(Exception):
         encoded = msgspec.msgpack.encode(value, enc_hook=describe, order="deterministic")
         return xxhash.xxh3_64_intdigest(encoded)
     if isinstance(value, int):
-        return compute_value_digest(hex(value))
+        return _hash_encoding(hex(value), describe)
     if isinstance(value, str):
-        return compute_value_digest(value.encode("utf-8", "surrogatepass"))
+        return _hash_encoding(value.encode("utf-8", "surrogatepass"), describe)
     if id(value) in ancestor_ids or len(ancestor_ids) > _MAX_RECURSION_DEPTH:
-        return _compute_generic_digest(value) if is_complete else 0
+        return 0 if describe is _describe_known_value else _compute_generic_digest(value)
     ancestor_ids = (*ancestor_ids, id(value))
     children = _list_children(value, describe)
-    digests = [compute_value_digest(child, ancestor_ids, is_complete) for child in children]
-    return compute_value_digest(
-        sorted(digests) if isinstance(value, dict | set | frozenset) else digests
+    digests = [_hash_encoding(child, describe, ancestor_ids) for child in children]
+    return _hash_encoding(
+        sorted(digests) if isinstance(value, dict | set | frozenset) else digests, describe
     )
 
 

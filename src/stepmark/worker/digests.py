@@ -52,6 +52,8 @@ class Reference(msgspec.Struct, array_like=True):
     steps: list[StepDigests]
     generation: int
     """The one that ran them. A later generation commits a set of local snapshots."""
+    has_released_batch_digests: bool = True
+    """Release 0.2.0 computed them, with compute_released_batch_digest."""
 
 
 class DigestLog:

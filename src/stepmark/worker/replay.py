@@ -58,9 +58,11 @@ class ReplayCheck:
             _hash_settings(assignment.input_fingerprint),
             [],
             session.generation,
+            has_released_batch_digests=False,
         )
-        if assignment.reference and session.config.job.replay_check:
+        if assignment.reference:
             reference = msgspec.msgpack.decode(assignment.reference, type=Reference)
+        self._has_released_batch_digests = reference.has_released_batch_digests
         self._snapshot_generation: int | None = None
         if (committing := assignment.checkpoint_generation) is not None:
             # An archive's reference has a generation of the job that the archive was made from.
@@ -72,7 +74,8 @@ class ReplayCheck:
         self.is_rolled_back = not self.has_input(assignment.input_fingerprint)
         """A newer checkpoint, which a rollback has deleted, had other input."""
         self._is_program_changed = "code" in accepted or reference.program != own.program
-        applies = not self.is_input_changed and "replay" not in accepted
+        is_checked = session.config.job.replay_check and "replay" not in accepted
+        applies = is_checked and not self.is_input_changed
         self.reference_steps = {entry.step: entry for entry in reference.steps if applies}
         self._log = DigestLog(session.digest_descriptor, session.generation)
         self._log_start_step: int | None = None
@@ -91,7 +94,8 @@ class ReplayCheck:
             self._batch_digest = compute_batch_digest(batch)
             self._session.hashers.reset()
             stored = self.reference_steps.get(self._session.machine.step)
-            if stored and stored.batch == compute_released_batch_digest(batch):
+            is_released = self._has_released_batch_digests
+            if stored and is_released and stored.batch == compute_released_batch_digest(batch):
                 stored.batch = self._batch_digest
 
     def end_step(self, copier: BackgroundCopier) -> None:

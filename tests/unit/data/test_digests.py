@@ -4,6 +4,7 @@ import dataclasses
 import datetime
 import decimal
 import fractions
+import functools
 import io
 import os
 import pathlib
@@ -12,6 +13,8 @@ import sys
 import types
 import zlib
 
+import attrs
+import msgspec
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -30,6 +33,7 @@ from stepmark.data.digests import compute_batch_digest, compute_released_batch_d
 
 @dataclasses.dataclass
 class Example:
+    __module__ = "records"
     value: object
 
 
@@ -42,6 +46,41 @@ class Record:
 
     def __init__(self, value):
         self.value, self.owner = value, self
+
+
+@dataclasses.dataclass
+class CachingExample:
+    _value: object
+
+    @functools.cached_property
+    def text(self):
+        return str(self._value)
+
+
+@attrs.define
+class PrivateField:
+    __module__ = "records"
+    _value: object
+
+
+def create_subclass_instance(base, *arguments):
+    return type("Subclass", (base,), {})(*arguments)
+
+
+def add_weight(value, weight):
+    value.weight = weight
+    return value
+
+
+def create_frame_with_attrs(number):
+    frame = pd.DataFrame({"a": [1]})
+    frame.attrs["weight"] = number
+    return frame
+
+
+def create_attribute_cycle(number):
+    example = Example(0)
+    return add_weight(example, [example, example, number])
 
 
 def nest_value(value, depth):
@@ -111,8 +150,8 @@ FACTORIES = {
     "polars": lambda n: pl.DataFrame({"a": [1], "b": [str(n)]}),
     "scipy": lambda n: scipy.sparse.csr_matrix(n * np.eye(2)),
 }
-RELEASED_NAMES = FACTORIES.keys() - {"cycle", "namedtuple", "meta_tensor"}
-"""Version 0.2.0 knew every type in these."""
+RELEASED_NAMES = FACTORIES.keys() - {"cycle", "namedtuple", "meta_tensor", "pandas"}
+"""Version 0.2.0 covered these whole."""
 FACTORIES |= {
     "instance": lambda n: Record({"label": n}),
     "instance_with_tensor": lambda n: Record(torch.tensor([n])),
@@ -123,7 +162,28 @@ FACTORIES |= {
     "buffer": lambda n: io.BytesIO(bytes([n])),
     "depth_20000": lambda n: nest_value(n, 20_000),
     "truncated_image": open_truncated_image,
+    "private_field": CachingExample,
 }
+OMITTED_BY_RELEASE = {
+    "frame_index": lambda n: pd.DataFrame({"a": [1]}, index=[n]),
+    "frame_multi_index": lambda n: pd.DataFrame({"a": [1]}, pd.MultiIndex.from_tuples([(0, n)])),
+    "frame_attrs": create_frame_with_attrs,
+    "series_index": lambda n: pd.Series([1], index=[str(n)]),
+    "series_name": lambda n: pd.Series([1], name=n),
+    "categories": lambda n: pd.DataFrame({"a": pd.Categorical([0], [n, 0])}),
+    "dataclass_attribute": lambda n: [{"a": add_weight(Example(0), torch.tensor(n))}],
+    "attribute_cycle": create_attribute_cycle,
+    "attribute_in_array": lambda n: np.array([add_weight(Example(0), n)]),
+    "attribute_in_dataclass": lambda n: Example(collections.deque([add_weight(Example(0), n)])),
+    "attribute_in_struct": lambda n: msgspec.defstruct("Row", ["a"])(add_weight(Example(0), n)),
+    "attrs_private_field": PrivateField,
+    "array_attribute": lambda n: add_weight(create_subclass_instance(np.ndarray, 0), n),
+    "tensor_attribute": lambda n: add_weight(create_subclass_instance(torch.Tensor, [1.0]), n),
+} | {
+    f"{base.__name__}_attribute": lambda n, base=base: add_weight(create_subclass_instance(base), n)
+    for base in (dict, list, tuple, set, str, collections.OrderedDict, collections.UserDict)
+}
+FACTORIES |= OMITTED_BY_RELEASE
 
 
 @pytest.mark.parametrize("name", FACTORIES)
@@ -142,6 +202,16 @@ def test_digests_are_equal_in_another_process():
 def test_digest_of_a_known_type_is_the_released_one(name):
     batch = Batch(0, 0, np.arange(1), FACTORIES[name](1))
     assert compute_batch_digest(batch) == compute_released_batch_digest(batch)
+
+
+def test_released_digest_is_the_one_that_the_release_computed():
+    records = [create(1) for create in (FACTORIES["pandas"], *OMITTED_BY_RELEASE.values())]
+    assert compute_released_batch_digest(Batch(0, 0, np.arange(1), records)) == 3753686964730485163
+
+
+def test_cached_property_keeps_the_digest():
+    example = CachingExample(1)
+    assert example.text and compute_digest(example) == compute_digest(CachingExample(1))
 
 
 def test_digest_of_an_instance_covers_exactly_the_elements_of_its_views(tmp_path):
