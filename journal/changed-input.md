@@ -46,5 +46,10 @@ a dataset that lost its last shard would begin with exactly the records that wer
 - A cursor of 0.2.0 is only a step. Its position follows from the record's fingerprint, unless the dataset
   has changed. The epoch length is then unknown, and the restart is from epoch 0.
 - After a rollback to such a cursor, the reference digests tell whether the record's fingerprint is that of
-  the checkpoint. An unverified checkpoint of 0.2.0 has none. If `batch_size` or the order was changed
-  after it, a rollback to it is positioned by the new settings, as in 0.2.0.
+  the checkpoint. An unverified checkpoint has none, and was at first positioned by the newest settings,
+  with exit code 0. So was an archive of it. The record's `input_step` now tells from which step on its
+  fingerprint holds. An earlier checkpoint without digests is refused until the user restores its settings
+  and confirms them. A fingerprint in each manifest would not have helped the stored ones.
+- In a record of a release, only the newest generation's checkpoints count as known, and none after a
+  rollback. Two cases leave no trace: an archive that a release made of an older checkpoint, and a rollback
+  after which the release was launched again and committed nothing. They resume as in that release.

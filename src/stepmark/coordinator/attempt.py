@@ -107,6 +107,7 @@ class CheckpointAttempt:
             for index, checkpoint in enumerate(checkpoints)
             if index >= first_kept or checkpoint.pinned or checkpoint.step in self._context.leases
         )
+        has_same_input = snapshot.input_fingerprint == record.input_fingerprint
         return replace(
             record,
             checkpoints=tuple(kept),
@@ -114,6 +115,7 @@ class CheckpointAttempt:
             finished=False,
             running_generation=0 if snapshot.held else record.running_generation,
             input_fingerprint=snapshot.input_fingerprint,
+            input_step=min(record.input_step, added.step) if has_same_input else added.step,
         )
 
     def compute_snapshot_metrics(self) -> dict[str, float]:

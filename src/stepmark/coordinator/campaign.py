@@ -167,6 +167,7 @@ class Campaign:
             outputs=archived.outputs,
             environment=archived.environment,
             input_fingerprint=archived.input_fingerprint,
+            input_step=archived.input_step,
             archive_url=self._config.archive_url,
             outcome=archived.outcome,
             lost_variables=archived.lost_variables,

@@ -91,6 +91,7 @@ class GroupFormation:
                 is_recovery=recovers,
                 may_lose_variables=recovers and not is_test,
                 accepted_changes=accepted_changes,
+                may_precede_input=bool(checkpoint and checkpoint.step < record.input_step),
             )
             for rank, process_id in enumerate(process_ids)
         }

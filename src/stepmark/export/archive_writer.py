@@ -43,6 +43,7 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
         outputs={rank: segments for rank, (_, segments) in enumerate(copies) if segments},
         environment=source.environment,
         input_fingerprint=source.input_fingerprint,
+        input_step=source.input_step,
         outcome=source.outcome if source.outcome and source.outcome.blocking else None,
         lost_variables=source.lost_variables,
     )

@@ -61,6 +61,8 @@ class Assignment(Struct, frozen=True, array_like=True):
     """Without it, a resume that cannot give a variable its value is refused."""
     accepted_changes: tuple[str, ...] = ()
     """The arguments of --allow-change, until the launch's first commit."""
+    may_precede_input: bool = False
+    """The checkpoint is not known to have input_fingerprint, as after a rollback."""
 
 
 class Restore(Struct, frozen=True, array_like=True):

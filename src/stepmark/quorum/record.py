@@ -12,7 +12,7 @@ from itertools import chain
 from typing import Literal, NamedTuple, Self
 
 from msgspec import Struct, field
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.failure_log import FailureLog
@@ -195,6 +195,16 @@ class ControlRecord(Struct, frozen=True):
     """Its arguments of --allow-change. A survivor of an earlier launch may have others."""
     lost_variables: tuple[LostVariable, ...] = ()
     failure_log: FailureLog = field(default_factory=FailureLog)
+    input_step: int = -1
+    """The checkpoints from this step on are known to have input_fingerprint."""
+
+    def __post_init__(self) -> None:
+        """Infer input_step for format versions 1 and 2. The input is fixed within a generation."""
+        if self.input_step < 0:
+            generation = self.checkpoints[-1].generation if self.checkpoints else None
+            steps = [c.step for c in self.checkpoints if c.generation == generation] or [0]
+            is_rolled_back = self.outcome and self.outcome.message.startswith("rolled back to")
+            force_setattr(self, "input_step", steps[-1] + 1 if is_rolled_back else steps[0])
 
     def list_electorates(self) -> list[Electorate]:
         current = Electorate(self.voters, self.witnesses)

@@ -17,6 +17,11 @@ _LOADER_CONSEQUENCES = {
     ),
     "skip_steps": "A higher skip_steps skips batches, and a lower one repeats batches.",
 }
+_UNKNOWN_INPUT_CONSEQUENCE = (
+    "A later launch may have changed the input, and this checkpoint does not record its own. "
+    "Restore the dataset and the loader's arguments that it had, and confirm them with "
+    "--allow-change dataset. With any others, records may be skipped or repeated."
+)
 
 
 def check_input(
@@ -36,6 +41,11 @@ def check_input(
                 "accepts this)"
             )
     consequence = _describe_consequence(source, changed, session.step)
+    if session.assignment.may_precede_input and not session.assignment.reference:
+        changed.add("dataset")
+        consequence = f"{consequence} {_UNKNOWN_INPUT_CONSEQUENCE}".lstrip()
+        if not differences and "dataset" not in accepted:
+            raise MismatchError(f"the loader may differ from the checkpoint's. {consequence}")
     if differences:
         message = f"the loader differs from the checkpoint's: {differences}. {consequence}"
         raise MismatchError(message.rstrip())

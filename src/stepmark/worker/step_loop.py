@@ -67,6 +67,8 @@ class StepLoop(Generic[BatchT]):
         replay.open_log(fingerprint)
         if replay.is_rolled_back:  # Only a digest of the checkpoint's own fingerprint is known.
             saved_fingerprint |= fingerprint if replay.has_input(fingerprint) else {"dataset": ""}
+        elif assignment.may_precede_input and not assignment.reference:
+            saved_fingerprint |= fingerprint  # check_input has required the user's confirmation.
         if assignment.start_step is not None:
             restored = session.wait_until(lambda directive: directive.restored).restored
         self._snapshots = Snapshots(session, state, fingerprint)
