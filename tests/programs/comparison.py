@@ -7,6 +7,8 @@ from collections import deque
 from dataclasses import dataclass
 from itertools import zip_longest
 
+import numpy as np
+
 import stepmark
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from tests.programs.runs import InterruptedRun, JobEnded, RelaunchedRun, UninterruptedRun
@@ -43,6 +45,12 @@ def iterate_leaves(value, path):
         columns = [value] if value.ndim == 1 else [column for _, column in value.items()]
         cells = [(repr(column.dtype), column.tolist()) for column in columns]
         yield from iterate_leaves({"attrs": value.attrs, "columns": cells}, path)
+    elif type(value).__module__ in ("torch._C", "sklearn.tree._tree"):
+        # A Generator contains a tensor, and a Tree a structured array.
+        yield from iterate_leaves(value.__reduce__(), path)
+    elif isinstance(value, np.ndarray) and value.dtype.names:  # Its padding is uninitialized.
+        yield path, repr((value.dtype, value.flags.f_contiguous)).encode()
+        yield from iterate_leaves({name: value[name] for name in value.dtype.names}, path)
     else:
         yield path, pickle.dumps(value)
 
@@ -63,7 +71,7 @@ def list_exceptions(run):
 
 def parse_variable_names(message):
     if REFUSAL_REASON in message:
-        return json.loads(re.search(r"process_local=(\[.*\])", message)[1])
+        return json.loads(re.search(r"\.{3}, process_local=(\[.*\])", message)[1])
     return re.findall(r"Error: .*'(\w+)'.*\n.* only an earlier step binds", message)
 
 

@@ -1,8 +1,8 @@
-"""The harness rejects programs that differ on purpose, after the last verified step."""
+"""The harness rejects planted differences, wrong `changed_names` and wrong corrections."""
 
 import pytest
 
-from tests.programs.comparison import compare_runs
+from tests.programs.comparison import check_program, compare_runs
 from tests.programs.program import read_program
 
 PROGRAM = """
@@ -17,6 +17,22 @@ def train(worker):
         worker.emit(b"%d\\n" % batch.step)
         if batch.step == 39:
             {statement}
+"""
+NAMED_PROGRAM = """\
+# changed_names = {changed_names}
+# fault_steps = [2, 4, 8, 12]
+def train(worker):
+    state, total, count = [], 0, 0
+    for step in worker.steps(state, range(40), process_local={process_local}):
+        total, count = total + step, count + 1
+        worker.emit(b"%d\\n" % (step == 39 and total))
+"""
+WRONG_CORRECTION = """\
+--- a/planted.py
++++ b/planted.py
+@@ -5 +5 @@
+-    for step in worker.steps(state, range(40), process_local=[]):
++    for step in worker.steps(state, range(40), process_local=["count", "total"]):
 """
 
 
@@ -35,4 +51,26 @@ def test_planted_difference_is_rejected(statement, expected_kind, tmp_path):
     path.write_text(PROGRAM.format(statement=statement))
     outcome = compare_runs(read_program(path), tmp_path)
     assert outcome.kind == expected_kind, outcome.detail
+    assert not outcome.is_accepted
+
+
+@pytest.mark.parametrize(
+    ("changed_names", "process_local", "expected_outcome"),
+    [
+        (["total"], [], 'wrongly refused: ["count", "total"]'),
+        (["count", "step", "total"], [], 'wrongly refused: ["count", "total"]'),
+        (["count", "total"], ["count", "total"], "failed: no resume was refused"),
+        (["count", "total"], [], "failed: the corrected program is silently different"),
+    ],
+    ids=["missing name", "extra name", "missing refusal", "wrong correction"],
+)
+def test_named_program_is_rejected(
+    changed_names, process_local, expected_outcome, tmp_path, monkeypatch
+):
+    path = tmp_path / "planted.py"
+    path.write_text(NAMED_PROGRAM.format(changed_names=changed_names, process_local=process_local))
+    path.with_suffix(".patch").write_text(WRONG_CORRECTION)
+    monkeypatch.setattr("tests.programs.program.PATCH_DIRECTORY", tmp_path)
+    outcome = check_program(read_program(path), tmp_path)
+    assert f"{outcome.kind}: {outcome.detail}".startswith(expected_outcome)
     assert not outcome.is_accepted

@@ -1,6 +1,7 @@
 """FSDP2 with clipping, a forward pass that ends a step, and averaged DTensors in a variable."""
 
 # workers = 3
+# changed_names = ["averages"]
 
 import torch
 from project.classifier import compute_loss

@@ -1,5 +1,7 @@
 """MAML with MultiSteps, an injected learning rate that the loop edits, and an average used late."""
 
+# changed_names = ["average_state", "losses", "moments", "weights"]
+
 import jax
 import jax.numpy as jnp
 import optax

@@ -1,5 +1,7 @@
 """A stax network with the optimizer of jax.example_libraries and a counter of updates."""
 
+# changed_names = ["counter"]
+
 import itertools
 
 import jax

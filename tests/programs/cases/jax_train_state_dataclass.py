@@ -1,5 +1,7 @@
 """A frozen dataclass with static functions in state, and a key and an average in locals."""
 
+# changed_names = ["average", "key"]
+
 import dataclasses
 from collections.abc import Callable
 

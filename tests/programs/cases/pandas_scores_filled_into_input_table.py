@@ -1,6 +1,6 @@
 """Batch inference fills a column of the input table, which is written after the loop."""
 
-# refusal_names = ["table"]
+# changed_names = ["table"]
 
 import numpy as np
 import pandas as pd

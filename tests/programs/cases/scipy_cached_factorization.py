@@ -1,5 +1,7 @@
 """An implicit heat equation solver factorizes its matrix again when the time step changes."""
 
+# changed_names = ["factorized_time_step"]
+
 import numpy as np
 from project.regression import emit_values
 from scipy import sparse

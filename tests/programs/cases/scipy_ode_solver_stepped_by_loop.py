@@ -1,6 +1,6 @@
 """An adaptive solver integrates the Lorenz system. Its interpolants are joined after the loop."""
 
-# refusal_names = ["solver", "interpolants"]
+# changed_names = ["interpolants", "solver"]
 
 import numpy as np
 from project.regression import emit_values

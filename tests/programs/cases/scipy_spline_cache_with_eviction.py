@@ -1,5 +1,7 @@
 """A bounded cache of splines keeps its eviction order in a separate deque."""
 
+# changed_names = ["INSERTION_ORDER", "SPLINES"]
+
 from collections import deque
 
 import numpy as np

@@ -1,5 +1,7 @@
 """The state holds the attribute dicts of a scaler and of an incremental PCA."""
 
+# changed_names = ["pca", "scaler"]
+
 from project.regression import create_loader, emit_values
 from sklearn.decomposition import IncrementalPCA
 from sklearn.preprocessing import StandardScaler

@@ -1,6 +1,6 @@
 """A MiniBatchKMeans outside the state is fitted in the loop, and read only after it."""
 
-# refusal_names = ["kmeans"]
+# changed_names = ["kmeans"]
 
 import numpy as np
 from project.regression import create_loader, emit_values

@@ -1,5 +1,7 @@
 """A random search fits one pipeline per step, and predicts with the best ones after the loop."""
 
+# changed_names = ["rows"]
+
 import numpy as np
 from project.regression import emit_values, generate_rows
 from sklearn.ensemble import HistGradientBoostingRegressor

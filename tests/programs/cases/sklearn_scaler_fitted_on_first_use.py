@@ -1,5 +1,7 @@
 """A scaler is fitted to constant calibration data on first use, which a flag records."""
 
+# changed_names = ["is_fitted", "scaler"]
+
 import numpy as np
 from project.regression import compute_gradient, create_loader, emit_values, generate_rows
 from sklearn.preprocessing import StandardScaler

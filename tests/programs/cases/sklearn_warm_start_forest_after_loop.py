@@ -1,6 +1,6 @@
 """A random forest gains one tree in each step, and predicts after the loop."""
 
-# refusal_names = ["forest"]
+# changed_names = ["forest"]
 
 import numpy as np
 from project.regression import create_loader, emit_values

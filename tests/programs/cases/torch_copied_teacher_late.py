@@ -1,6 +1,6 @@
 """A local copy of the model from step 3 is first used as a teacher at step 130."""
 
-# refusal_names = ["teacher"]
+# changed_names = ["teacher"]
 
 import copy
 

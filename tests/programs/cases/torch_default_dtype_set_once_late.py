@@ -1,6 +1,6 @@
 """The loop switches the default dtype at step 8, which affects an evaluation at step 130."""
 
-# refusal_names = ["dtype", "set_default_dtype"]
+# limit = "The default dtype is a global of PyTorch's C++ code."
 
 import torch
 from project.classifier import create_model, run_step

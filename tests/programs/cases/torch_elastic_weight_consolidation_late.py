@@ -1,6 +1,6 @@
 """Squared gradients, in a dict keyed by parameter, first affect the loss in the second task."""
 
-# refusal_names = ["importance", "anchors"]
+# changed_names = ["anchors", "importance"]
 
 import collections
 

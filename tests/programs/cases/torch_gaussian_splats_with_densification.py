@@ -1,5 +1,7 @@
 """Gaussian splatting replaces its parameters by longer ones, and moves their Adam moments."""
 
+# changed_names = ["remaining_cameras"]
+
 import random
 
 import torch

@@ -1,5 +1,7 @@
 """A language model fetches its next batch at the end of each step, and evaluates periodically."""
 
+# changed_names = ["autocast", "best_validation_loss", "inputs", "iteration", "mean_duration", "targets"]  # noqa: E501
+
 import math
 import time
 

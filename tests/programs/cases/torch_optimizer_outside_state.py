@@ -1,6 +1,6 @@
 """The optimizer is missing from the state."""
 
-# refusal_names = ["optimizer"]
+# changed_names = ["optimizer"]
 
 import torch
 from project.classifier import create_model, run_step

@@ -1,6 +1,6 @@
 """A physics-informed network adds the collocation point with the largest residual every 4 steps."""
 
-# refusal_names = ["points"]
+# changed_names = ["points"]
 
 import torch
 from project.regression import emit_values

@@ -1,5 +1,7 @@
 """A policy gradient loop fills rollout tensors from an environment, and updates every 128 steps."""
 
+# changed_names = ["actions", "environment.position", "environment.rng", "observation", "observations", "rewards"]  # noqa: E501
+
 import numpy as np
 import torch
 from project.classifier import create_model

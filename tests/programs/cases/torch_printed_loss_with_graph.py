@@ -1,5 +1,7 @@
 """A sum of losses keeps its autograd graph, and is only printed."""
 
+# changed_names = ["enumerate", "total_loss"]
+
 import torch
 from project.classifier import compute_loss, create_model
 from project.regression import create_loader, emit_values

@@ -1,5 +1,7 @@
 """A profiler runs from step 3 to step 19, and a flag records whether it is running."""
 
+# changed_names = ["is_profiling", "profiler"]
+
 import torch
 from project.classifier import create_model, run_step
 from project.regression import create_loader, emit_values

@@ -1,6 +1,6 @@
 """A StepLR outside the state first lowers the learning rate at step 130."""
 
-# refusal_names = ["scheduler"]
+# changed_names = ["scheduler"]
 
 import torch
 from project.classifier import create_model, run_step

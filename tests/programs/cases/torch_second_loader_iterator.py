@@ -1,6 +1,6 @@
 """Each step also takes a batch from the iterator of a plain DataLoader."""
 
-# refusal_names = ["auxiliary_batches"]
+# changed_names = ["auxiliary_batches"]
 
 import torch
 from project.classifier import create_dataset, split_records

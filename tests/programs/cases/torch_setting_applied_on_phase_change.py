@@ -1,5 +1,7 @@
 """A library setting follows the epoch, and a local avoids applying it in every step."""
 
+# changed_names = ["applied_epoch"]
+
 import torch
 from project.regression import create_loader, emit_values
 

@@ -1,6 +1,6 @@
 """A dict of averaged weights outside the state is evaluated after the loop."""
 
-# refusal_names = ["shadow"]
+# changed_names = ["shadow"]
 
 from pathlib import Path
 

@@ -1,6 +1,6 @@
 """A SobolEngine outside the state is used at step 2, and next at step 132."""
 
-# refusal_names = ["engine", "SobolEngine"]
+# changed_names = ["engine"]
 
 import numpy as np
 import torch

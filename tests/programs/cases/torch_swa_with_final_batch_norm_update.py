@@ -1,5 +1,7 @@
 """Stochastic weight averaging starts at step 8, and its statistics are computed after the loop."""
 
+# changed_names = ["averaged_model"]
+
 import torch
 from project.classifier import create_dataset, create_model, run_step
 from project.regression import create_loader, emit_values

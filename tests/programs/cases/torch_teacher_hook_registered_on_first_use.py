@@ -1,5 +1,7 @@
 """A feature extractor registers a hook on its frozen teacher at its first call."""
 
+# changed_names = ["extractor.features", "extractor.has_hook", "extractor.teacher"]
+
 import torch
 from project.classifier import create_model, split_records
 from project.regression import create_loader, emit_values

@@ -1,6 +1,6 @@
 """The hidden state of an LSTM is a local variable that is detached in the next step."""
 
-# refusal_names = ["hidden"]
+# changed_names = ["hidden"]
 
 import torch
 from project.classifier import split_records

@@ -1,6 +1,6 @@
 """Streaming variational inference makes the posterior the next prior every 8 steps."""
 
-# refusal_names = ["prior"]
+# changed_names = ["prior"]
 
 import torch
 from project.regression import emit_values

@@ -1,6 +1,6 @@
 """Direct preference optimization. The reference model is mixed with the policy every 120 steps."""
 
-# refusal_names = ["reference"]
+# changed_names = ["reference"]
 
 import copy
 
