@@ -8,12 +8,13 @@ import numpy as np
 import optax
 import pytest
 import safetensors
+from jax.example_libraries import optimizers
 
 from stepmark.errors import UsageError
 from stepmark.exchange import arrays
 from stepmark.exchange.values import decode_value, encode_value
 from stepmark.state import capture_state, compute_state_digests, encode_safetensors, read_state
-from tests.unit.state.helpers import check_job, restore_copy, take_snapshot
+from tests.unit.state.helpers import LocalWorker, check_job, restore_copy, take_snapshot
 
 
 def test_round_trip():
@@ -70,6 +71,25 @@ def test_resume():
 
     optimizer, run_compiled = optax.adam(0.1), jax.jit(run_step, donate_argnums=0)
     check_job(train, step_count=3)
+
+
+def test_initial_tree_definition_is_kept():
+    def train(worker):
+        initialize_optimizer, update_optimizer, get_params = optimizers.momentum(0.1, mass=0.9)
+        for step in worker.steps(state := [initialize_optimizer({"w": jnp.ones(2)})]):
+            state[0] = update_optimizer(step, get_params(state[0]), state[0])
+        return get_params(state[0])["w"].tobytes()
+
+    check_job(train, step_count=3)
+
+
+def test_new_tree_definition_is_refused():
+    def train(worker):
+        for step in worker.steps(state := {"tree": jax.tree.structure([])}):
+            state["tree"] = jax.tree.structure([step])
+
+    with pytest.raises(UsageError, match=r"'tree' holds a .*PyTreeDef"):
+        LocalWorker(2, [1]).run_job(train)
 
 
 def test_deleted_array():

@@ -18,6 +18,10 @@ def is_pytree_class(cls: type) -> bool:
     return bool(is_tree_node and is_tree_node(cls))
 
 
+def is_tree_definition_class(cls: type) -> bool:
+    return cls is getattr(sys.modules.get("jax.tree_util"), "PyTreeDef", None)
+
+
 def split_array(array: Any) -> list[Any]:
     """Return a read-only view of the data, the key implementation, weak_type and the device id."""
     jax = sys.modules["jax"]

@@ -370,6 +370,10 @@ class Graph:
             return self._describe_reduction(reduction)
         if is_in_state and (kind in ("instance", "enum", "value") or self._is_pure_data(value)):
             return self._describe_instance(kind.replace("reference", "instance"), type_name, value)
+        if is_in_state and jax_values.is_tree_definition_class(value_type):
+            node = self._describe_instance("instance", type_name, value)
+            self.function_indexes.append(len(self.nodes))  # It is immutable, and may hold code.
+            return node
         raise UnsupportedValueError(
             f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "
             "the value to a supported type, or give its class state_dict and load_state_dict"
