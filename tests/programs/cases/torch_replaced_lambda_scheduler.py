@@ -1,6 +1,6 @@
 """A LambdaLR is replaced at step 8, by one that differs from it 120 steps later."""
 
-# refusal_names = ["scheduler", "LambdaLR"]
+# changed_names = ["state/scheduler<attributes>/lr_lambdas"]
 
 import torch
 from project.classifier import create_model, run_step
