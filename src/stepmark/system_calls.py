@@ -12,6 +12,11 @@ def create_memory_file(name: str) -> int:
     return check_result(_LIBC.memfd_create(name.encode(), 1))  # MFD_CLOEXEC
 
 
+def create_event_file() -> int:
+    """Return the descriptor of a new counter, as os.eventfd does."""
+    return check_result(_LIBC.eventfd(0, os.O_CLOEXEC))
+
+
 def open_pidfd(pid: int) -> int:
     """Return a descriptor that is readable once the process has exited, as os.pidfd_open does."""
     return check_result(_LIBC.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))

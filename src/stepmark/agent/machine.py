@@ -23,7 +23,7 @@ from stepmark.protocol.agent import (
 )
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.fingerprint import describe_differences
-from stepmark.protocol.progress import Progress
+from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
     ReferenceDigests,
@@ -164,6 +164,9 @@ class AgentMachine:
     def handle_rewrite_done(self, now: float, result: RewriteResult) -> list[AgentAction]:
         self._running_rewrite, self._rewrite_result = None, result
         return self._reconcile(now)
+
+    def get_step_times(self) -> StepTimes | None:
+        return self._steps.times
 
     def tick(self, now: float, progress: Progress) -> list[AgentAction]:
         if progress.change_count != self._progress.change_count or self.buffers.running_restore:

@@ -27,16 +27,17 @@ from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.cpu_activity import CpuActivity
 from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_reserve import MemoryReserve
-from stepmark.agent.pacing import UploadPacer
+from stepmark.agent.pacing import UploadPacer, create_gating
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.errors import CorruptionError
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
-from stepmark.parts.upload import Transfer
+from stepmark.parts.transfer import Gating, Transfer
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
+from stepmark.protocol.gate import Gate
 from stepmark.protocol.progress import Progress
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerMessage
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
@@ -66,6 +67,9 @@ class AgentNode:
         self._running: dict[str, Transfer] = {}
         self._reserve = MemoryReserve()
         self._cpu = CpuActivity()
+        self._gate = Gate(config.gate)
+        self._gate.open()
+        self._may_gate = config.gate and config.job.upload_bytes_per_second is None
         self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
         self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
             tasks,
@@ -127,6 +131,7 @@ class AgentNode:
             self._tick()
 
     def _handle_exit(self, exit_code: int, progress: Progress) -> None:
+        self._gate.open()
         now, successor = time.monotonic(), self._workers.worker.loaded
         self._execute(self._machine.handle_worker_exit(now, exit_code, progress.step, successor))
 
@@ -157,20 +162,33 @@ class AgentNode:
                     if machine.directive.local_snapshot:  # The last worker's pages would idle.
                         self._reserve_state_memory(action.snapshot.part_size)
                     work = partial(transfers.upload, action)
-                    rate = self._pacer.choose_rate(
-                        time.monotonic(), action.snapshot, action.placement.bytes_per_second
+                    self._start(
+                        "upload", work, machine.handle_upload_done, *self._plan_upload(action)
                     )
-                    self._start("upload", work, machine.handle_upload_done, rate)
                 case StartRewrite():
                     rewrite = partial(transfers.rewrite, action)
-                    rate = self._pacer.bytes_per_second
-                    self._start("rewrite", rewrite, machine.handle_rewrite_done, rate)
+                    # It may restore redundancy, so it never falls behind the paced rate.
+                    plan = (
+                        self._pacer.bytes_per_second,
+                        Gating(self._gate, 0.0, 0.0) if self._may_gate else None,
+                    )
+                    self._start("rewrite", rewrite, machine.handle_rewrite_done, *plan)
                 case StartRestore():
                     self._start(
                         "restore",
                         partial(transfers.restore, action, report_wait=self._post_progress_message),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
+
+    def _plan_upload(self, action: StartUpload) -> tuple[float | None, Gating | None]:
+        now, limit = time.monotonic(), action.placement.bytes_per_second
+        rate = self._pacer.choose_rate(now, action.snapshot, limit)
+        permit, times = self._machine.directive.permit, self._machine.get_step_times()
+        if permit and permit.gated_bytes_per_second and times and not action.snapshot.held:
+            return permit.gated_bytes_per_second, create_gating(
+                self._config.job, self._gate, now, times
+            )
+        return rate, None
 
     def _resize_reserve(self, directive: WorkerDirective) -> None:
         if directive.assignment:
@@ -194,8 +212,11 @@ class AgentNode:
         work: Callable[[Transfer], ResultT],
         finish: Callable[[float, ResultT], list[AgentAction]],
         bytes_per_second: float | None = None,
+        gating: Gating | None = None,
     ) -> None:
-        self._running[task] = transfer = Transfer(self._machine.directive.job_id, bytes_per_second)
+        self._running[task] = transfer = Transfer(
+            self._machine.directive.job_id, bytes_per_second, gating
+        )
         future = self._loop.run_in_executor(self._executors[task], work, transfer)
 
         async def wait_for_result() -> None:

@@ -5,13 +5,28 @@ upload costs less, but adds its duration to every rollback. Without a spare core
 so it is not paced. See journal/upload-pacing.md.
 """
 
+from stepmark.parts.transfer import Gating
 from stepmark.protocol.agent import Snapshot
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.gate import Gate
+from stepmark.protocol.progress import StepTimes
 
 UPLOAD_FRACTION = 0.1
 """The share of the interval that an upload takes. It adds at most this share to the lost time."""
 MINIMUM_BYTES_PER_SECOND = 20e6
 WIRE_OVERHEAD = 1.25
+GRACE_STEPS = 3
+
+
+def create_gating(config: JobConfig, gate: Gate, now: float, times: StepTimes) -> Gating:
+    """A rank that waits may first move ahead of the rate. Another starts in its first step.
+
+    The delay stays below the leader's timeout for an attempt without progress.
+    """
+    step_seconds = min(times.step_seconds, config.failure_timeout)
+    return Gating(
+        gate, now + (GRACE_STEPS if times.idle_seconds else 1) * step_seconds, step_seconds
+    )
 
 
 class UploadPacer:

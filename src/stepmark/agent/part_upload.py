@@ -13,8 +13,9 @@ from stepmark.parts.blocks import (
     find_changed_blocks,
 )
 from stepmark.parts.extents import ExtentList, find_remainder
+from stepmark.parts.transfer import Transfer
 from stepmark.parts.units import list_units
-from stepmark.parts.upload import Transfer, Uploader
+from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import ContentPlan, PreparedPart
 from stepmark.quorum.record import ObjectKey, OutputSegment, Share, SharedReference, StoredObject
 
@@ -68,6 +69,7 @@ class PartUpload:
             output=segment,
             sent_bytes=self.transfer.remote_bytes,
             stored_bytes=self.transfer.total_bytes,
+            gated_bytes=self.transfer.gated_bytes,
             shared=tuple(references),
             shared_digests=tuple(shared_digests),
             shares=tuple(shares),

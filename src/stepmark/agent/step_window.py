@@ -1,6 +1,5 @@
 """Summarizes the recent steps of an agent's worker. No I/O happens here."""
 
-import operator
 import statistics
 from collections import deque
 
@@ -24,7 +23,7 @@ class StepWindow:
         if progress.generation > self._generation:
             self._generation, self._sampled, self.times = progress.generation, StepTotals(), None
             self._samples.clear()
-        sample = StepTotals(*map(operator.sub, progress.totals, self._sampled))
+        sample = progress.totals.subtract_totals(self._sampled)
         if sample.step_count <= 0:
             return
         if sample.work_seconds + sample.exchange_seconds >= self._sample_seconds:
@@ -44,4 +43,5 @@ def _summarize_samples(samples: list[StepTotals]) -> StepTimes:
         total.exchange_seconds / total.step_count,
         len(work),
         (work[len(work) // 4], statistics.median(work), work[-1 - len(work) // 4]),
+        total.idle_seconds / total.step_count,
     )

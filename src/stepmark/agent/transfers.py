@@ -20,8 +20,9 @@ from stepmark.parts.download import download_object, download_part, get_buffer_s
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.parts.shared_buffer import SharedBuffer
+from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.parts.units import MINIMUM_PART_BYTES, list_units, sample_digests
-from stepmark.parts.upload import Transfer, TransferError, Uploader
+from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Rewrite, RewriteResult, Seal, Snapshot, Upload
 from stepmark.protocol.config import NodeConfig
 

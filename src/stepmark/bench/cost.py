@@ -19,6 +19,7 @@ DURATIONS: dict[str, Callable[[Period], float]] = {
     "raw": lambda period: period.seconds,
     "drift_corrected": lambda period: period.seconds - period.work_cpu_seconds,
     "mean_rank": lambda p: p.seconds - statistics.fmean(step.exchange_seconds for step in p.ranks),
+    "exchange": lambda period: min(step.exchange_seconds for step in period.ranks),
 }
 _T_QUANTILES = (12.706, 4.303, 3.182, 2.776, 2.571, 2.447, 2.365, 2.306, 2.262)
 

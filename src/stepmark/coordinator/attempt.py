@@ -36,11 +36,16 @@ class CheckpointAttempt:
         self.is_local = False
         """Unless the job requested the snapshot, the attempt ends once every rank has sealed it."""
         self.sharing = SharingPlanner()
+        self.gated_bytes_per_second = self._read_back_wait_seconds = 0.0
         self._context = context
         self._generation = generation
         self._timeout = timeout
         self._progress: tuple[int, ...] = ()
         self._progress_time = 0.0
+
+    def enable_gating(self, bytes_per_second: float, read_back_wait_seconds: float) -> None:
+        self.gated_bytes_per_second = bytes_per_second
+        self._read_back_wait_seconds = read_back_wait_seconds
 
     def advance(
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
@@ -137,6 +142,7 @@ class CheckpointAttempt:
             "part_bytes": sum(upload.snapshot.part_size for upload in self.uploads),
             "sent_bytes": sum(part.sent_bytes for part in prepared),
             "stored_bytes": sum(part.stored_bytes for part in prepared),
+            "gated_bytes": sum(part.gated_bytes for part in prepared),
             **fields,
         }
         first = self.uploads[0].snapshot
@@ -156,7 +162,11 @@ class CheckpointAttempt:
     def _create_confirmation(self) -> HolderConfirmation:
         """Only the final checkpoint reads all output: in each one it would take quadratic time."""
         confirmation = HolderConfirmation(
-            self._context, self._generation, self.number, self._list_objects()
+            self._context,
+            self._generation,
+            self.number,
+            self._list_objects(),
+            self._read_back_wait_seconds,
         )
         if not self._context.config.accept_lost_output:
             confirmation.checks_output = True

@@ -9,13 +9,21 @@ from msgspec.structs import replace
 from stepmark.coordinator.attempt import CheckpointAttempt
 from stepmark.coordinator.committer import Committer
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.intervals import CheckpointCosts, Intervals, choose_intervals
+from stepmark.coordinator.intervals import (
+    CheckpointCosts,
+    Intervals,
+    choose_intervals,
+    estimate_machine_loss_share,
+    estimate_seconds_between_failures,
+)
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.slow_machines import choose_slow_machines
+from stepmark.coordinator.upload_mode import LossModel
 from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
 from stepmark.quorum.record import ControlRecord
 
 PROGRESS_TIMEOUTS = 4
+READ_BACK_STEPS = 2
 STOP_TIMEOUTS = 4
 """In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
 
@@ -38,6 +46,8 @@ class Checkpoints(Committer):
         self.local_time = now
         """The same, if no machine is lost."""
         self.local_attempt = 0
+        self._proposed_reports: list[AgentReport] = []
+        self._request_interval_seconds: float | None = None
         self._abort_count = 0
         self._is_retry_due = False
         self._retry_time = now
@@ -86,6 +96,7 @@ class Checkpoints(Committer):
                 return
             timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
             attempt = self._open_attempt(timeout * 2 ** min(self._abort_count, 6))
+            self._plan_gating(attempt, record)
         if self._is_reference_overdue(now, reports, hold):
             self.waive_references()
         permit = self.permit
@@ -98,10 +109,13 @@ class Checkpoints(Committer):
             return
         if attempt.is_local and attempt.uploads:
             self._complete_local_attempt(attempt)
-        elif attempt.snapshot_time is None or permit is None:
-            self.permit = Permit(attempt.number, due or attempt.is_local, hold, attempt.is_local)
+            return
+        if attempt.snapshot_time is None or permit is None:
+            due |= attempt.is_local
         else:  # A hold is too late for this snapshot, but it ends the pacing of the uploads.
-            self.permit = Permit(attempt.number, permit.due, permit.hold or hold, attempt.is_local)
+            due, hold = permit.due, permit.hold or hold
+        rate = attempt.gated_bytes_per_second
+        self.permit = Permit(attempt.number, due, hold, attempt.is_local, rate)
 
     def update_record(
         self, now: float, record: ControlRecord, reports: list[AgentReport], storage: StorageMap
@@ -110,6 +124,7 @@ class Checkpoints(Committer):
         updated = self._add_manifest(now, record, reports, storage)
         if self.attempt and updated is not record:
             self._update_slow_machines(reports, self.attempt.uploads)
+            self._proposed_reports = reports
         return updated
 
     def handle_ranks_restored(self, now: float) -> None:
@@ -125,9 +140,34 @@ class Checkpoints(Committer):
         metrics = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
         self._context.gauges.update(metrics)
         self._update_costs(attempt.uploads, now - attempt.snapshot_time)
+        self._context.upload_modes.add_commit(
+            self._proposed_reports, attempt.gated_bytes_per_second > 0, now - attempt.snapshot_time
+        )
+        is_requested = self.committed and self.permit and not self.permit.due
+        interval_seconds = attempt.snapshot_time - self.boundary_time
+        self._request_interval_seconds = interval_seconds if is_requested else None
         self.committed = attempt.uploads[0].snapshot
         self.boundary_time = self.local_time = attempt.snapshot_time
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
+
+    def _plan_gating(self, attempt: CheckpointAttempt, record: ControlRecord) -> None:
+        """The retry of an aborted attempt is late already, and a given rate is a limit."""
+        config, modes = self._context.config, self._context.upload_modes
+        if self._abort_count or config.upload_bytes_per_second:
+            return
+        interval_seconds = (
+            (config.checkpoint_steps or 0) * modes.step_seconds
+            or config.checkpoint_seconds
+            or self._request_interval_seconds
+        )
+        observed_seconds = estimate_seconds_between_failures(record.failure_log)
+        mean_seconds = min(config.seconds_between_failures, observed_seconds)
+        if self.get_intervals(record).snapshot_seconds:
+            mean_seconds /= estimate_machine_loss_share(record)
+        model = LossModel(self._context.costs.snapshot_seconds, mean_seconds, interval_seconds)
+        if rate := modes.choose_gated_rate(model):
+            wait_seconds = min(READ_BACK_STEPS * modes.step_seconds, config.failure_timeout)
+            attempt.enable_gating(rate, wait_seconds)
 
     def _is_reference_overdue(self, now: float, reports: list[AgentReport], hold: bool) -> bool:
         """A held snapshot ends the generation even if hold has been withdrawn since."""

@@ -25,8 +25,10 @@ class HolderConfirmation:
         generation: int,
         attempt: int,
         objects: Iterable[StoredObject],
+        wait_seconds: float = 0.0,
     ) -> None:
-        """Every fragment of objects must be intact."""
+        """Every fragment of objects must be intact. Only the first read-back waits for gates."""
+        self._wait_seconds = wait_seconds
         self.checks_output = self.reads_output = False
         """Whether the presence check, and the read-back, also cover the committed output."""
         self._context = context
@@ -93,7 +95,10 @@ class HolderConfirmation:
     def _create_round(self, now: float, check_data: bool) -> ConfirmationRound:
         self._round_count += 1
         round_id = (*self._id, self._round_count)
-        return ConfirmationRound(self._context, now, round_id, self._objects, check_data)
+        wait_seconds, self._wait_seconds = self._wait_seconds, 0.0
+        return ConfirmationRound(
+            self._context, now, round_id, self._objects, check_data, wait_seconds
+        )
 
     def _compute_deadline(
         self, now: float, timeout_count: int, expired: list[ConfirmationRound]

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from stepmark.coordinator.intervals import CheckpointCosts
 from stepmark.coordinator.registry import Registry
+from stepmark.coordinator.upload_mode import UploadModes
 from stepmark.protocol.actions import Send
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo
@@ -36,6 +37,7 @@ class CoordinatorContext:
     """For the status and the metrics. No decision reads them."""
     costs: CheckpointCosts = field(default_factory=CheckpointCosts)
     """Only Checkpoints writes them."""
+    upload_modes: UploadModes = field(default_factory=UploadModes)
     leases: dict[int, float] = field(default_factory=dict)
     """Until when a reader retains the checkpoint of each step."""
 

@@ -11,7 +11,7 @@ from stepmark.quorum.record import ControlRecord
 
 MINIMUM_INTERVAL_SECONDS = 1.0
 MAX_CHECKPOINT_SECONDS = 600.0
-LATENCY_FACTOR = 3
+LATENCY_FACTOR = 1.5
 """Workers measure the cost against steps that overlap no checkpoint, so there must be some."""
 MINIMUM_COST_RATIO = 3
 """Below this ratio of the two costs, the commit after a failure outweighs the gain."""

@@ -16,6 +16,7 @@ from stepmark.exchange.link import CollectiveCall, Link
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.exchange.values import check_payload_size, decode_value, encode_value
+from stepmark.exchange.waiting import Waiter
 from stepmark.transport.sockets import Address
 
 __all__ = ["ExchangeError", "ExchangeGroup"]
@@ -43,6 +44,7 @@ class ExchangeGroup:
         peer_addresses: dict[int, Address],
         report_wait: Callable[[int], None],
         name: str = "",
+        waiter: Waiter | None = None,
     ) -> None:
         _check_index("rank", rank, world_size)
         peer_ranks = self.list_peer_ranks(rank, world_size)
@@ -53,6 +55,7 @@ class ExchangeGroup:
         self.world_size = world_size
         self._listener = listener
         self._report_wait = report_wait
+        self._waiter = waiter or Waiter()
         self._connector = Connector(
             listener.credentials,
             listener.generation,
@@ -73,7 +76,9 @@ class ExchangeGroup:
             connections = self._connector.connect_peers(self._listener, self._report_wait)
             abort_signal = self._connector.abort_signal
             self._links = {
-                peer_rank: Link(connection, self.rank, peer_rank, abort_signal, self._report_wait)
+                peer_rank: Link(
+                    connection, self.rank, peer_rank, abort_signal, self._report_wait, self._waiter
+                )
                 for peer_rank, connection in connections.items()
             }
 
@@ -170,7 +175,9 @@ class ExchangeGroup:
                 raise UsageError(f"{kind} was called before connect()")
             call = CollectiveCall(self.generation, int(step), self._sequence, kind, **arguments)
             self._sequence += 1
+            self._waiter.begin_collective(call.step)
             yield Collective(self._links, self.rank, self.world_size, call, int(control))
+            self._waiter.end_collective()
 
     @contextlib.contextmanager
     def _record_failure(self) -> Iterator[None]:

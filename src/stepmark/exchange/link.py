@@ -16,6 +16,7 @@ from stepmark.errors import UsageError
 from stepmark.exchange.connector import AbortSignal
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.values import MAX_PAYLOAD_BYTES
+from stepmark.exchange.waiting import Waiter
 from stepmark.transport.framing import HEADER, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import ProtocolError
 
@@ -65,6 +66,7 @@ class Link:
         peer_rank: int,
         abort_signal: AbortSignal,
         report_wait: Callable[[int], None],
+        waiter: Waiter,
     ) -> None:
         connection.setblocking(False)
         self._connection = connection
@@ -72,6 +74,7 @@ class Link:
         self._peer_rank = peer_rank
         self._abort_signal = abort_signal
         self._report_wait = report_wait
+        self._waiter = waiter
         self._peer_control = 0
 
     def transfer(
@@ -119,7 +122,7 @@ class Link:
                     poller.register(self._abort_signal, select.POLLIN)
                     for link, events in blocked_events.items():
                         poller.register(link._connection, events)
-                    poller.poll()
+                    self._waiter.wait_for_peers(poller)
 
     def _send_message(self, call: CollectiveCall, control: int, payload: memoryview) -> Operation:
         checksum = xxhash.xxh3_64_intdigest(payload)

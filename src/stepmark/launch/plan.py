@@ -14,6 +14,7 @@ from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
+from stepmark.protocol.gate import create_gate
 from stepmark.reader.lease import DirectoryLease
 from stepmark.reader.run_directory import (
     CREATED_NAME,
@@ -72,6 +73,14 @@ class LaunchPlan:
     def add_witness(self, node_index: int, name: str, directory: str) -> None:
         node, witness = self.nodes[node_index], (name, str(self.run_dir / directory))
         self.nodes[node_index] = replace(node, witnesses=(*node.witnesses, witness))
+
+    def add_gate(self) -> None:
+        """Let the machine's ranks tell its agents and its storage node when they wait."""
+        slots = {n.name: i for i, n in enumerate(n for n in self.nodes if n.role == "agent")}
+        gate = create_gate(max(1, len(slots)))
+        for descriptor in (gate.memory, gate.event):
+            self.resources.callback(os.close, descriptor)
+        self.nodes = [replace(n, gate=replace(gate, slot=slots.get(n.name, 0))) for n in self.nodes]
 
     def complete(self, coordinators: tuple[Address, ...], token_file: Path) -> None:
         agent_count = min(self.job.workers, sum(node.role == "agent" for node in self.nodes))
@@ -158,6 +167,7 @@ def plan_machine(
         add_node("agent", f"agent-{index}", 2 + index)
     if plan.nodes and not options.has_storage:  # On a storage node's disk it would prove nothing.
         plan.add_witness(0, f"{plan.machine}/witness", "witness")
+    plan.add_gate()
     plan.complete(options.join, options.token_file)
     return plan
 

@@ -144,7 +144,7 @@ class Supervisor:
                 stdin=theirs.fileno(),
                 stdout=self._log_descriptor,
                 stderr=self._log_descriptor,
-                pass_fds=(config.listener_descriptor, *_list_memory_descriptors(config)),
+                pass_fds=(*config.list_shared_descriptors(), *_list_memory_descriptors(config)),
                 process_group=0,
             )
         slot.start_time = slot.running_time = time.monotonic()

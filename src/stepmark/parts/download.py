@@ -14,7 +14,7 @@ from stepmark.parts.coding import ErasureCode
 from stepmark.parts.extents import ExtentList, find_remainder, locate_shares
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.messages import Refusal, RefusedError
-from stepmark.parts.upload import Transfer, TransferError
+from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.limits import describe_allocation
 from stepmark.quorum.record import Part, SharedContent, StoredObject
 

@@ -1,6 +1,7 @@
 """The protocol on a storage node's port. A Refusal ends the connection.
 
 write: WriteFragment, <- Accepted, raw bytes, FragmentEnd, <- Accepted (verified and synced)
+       A gated write also gets Credit messages between the two Accepted.
 read:  ReadFragment, <- FragmentHeader, <- raw bytes
 """
 
@@ -10,15 +11,25 @@ from msgspec import Meta, Struct
 
 from stepmark.quorum.record import FragmentId
 
+CREDIT_BYTES = 512 << 10
+
 
 class WriteFragment(Struct, frozen=True, tag=True):
     job_id: int
     fragment: FragmentId
     size: Annotated[int, Meta(ge=0)]
+    is_gated: bool = False
 
     @property
     def generation(self) -> int:
         return self.fragment.key.generation
+
+
+class Credit(Struct, frozen=True, tag=True):
+    """For these seconds, the node can receive the bytes before end without delaying a rank."""
+
+    end: int
+    seconds: float
 
 
 class FragmentEnd(Struct, frozen=True, tag=True):

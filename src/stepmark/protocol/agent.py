@@ -86,6 +86,8 @@ class Permit(Struct, frozen=True, array_like=True):
     """Stay at the boundary after the snapshot."""
     local: bool = False
     """Keep a snapshot that the job has not requested in memory, and upload nothing."""
+    gated_bytes_per_second: float = 0.0
+    """If not 0, upload while ranks wait, and otherwise only to keep up with this rate."""
 
 
 class LocalSnapshot(Struct, frozen=True, array_like=True):
@@ -225,6 +227,7 @@ class PreparedPart(Struct, frozen=True, array_like=True):
     shares: tuple[tuple[int, int, Share], ...] = ()
     """Each share that this rank stored, after the index of its content and its own index."""
     is_compressed: bool = False
+    gated_bytes: int = 0
 
     def list_objects(self) -> list[StoredObject]:
         objects = (self.base, self.delta, self.output and self.output.stored)

@@ -95,6 +95,15 @@ class AgentMemory(Struct, frozen=True):
     digests: int
 
 
+class GateDescriptors(Struct, frozen=True):
+    """Shared by the storage node, agents and workers of a machine."""
+
+    memory: int
+    event: int
+    slot: int = 0
+    """The index of the agent on its machine."""
+
+
 class NodeConfig(Struct, frozen=True, kw_only=True):
     role: Role
     name: str
@@ -110,8 +119,14 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     job: JobConfig
     copy_threads: int = 1
     memory: AgentMemory | None = None
+    gate: GateDescriptors | None = None
     witnesses: tuple[tuple[str, str], ...] = ()
     """The name and the data directory of each witness that this process also runs."""
+
+    def list_shared_descriptors(self) -> tuple[int, ...]:
+        """Return those that a node and an agent's workers inherit, apart from `memory`."""
+        gate = self.gate
+        return (self.listener_descriptor, *((gate.memory, gate.event) if gate else ()))
 
 
 def split_target(target: str) -> tuple[str, str]:

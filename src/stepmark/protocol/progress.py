@@ -1,5 +1,6 @@
 """What a worker is doing, and how long its steps take."""
 
+import operator
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -16,6 +17,18 @@ class StepTotals(NamedTuple):
     compute_seconds: float = 0.0
     input_seconds: float = 0.0
     exchange_seconds: float = 0.0
+    idle_seconds: float = 0.0
+    """The part of exchange_seconds in which the rank's gate was open."""
+    busy_step_count: int = 0
+    """Of the steps that overlapped a checkpoint. The next two fields are sums over those."""
+    busy_work_seconds: float = 0.0
+    busy_step_seconds: float = 0.0
+
+    def add_totals(self, other: "StepTotals") -> "StepTotals":
+        return StepTotals(*map(operator.add, self, other))
+
+    def subtract_totals(self, other: "StepTotals") -> "StepTotals":
+        return StepTotals(*map(operator.sub, self, other))
 
     @property
     def work_seconds(self) -> float:
@@ -31,6 +44,7 @@ class StepTimes(Struct, frozen=True, array_like=True):
     sample_count: int
     work_quartiles: tuple[float, float, float]
     """Of the samples' compute and input seconds per step."""
+    idle_seconds: float = 0.0
 
     @property
     def step_seconds(self) -> float:

@@ -28,7 +28,7 @@ class WorkerSetup(Struct, frozen=True):
 
     def list_descriptors(self) -> tuple[int, ...]:
         shared = (*self.memory.buffers, self.memory.digests, self.progress_descriptor)
-        return (self.config.listener_descriptor, *shared)
+        return (*self.config.list_shared_descriptors(), *shared)
 
 
 class RestoredPart(Struct, frozen=True):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.fragment_source import RemoteFragmentSource
-from stepmark.parts.upload import TransferError
+from stepmark.parts.transfer import TransferError
 from stepmark.protocol.control import Command, JobState, JobStatus
 from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope

@@ -10,7 +10,8 @@ from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.download import allocate_buffer, describe_object, is_lost, read_fragment
 from stepmark.parts.fragment_source import RemoteFragmentSource
-from stepmark.parts.upload import ROUND_BYTES, Transfer
+from stepmark.parts.streams import ROUND_BYTES
+from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import StoredObject
 from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job

@@ -6,7 +6,7 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
 from stepmark.parts.fragment_source import FragmentSource
-from stepmark.parts.upload import Transfer
+from stepmark.parts.transfer import Transfer
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 

@@ -5,7 +5,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import msgspec
@@ -22,9 +22,11 @@ from stepmark.parts.messages import (
 )
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.gate import Gate, GatePoller
 from stepmark.protocol.limits import describe_limit
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import FragmentId
+from stepmark.storage.credits import GatedReceiver
 from stepmark.storage.fragment_store import FragmentStore, open_fragment
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.verifier import FragmentVerifier
@@ -58,7 +60,8 @@ class FragmentServer:
         self._warnings = WarningLog(logger)
         self._machine = machine
         self._lock = machine_lock
-        self.verifier = FragmentVerifier(config.job, store, machine, machine_lock)
+        self._gate = Gate(config.gate)
+        self.verifier = FragmentVerifier(config.job, store, machine, machine_lock, self._gate)
         self._handle_relayed_write = handle_relayed_write
 
     def start(self, listener: socket.socket) -> None:
@@ -120,13 +123,7 @@ class FragmentServer:
         # Writers keep their own connections, so restores are still served at normal priority.
         lower_thread_priority()
         try:
-            self._store.write(
-                request.fragment,
-                request.size,
-                begin=partial(send_message, connection, Accepted()),
-                receive_into=partial(self._receive_unless_fenced, connection, request),
-                receive_digest=lambda: receive_message(connection, _END_DECODER).digest,
-            )
+            self._receive_fragment(connection, request)
         except (ConnectionError, TimeoutError):
             raise
         except (OSError, CorruptionError) as error:
@@ -141,12 +138,29 @@ class FragmentServer:
             send_message(connection, Accepted())
         return refusal
 
-    def _receive_unless_fenced(
-        self, connection: socket.socket, request: WriteFragment, buffer: memoryview
-    ) -> None:
-        """Writing what the sockets still hold would delay the syncs of the election."""
-        with self._lock:
-            refusal = self._machine.check_access(request.job_id, request.generation)
-        if refusal:
-            raise ConnectionAbortedError(refusal.message)
-        receive_into(connection, buffer)
+    def _receive_fragment(self, connection: socket.socket, request: WriteFragment) -> None:
+        def check_fence() -> None:
+            """Writing what the sockets still hold would delay the syncs of the election."""
+            with self._lock:
+                refusal = self._machine.check_access(request.job_id, request.generation)
+            if refusal:
+                raise ConnectionAbortedError(refusal.message)
+
+        def receive_unless_fenced(buffer: memoryview) -> None:
+            check_fence()
+            receive_data(buffer)
+
+        with ExitStack() as resources:
+            receive_data: Callable[[memoryview], None] = partial(receive_into, connection)
+            if request.is_gated:
+                poller = resources.enter_context(GatePoller(self._gate))
+                receive_data = GatedReceiver(
+                    connection, self._gate, poller, check_fence
+                ).receive_into
+            self._store.write(
+                request.fragment,
+                request.size,
+                begin=partial(send_message, connection, Accepted()),
+                receive_into=receive_unless_fenced,
+                receive_digest=lambda: receive_message(connection, _END_DECODER).digest,
+            )

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.gate import Gate
 from stepmark.quorum.messages import ConfirmFragments
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.fragment_store import FragmentStore, get_fragment_path
@@ -15,6 +16,8 @@ from stepmark.storage.machine import StorageMachine
 from stepmark.storage.warning_log import WarningLog
 
 READ_THREAD_COUNT = 4
+SCRUB_WAIT_SECONDS = 0.1
+"""Each read of 1 MiB waits this long for the gate."""
 logger = logging.getLogger(__name__)
 
 
@@ -29,7 +32,9 @@ class FragmentVerifier:
         store: FragmentStore,
         machine: StorageMachine,
         machine_lock: threading.Lock,
+        gate: Gate,
     ) -> None:
+        self._gate = gate
         self._config = config
         self._store = store
         self._machine = machine
@@ -41,7 +46,10 @@ class FragmentVerifier:
         """Discard the damaged fragments of request. Return whether every check has ended."""
         batches: list[tuple[tuple[FragmentId, ...], bool]] = [(request.presence_only, False)]
         batches += (((fragment,), True) for fragment in request.fragments)
-        futures = [self._readers.submit(self._verify_batch, request, *batch) for batch in batches]
+        deadline = time.monotonic() + request.wait_seconds
+        futures = [
+            self._readers.submit(self._verify_batch, request, *batch, deadline) for batch in batches
+        ]
         return all(await asyncio.gather(*map(asyncio.wrap_future, futures)))
 
     def scrub_periodically(self) -> None:
@@ -53,14 +61,16 @@ class FragmentVerifier:
                 current = set(self._machine.inventory)
             for fragment in sorted(previous & current):
                 try:
-                    self.scrub(fragment)
+                    self.scrub(fragment, SCRUB_WAIT_SECONDS)
                 except OSError as error:
                     self._warnings.log("cannot scrub %s: %s", fragment, error)
             previous = current
             time.sleep(self._config.scrub_seconds)
 
-    def scrub(self, fragment: FragmentId) -> None:
-        if not self._store.is_intact(fragment):
+    def scrub(self, fragment: FragmentId, wait_seconds: float = 0.0) -> None:
+        if not self._store.is_intact(
+            fragment, True, lambda: self._gate.wait_until_open(wait_seconds)
+        ):
             self.discard(fragment)
 
     def discard(self, fragment: FragmentId) -> None:
@@ -73,9 +83,14 @@ class FragmentVerifier:
             get_fragment_path(self._store.data_dir, fragment).unlink(missing_ok=True)
 
     def _verify_batch(
-        self, request: ConfirmFragments, fragments: tuple[FragmentId, ...], check_data: bool
+        self,
+        request: ConfirmFragments,
+        fragments: tuple[FragmentId, ...],
+        check_data: bool,
+        deadline: float,
     ) -> bool:
         def begin_read() -> None:
+            self._gate.wait_until_open(deadline - time.monotonic())
             with self._lock:
                 self._machine.read_count += 1
                 if request.generation < self._machine.acceptor.state.promised_generation:

@@ -117,6 +117,10 @@ class EncryptedSocket(socket.socket):
                 break
         return filled
 
+    def pending(self) -> int:
+        """Return the count of bytes that were read ahead."""
+        return len(self._unread) + len(self._undecrypted)
+
     def _refuse_call(self, *_arguments: object, **_options: object) -> NoReturn:
         raise NotImplementedError("this socket method would bypass the encryption")
 

@@ -95,6 +95,11 @@ def _run_handshake(
         return cast(ResultT, end.value)
 
 
+def has_buffered_input(connection: socket.socket) -> bool:
+    """Whether an encrypted connection has read ahead, which no poll of its descriptor shows."""
+    return hasattr(connection, "pending") and connection.pending() > 0
+
+
 def receive_into(connection: socket.socket, buffer: memoryview) -> None:
     while buffer:
         count = connection.recv_into(buffer)

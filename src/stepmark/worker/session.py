@@ -18,6 +18,7 @@ from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.protocol.agent import Failure
+from stepmark.protocol.gate import Gate
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Activity
 from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerSetup
@@ -27,6 +28,7 @@ from stepmark.worker.hashers import StepHashers
 from stepmark.worker.machine import WorkerMachine
 from stepmark.worker.program import Program
 from stepmark.worker.step_timer import StepTimer
+from stepmark.worker.waits import GatingWaiter, close_gate
 
 ResultT = TypeVar("ResultT")
 PROGRESS_MESSAGE_SECONDS = 0.2
@@ -56,6 +58,7 @@ class Session:
         self.hashers = StepHashers(config.job.replay_check)
         self.cost = CostEstimator(directive.cost_seconds)
         self.timer = StepTimer()
+        self.gate = Gate(config.gate)
         self.input_fingerprint: dict[str, str] = {}
         """Empty until the input is open."""
         self.machine = WorkerMachine(
@@ -73,6 +76,7 @@ class Session:
             assignment.world_size,
             assignment.peer_addresses,
             self.page.set_waiting_for,
+            waiter=self.create_waiter(),
         )
         self.cleanup.callback(self._group.close)
         link.call_when_closed(self.listener.close)
@@ -107,6 +111,10 @@ class Session:
     def step(self) -> int:
         return self.machine.step
 
+    def create_waiter(self) -> GatingWaiter | None:
+        """Return that of a new group. A local cluster has no gate: its nodes share all cores."""
+        return GatingWaiter(self.gate, self.timer) if self.config.gate else None
+
     def is_fenced(self) -> bool:
         return self.link.directive.generation != self.generation
 
@@ -126,6 +134,10 @@ class Session:
     def set_activity(self, activity: Activity) -> None:
         step_count = 0 if self.machine.step_count == UNKNOWN_STEP_COUNT else self.machine.step_count
         self.page.set_activity(self.generation, activity, self.step, step_count)
+        if activity == "stepping":
+            close_gate(self.gate, self.timer)
+        else:
+            self.gate.open()
 
     def _report_progress(self, label: str, done: int, total: int) -> None:
         self.check_fence()

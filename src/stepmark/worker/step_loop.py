@@ -110,7 +110,7 @@ class StepLoop(Generic[BatchT]):
             reshard_modules()
             self._end_step()
             end_time = time.perf_counter()
-            session.cost.add_collective(session.timer.end_step())
+            session.cost.add_collective(session.timer.end_step(overlaps_checkpoint))
             session.page.set_totals(session.timer.totals)
             session.cost.add_step(end_time - start_time, overlaps_checkpoint)
             if not machine.is_at_end():

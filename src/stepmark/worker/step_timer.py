@@ -11,35 +11,51 @@ class StepTimer:
 
     def __init__(self) -> None:
         self.totals = StepTotals()
-        self._cpu_clock = time.pthread_getcpuclockid(threading.get_ident())
+        self.last_step_seconds = 0.0
+        self.thread_id = threading.get_ident()
+        self._cpu_clock = time.pthread_getcpuclockid(self.thread_id)
+        self._idle_seconds = self._idle_end_time = 0.0
         self._lock = threading.Lock()
         self._start_time = self._input_seconds = self._blocked_seconds = 0.0
         self._exchange_seconds = self._earlier_exchange_seconds = 0.0
 
     def begin_step(self) -> None:
         self._start_time = time.perf_counter()
-        self._earlier_exchange_seconds = self._exchange_seconds
+        self._earlier_exchange_seconds, self._idle_seconds = self._exchange_seconds, 0.0
 
     def end_input(self) -> None:
         self._input_seconds = self._measure_work_seconds()
 
-    def end_step(self) -> float:
+    def end_step(self, overlaps_checkpoint: bool = False) -> float:
         """Return the seconds in collectives since the previous step ended."""
         with self._lock:
             compute_seconds = max(0.0, self._measure_work_seconds() - self._input_seconds)
             exchange_seconds, self._exchange_seconds = self._exchange_seconds, 0.0
-        totals = self.totals
-        self.totals = StepTotals(
-            totals.step_count + 1,
-            totals.compute_seconds + compute_seconds,
-            totals.input_seconds + self._input_seconds,
-            totals.exchange_seconds + exchange_seconds - self._earlier_exchange_seconds,
-        )
+        self.last_step_seconds = time.perf_counter() - self._start_time
+        own_seconds = exchange_seconds - self._earlier_exchange_seconds
+        step = StepTotals(1, compute_seconds, self._input_seconds, own_seconds, self._idle_seconds)
+        if overlaps_checkpoint:
+            step = step._replace(
+                busy_step_count=1,
+                busy_work_seconds=step.work_seconds,
+                busy_step_seconds=step.work_seconds + own_seconds,
+            )
+        self.totals = self.totals.add_totals(step)
         return exchange_seconds
 
     def add_collective(self, seconds: float) -> None:
         with self._lock:
             self._exchange_seconds += seconds
+
+    def add_idle_interval(self, start_time: float, end_time: float) -> None:
+        """Those of several groups may overlap."""
+        with self._lock:
+            self._idle_seconds += max(0.0, end_time - max(start_time, self._idle_end_time))
+            self._idle_end_time = max(end_time, self._idle_end_time)
+
+    def read_cpu_seconds(self) -> float:
+        """Return the CPU time of the job's thread."""
+        return time.clock_gettime(self._cpu_clock)
 
     def begin_background_collective(self) -> None:
         with self._lock:
@@ -56,7 +72,7 @@ class StepTimer:
             self._exchange_seconds += max(0.0, self._blocked_seconds - previous)
 
     def _read_blocked_seconds(self) -> float:
-        return time.perf_counter() - time.clock_gettime(self._cpu_clock)
+        return time.perf_counter() - self.read_cpu_seconds()
 
     def _measure_work_seconds(self) -> float:
         exchange_seconds = self._exchange_seconds - self._earlier_exchange_seconds

@@ -13,7 +13,8 @@ from stepmark.agent.memory_reserve import CHUNK_BYTES, MemoryReserve
 from stepmark.agent.transfers import Transfers
 from stepmark.parts.download import download_object, matches_digest
 from stepmark.parts.shared_buffer import SharedBuffer
-from stepmark.parts.upload import Transfer, Uploader
+from stepmark.parts.transfer import Transfer
+from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Placement, Restore, Rewrite
 from stepmark.protocol.config import JobConfig, NodeConfig
 from stepmark.quorum.record import Part

@@ -14,7 +14,9 @@ from stepmark.export.archive_writer import _RankArchiver
 from stepmark.parts.blocks import BLOCK_BYTES, BlockHasher, BlockView
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.download import allocate_buffer, download_object
-from stepmark.parts.upload import Transfer, Uploader
+from stepmark.parts.stripe_copy import StripeCopy
+from stepmark.parts.transfer import Transfer
+from stepmark.parts.upload import Uploader
 from stepmark.quorum.record import Checkpoint, Part
 from tests.unit.agent import test_shared_uploads as uploads
 from tests.unit.storage.fragment_cluster import JOB_ID, FragmentCluster, compute_digest
@@ -56,7 +58,7 @@ def test_byte_that_differs_when_it_is_sent_fails_the_upload(
 ):
     buffer, flips = create_buffer(4_000_001), [600_000] * (1 + is_undone)
     call_before(
-        monkeypatch, Uploader, "_send_round", lambda *_: flips and flip_bit(buffer, flips.pop())
+        monkeypatch, StripeCopy, "hash_ranges", lambda *_: flips and flip_bit(buffer, flips.pop())
     )
     with pytest.raises(CorruptionError, match="changed after it was sealed"):
         storage.upload(buffer, storage.holders, 2, data_fragments=data_count)

@@ -19,8 +19,9 @@ from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, combine_digests
 from stepmark.parts.download import allocate_buffer, download_part, get_buffer_size
 from stepmark.parts.extents import find_remainder
+from stepmark.parts.transfer import Transfer
 from stepmark.parts.units import list_units, sample_digests
-from stepmark.parts.upload import Transfer, Uploader
+from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Placement, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import Checkpoint, Part

@@ -15,7 +15,7 @@ from stepmark.parts.blocks import BLOCK_BYTES, BlockView, encode_bitmap, find_ch
 from stepmark.parts.coding import CHUNK_BYTES
 from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
 from stepmark.parts.extents import ExtentList
-from stepmark.parts.upload import Transfer, TransferError
+from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, Part
 from stepmark.reader.verify import verify_job

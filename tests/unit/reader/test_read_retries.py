@@ -1,7 +1,7 @@
 import pytest
 
 from stepmark.errors import StepmarkError
-from stepmark.parts.upload import TransferError
+from stepmark.parts.transfer import TransferError
 from stepmark.reader import job as job_module
 from stepmark.reader.job import MAX_LATE_READ_FAILURES, Job
 

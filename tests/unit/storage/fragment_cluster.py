@@ -7,9 +7,11 @@ from contextlib import suppress
 
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.fragment_source import RemoteFragmentSource
-from stepmark.parts.upload import Transfer, Uploader
+from stepmark.parts.transfer import Transfer
+from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.config import JobConfig, NodeConfig
+from stepmark.protocol.gate import Gate, create_gate
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ObjectKey
@@ -39,6 +41,7 @@ class Server:
         state = AcceptorState(node_id, JOB_ID, GENERATION)
         self.machine = StorageMachine(info, state, [], TIMEOUT_SECONDS)
         self.machine.acceptor.confirmed = True
+        self.gate = Gate(create_gate(1))
         config = NodeConfig(
             role="storage",
             name=name,
@@ -52,6 +55,7 @@ class Server:
             coordinators=(),
             credentials=CREDENTIALS,
             job=JobConfig(),
+            gate=self.gate.descriptors,
         )
         server = FragmentServer(config, self.store, self.machine, threading.Lock(), print)
         server.start(self.listener)

@@ -67,6 +67,7 @@ class CollectiveThread:
             {index: addresses[member] for index, member in enumerate(members)},
             lambda peer: _report_wait(session, self, NOT_WAITING if is_channel else members[peer]),
             name,
+            session.create_waiter(),
         )
         self._local = threading.local()
         self._executor = ThreadPoolExecutor(

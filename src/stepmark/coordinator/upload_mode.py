@@ -1,0 +1,131 @@
+"""Chooses between paced and gated uploads from their measured costs.
+
+A gated upload delays the steps less, but commits later. See journal/gated-uploads.md.
+"""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.progress import StepTotals
+
+IDLE_BYTES_PER_SECOND = 100e6
+"""What a small machine sends, beside what it receives, in a second in which its rank waits."""
+IDLE_QUANTILE = 0.25
+"""The slowest quarter of the machines receives nothing, so this rank limits the others."""
+MAX_GATED_SECONDS = 60.0
+MINIMUM_GATED_SHARE = 0.5
+"""If the waits cannot take this share of the bytes, gating is not tried."""
+FIXED_STEP_COUNT = 5
+"""The steps of a gated commit apart from its upload: the grace period and the read-back."""
+INTERVAL_SHARE = 0.8
+"""Of a fixed interval, so that no checkpoint is skipped."""
+EXPECTED_DELAY_SHARE = 0.25
+"""Until it is measured, a gated upload's delay is taken to be this share of a paced one's."""
+SAMPLE_COUNT = 8
+MINIMUM_SAMPLE_COUNT = 4
+PROBE_PERIOD = 32
+
+
+class _Sample(NamedTuple):
+    work_delay_seconds: float
+    """Of the mean rank outside collectives: a lower bound of the job's delay, with less noise."""
+    step_delay_seconds: float
+    latency_seconds: float
+
+
+class LossModel(NamedTuple):
+    snapshot_seconds: float
+    seconds_between_machine_losses: float
+    fixed_interval_seconds: float | None
+
+    def get_max_latency_seconds(self) -> float:
+        interval = min(
+            self.fixed_interval_seconds or math.inf, self.seconds_between_machine_losses / 2
+        )
+        return min(MAX_GATED_SECONDS, INTERVAL_SHARE * interval)
+
+    def compute_lost_fraction(self, delay_seconds: float, latency_seconds: float) -> float:
+        cost, mean_seconds = (
+            self.snapshot_seconds + delay_seconds,
+            self.seconds_between_machine_losses,
+        )
+        if self.fixed_interval_seconds:
+            return cost / self.fixed_interval_seconds + latency_seconds / mean_seconds
+        return math.sqrt(2 * cost / mean_seconds) + latency_seconds / mean_seconds
+
+
+class UploadModes:
+    def __init__(self) -> None:
+        self._samples = {
+            is_gated: deque[_Sample](maxlen=SAMPLE_COUNT) for is_gated in (False, True)
+        }
+        self._generation, self._totals = 0, StepTotals()
+        self._commit_count = self._rank_bytes = 0
+        self.step_seconds = self._idle_seconds = 0.0
+
+    def add_commit(
+        self, reports: Sequence[AgentReport], is_gated: bool, latency_seconds: float
+    ) -> None:
+        """reports are those of the ranks, from just before the commit."""
+        if times := [report.step_times for report in reports if report.step_times]:
+            self.step_seconds = statistics.median(entry.step_seconds for entry in times)
+            self._idle_seconds = sorted(t.idle_seconds for t in times)[
+                int(IDLE_QUANTILE * len(times))
+            ]
+        uploads = [report.upload for report in reports if report.upload]
+        self._rank_bytes = max(
+            upload.prepared.stored_bytes if upload.prepared else 0 for upload in uploads
+        )
+        snapshot, earlier = uploads[0].snapshot, self._totals
+        self._totals = StepTotals(
+            *map(sum, zip(*(r.progress.totals for r in reports), strict=True))
+        )
+        # A generation's first steps are slow for other reasons, such as page faults.
+        if snapshot.generation == self._generation and not snapshot.held:
+            cycle = self._totals.subtract_totals(earlier)
+            if min(cycle.step_count - cycle.busy_step_count, cycle.busy_step_count) >= len(reports):
+                self._samples[is_gated].append(_create_sample(cycle, len(reports), latency_seconds))
+        self._generation = snapshot.generation
+        self._commit_count += 1
+
+    def choose_gated_rate(self, model: LossModel) -> float:
+        """Return the minimum bytes per second of the next upload, or 0 if it is not gated."""
+        if not (self.step_seconds and self._rank_bytes and self._samples[False]):
+            return 0.0
+        idle_rate = IDLE_BYTES_PER_SECOND * self._idle_seconds / self.step_seconds
+        fixed_seconds = FIXED_STEP_COUNT * self.step_seconds
+        max_seconds = model.get_max_latency_seconds() - fixed_seconds
+        if idle_rate * max_seconds < MINIMUM_GATED_SHARE * self._rank_bytes:
+            return 0.0
+        rate = max(idle_rate, self._rank_bytes / max_seconds)
+        paced = _estimate_costs(self._samples[False])
+        gated = EXPECTED_DELAY_SHARE * paced[0], self._rank_bytes / rate + fixed_seconds
+        if self._samples[True]:
+            gated = _estimate_costs(self._samples[True])
+        is_better = model.compute_lost_fraction(*gated) < model.compute_lost_fraction(*paced)
+        is_probe = self._commit_count % PROBE_PERIOD == 0
+        return rate if is_better != is_probe else 0.0
+
+
+def _create_sample(cycle: StepTotals, rank_count: int, latency_seconds: float) -> _Sample:
+    """Compare the steps that overlapped a checkpoint with the quiet ones before them."""
+    ratio = cycle.busy_step_count / (cycle.step_count - cycle.busy_step_count)
+
+    def compute_delay(seconds: float, busy_seconds: float) -> float:
+        return (busy_seconds - ratio * (seconds - busy_seconds)) / rank_count
+
+    return _Sample(
+        compute_delay(cycle.work_seconds, cycle.busy_work_seconds),
+        compute_delay(cycle.work_seconds + cycle.exchange_seconds, cycle.busy_step_seconds),
+        latency_seconds,
+    )
+
+
+def _estimate_costs(samples: Sequence[_Sample]) -> tuple[float, float]:
+    """Return the delay and the commit latency."""
+    work_delay, step_delay, latency = map(statistics.fmean, zip(*samples, strict=True))
+    return max(0.0, work_delay, step_delay * (len(samples) >= MINIMUM_SAMPLE_COUNT)), latency

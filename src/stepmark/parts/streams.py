@@ -1,0 +1,191 @@
+"""Sends the fragments of one object, from one thread. See journal/gated-uploads.md."""
+
+import socket
+import statistics
+import time
+from dataclasses import dataclass, field
+
+import msgspec
+import xxhash
+
+from stepmark.parts.coding import ErasureCode
+from stepmark.parts.messages import CREDIT_BYTES, Accepted, Credit, Refusal, RefusedError
+from stepmark.parts.stripe_copy import StripeCopy
+from stepmark.parts.transfer import Transfer
+from stepmark.protocol.agent import Holder
+from stepmark.protocol.gate import Gate, GatePoller
+from stepmark.transport.sockets import has_buffered_input, receive_message
+
+ROUND_BYTES = CREDIT_BYTES
+CANCELLATION_SECONDS = 0.1
+MAX_LAG_SECONDS = 0.25
+"""After a longer stall the schedule is shifted, because a burst costs more than the delay."""
+_REPLY_DECODER: msgspec.msgpack.Decoder[Accepted | Refusal | Credit] = msgspec.msgpack.Decoder(
+    Accepted | Refusal | Credit
+)
+
+
+@dataclass(eq=False)
+class Stream:
+    number: int
+    holder: Holder
+    connection: socket.socket | None = None
+    hasher: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
+    """Of the bytes that the holder must receive."""
+    sent_bytes: int = 0
+    blocked_seconds: float = 0.0
+    granted_bytes: int = 0
+    credit_deadline: float = 0.0
+    error: OSError | None = None
+
+    def fail(self, error: OSError) -> None:
+        self.error = error
+        self.close()
+
+    def close(self) -> None:
+        if self.connection:
+            self.connection.close()
+        self.connection = None
+
+    def expect_acceptance(self) -> None:
+        while self.connection and not isinstance(self.read_reply(), Accepted):
+            pass
+
+    def read_reply(self) -> Accepted | Credit:
+        assert self.connection
+        reply = receive_message(self.connection, _REPLY_DECODER)
+        if isinstance(reply, Refusal):
+            raise RefusedError(reply)
+        if isinstance(reply, Credit):
+            self.granted_bytes, self.credit_deadline = reply.end, time.monotonic() + reply.seconds
+        return reply
+
+
+@dataclass
+class _StreamGroup:
+    """Streams that advance together, one round at a time."""
+
+    streams: list[Stream]
+    offset: int = 0
+
+
+class ObjectSender:
+    """The first group reads the object through a StripeCopy, which gives the parity and every
+    stream's digest. Without gating it has all streams, so that each stripe is sent while cached.
+
+    With gating each data stream is a group of its own, so that a closed gate stops no other. It is
+    sent from the object itself. If that has changed, the holder refuses the stream's digest.
+    """
+
+    def __init__(
+        self, code: ErasureCode, streams: list[Stream], transfer: Transfer, is_gated: bool
+    ) -> None:
+        self._code, self._streams, self._transfer = code, streams, transfer
+        self._copy = StripeCopy(code, ROUND_BYTES)
+        self._copy_code = ErasureCode(self._copy, code.data_count, code.parity_count)
+        self._gating = transfer.gating if is_gated else None
+        separate = [s for s in streams if is_gated and not code.is_parity(s.number)]
+        self._groups = [_StreamGroup([stream for stream in streams if stream not in separate])]
+        self._groups += (_StreamGroup([stream]) for stream in separate)
+        self._start_time = max(time.monotonic(), self._gating.due_time if self._gating else 0.0)
+
+    def send_fragments(self, slow_stream_seconds: float | None) -> bytes:
+        """Return the digest of the object as it was read. At most one slow stream is dropped."""
+        gate = self._gating.gate if self._gating else Gate()
+        with GatePoller(gate) as poller:
+            for stream in self._streams:
+                if self._gating and stream.connection:
+                    poller.add_connection(stream.connection)
+            while groups := [g for g in self._groups if g.offset < self._code.share_size]:
+                delays = [self._get_delay(group, gate) for group in groups]
+                self._read_credits(poller.wait_for_event(min(CANCELLATION_SECONDS, *delays)))
+                self._transfer.check_cancelled()
+                # The group that is furthest behind has the fewest chances, so it goes first.
+                ready = [group for group in groups if self._get_delay(group, gate) <= 0]
+                if ready:
+                    self._send_round(min(ready, key=lambda group: group.offset))
+                if slow_stream_seconds and self._drop_slow_stream(slow_stream_seconds):
+                    slow_stream_seconds = None
+        if self._gating:
+            self._gating.due_time = self._get_due_time(self._code.share_size)
+        return self._copy.hasher.compute_digest()
+
+    def _get_due_time(self, offset: int) -> float:
+        rate = self._transfer.bytes_per_second
+        return self._start_time + offset * len(self._streams) / rate if rate else time.monotonic()
+
+    def _get_delay(self, group: _StreamGroup, gate: Gate) -> float:
+        """Return the seconds until the group's next round may be sent, unless a gate opens."""
+        due_time, now = self._get_due_time(group.offset), time.monotonic()
+        if self._gating is None:
+            return due_time - now
+        count = self._count_waiting_ends(group, gate)
+        return 0.0 if count == 2 else due_time - now - count * self._gating.lead_seconds
+
+    def _count_waiting_ends(self, group: _StreamGroup, gate: Gate) -> int:
+        now = time.monotonic()
+        return (gate.get_open_seconds() > 0) + all(
+            group.offset < stream.granted_bytes and now < stream.credit_deadline
+            for stream in group.streams
+            if stream.connection
+        )
+
+    def _read_credits(self, descriptors: list[int]) -> None:
+        for stream in self._streams if self._gating else ():
+            try:
+                if stream.connection and stream.connection.fileno() in descriptors:
+                    stream.read_reply()
+                while stream.connection and has_buffered_input(stream.connection):
+                    stream.read_reply()
+            except OSError as error:
+                stream.fail(error)
+
+    def _send_round(self, group: _StreamGroup) -> None:
+        start, end, transfer = group.offset, group.offset + ROUND_BYTES, self._transfer
+        is_free = self._gating and self._count_waiting_ends(group, self._gating.gate) == 2
+        self._start_time += max(0.0, time.monotonic() - self._get_due_time(start) - MAX_LAG_SECONDS)
+        group.offset, code, parity = end, self._code, None
+        if is_first := group is self._groups[0]:
+            self._copy.load_ranges(start)
+            code = self._copy_code
+        for stream in self._streams if is_first else group.streams:
+            if stream.connection is None:
+                continue
+            if code.is_parity(stream.number):
+                parity = parity or code.encode_parity(start, end)
+                ranges = [memoryview(parity[stream.number - code.data_count])]
+            else:
+                ranges = code.list_data_ranges(stream.number, start, end)
+            for data in ranges if is_first else ():
+                stream.hasher.update(data)
+            if stream in group.streams:
+                size = _send_ranges(stream, ranges)
+                transfer.total_bytes += size
+                transfer.gated_bytes += size if is_free else 0
+        if is_first:
+            self._copy.hash_ranges()
+
+    def _drop_slow_stream(self, seconds: float) -> bool:
+        """Fail a stream that makes progress but delays all the others."""
+        active = sorted((s for s in self._streams if s.connection), key=lambda s: s.blocked_seconds)
+        if len(active) < 2:
+            return False
+        others = statistics.fmean(stream.blocked_seconds for stream in active[:-1])
+        if active[-1].blocked_seconds < seconds + 10 * others:
+            return False
+        active[-1].fail(TimeoutError(f"blocked the upload for {active[-1].blocked_seconds:.1f} s"))
+        return True
+
+
+def _send_ranges(stream: Stream, ranges: list[memoryview]) -> int:
+    """Return the count of bytes sent."""
+    assert stream.connection
+    start_time, earlier_bytes = time.monotonic(), stream.sent_bytes
+    try:
+        for data in ranges:
+            stream.connection.sendall(data)
+            stream.sent_bytes += len(data)
+    except OSError as error:
+        stream.fail(error)
+    stream.blocked_seconds += time.monotonic() - start_time
+    return stream.sent_bytes - earlier_bytes

@@ -1,0 +1,40 @@
+"""The supervision of one upload or download."""
+
+import threading
+from dataclasses import dataclass, field
+
+from stepmark.protocol.gate import Gate
+
+
+class TransferError(Exception):
+    """A transfer did not finish, and may be retried."""
+
+
+@dataclass
+class Gating:
+    """Lets an upload run ahead of its rate while the ranks at both ends wait."""
+
+    gate: Gate
+    due_time: float
+    """When the next object's first bytes are sent even if neither end waits."""
+    lead_seconds: float
+    """While one end waits, bytes are sent this long before they are due."""
+
+
+@dataclass
+class Transfer:
+    """Shared between the thread that transfers and the one that supervises it."""
+
+    job_id: int
+    bytes_per_second: float | None = None
+    """None is unlimited, and so also ends the gating."""
+    gating: Gating | None = None
+    cancelled: threading.Event = field(default_factory=threading.Event)
+    total_bytes: int = 0
+    remote_bytes: int = 0
+    gated_bytes: int = 0
+    """Of total_bytes, those sent while both ends waited."""
+
+    def check_cancelled(self, wait_seconds: float = 0.0) -> None:
+        if self.cancelled.wait(wait_seconds):
+            raise TransferError("cancelled")

@@ -1,0 +1,88 @@
+"""Shared memory in which the ranks of a machine show when background work would delay them.
+
+Each rank publishes the interval in which it closes the gate. The interval ends by itself, so a rank
+that hangs or dies cannot keep the gate closed. No result depends on a gate, only the timing.
+"""
+
+import math
+import mmap
+import os
+import select
+import socket
+import sys
+import time
+from typing import Self
+
+from stepmark.protocol.config import GateDescriptors
+from stepmark.system_calls import create_event_file, create_memory_file
+
+_SLOT_BYTES = 16
+_EVENT = (1).to_bytes(8, sys.byteorder)
+
+
+def create_gate(rank_count: int) -> GateDescriptors:
+    memory = create_memory_file("stepmark-gate")
+    os.ftruncate(memory, rank_count * _SLOT_BYTES)
+    return GateDescriptors(memory, create_event_file())
+
+
+class Gate:
+    """Without descriptors it is always open, as on a machine without a rank. Thread-safe."""
+
+    def __init__(self, descriptors: GateDescriptors | None = None) -> None:
+        self.descriptors = descriptors
+        memory = mmap.mmap(descriptors.memory, 0) if descriptors else bytearray()
+        self._times = memoryview(memory).cast("d")
+
+    def close_between(self, start_time: float, end_time: float) -> None:
+        """Replace this rank's interval. The times are those of time.monotonic."""
+        if descriptors := self.descriptors:
+            self._times[2 * descriptors.slot], self._times[2 * descriptors.slot + 1] = (
+                start_time,
+                end_time,
+            )
+            if not start_time <= time.monotonic() < end_time:
+                os.write(descriptors.event, _EVENT)
+
+    def open(self) -> None:
+        self.close_between(0.0, 0.0)
+
+    def get_open_seconds(self) -> float:
+        """Return for how long it expects to stay open, or minus the time until it opens."""
+        now, times = time.monotonic(), self._times.tolist()
+        intervals = zip(times[::2], times[1::2], strict=True)
+        seconds = (
+            start - now if now < start else now - end for start, end in intervals if now < end
+        )
+        return min(seconds, default=math.inf)
+
+    def wait_until_open(self, timeout_seconds: float) -> None:
+        if timeout_seconds > 0 and self.get_open_seconds() < 0:
+            deadline = time.monotonic() + timeout_seconds
+            with GatePoller(self) as poller:
+                while self.get_open_seconds() < 0 and time.monotonic() < deadline:
+                    poller.wait_for_event(deadline - time.monotonic())
+
+
+class GatePoller:
+    """Waits, in one thread, for a gate to open or for input on a connection."""
+
+    def __init__(self, gate: Gate) -> None:
+        self._gate, self._poller = gate, select.epoll()
+        if gate.descriptors:  # Nothing reads the event file, so each write wakes every poller.
+            self._poller.register(gate.descriptors.event, select.EPOLLIN | select.EPOLLET)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_error: object) -> None:
+        self._poller.close()
+
+    def add_connection(self, connection: socket.socket) -> None:
+        self._poller.register(connection, select.EPOLLIN)
+
+    def wait_for_event(self, timeout_seconds: float) -> list[int]:
+        """Return the descriptors that have input. It may return early."""
+        if (seconds := self._gate.get_open_seconds()) < 0:
+            timeout_seconds = min(timeout_seconds, -seconds)
+        return [descriptor for descriptor, _ in self._poller.poll(max(0.0, timeout_seconds), 32)]

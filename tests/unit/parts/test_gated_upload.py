@@ -1,0 +1,141 @@
+"""Gated uploads to real fragment servers. Only the gates or the schedule let bytes move."""
+
+import math
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from stepmark.errors import CorruptionError
+from stepmark.parts.blocks import BlockView
+from stepmark.parts.download import allocate_buffer, download_object
+from stepmark.parts.transfer import Gating, Transfer, TransferError
+from stepmark.protocol.gate import Gate, create_gate
+from stepmark.quorum.acceptor import AcceptorState
+from tests.cluster.harness import wait_until
+from tests.unit.storage.fragment_cluster import GENERATION, JOB_ID, FragmentCluster
+
+FRAGMENT_BYTES = 3 << 20
+DATA = random.Random(0).randbytes(3 * FRAGMENT_BYTES)
+
+
+class GatedUpload:
+    """3 data and 2 parity fragments, on nodes 1 to 5 in that order."""
+
+    def __init__(self, directory):
+        self.storage, self.gate = FragmentCluster(directory, 5), Gate(create_gate(1))
+        self.gates = [self.gate, *(server.gate for server in self.storage.servers.values())]
+        self.transfer = Transfer(JOB_ID, 1e9, Gating(self.gate, time.monotonic() + 1e6, 0.0))
+        self.buffer = bytearray(DATA)
+        self._executor = ThreadPoolExecutor(1)
+
+    def start(self, closed_indexes=(), **settings):
+        for index in closed_indexes:
+            self.gates[index].close_between(0, math.inf)
+        arguments = self.buffer, self.storage.holders, 2
+        self.future = self._executor.submit(
+            self.storage.upload, *arguments, transfer=self.transfer, **settings
+        )
+
+    def wait_for_fragments(self, count):
+        wait_until(lambda: self.transfer.total_bytes == count * FRAGMENT_BYTES)
+
+    def check_result(self):
+        stored = self.future.result()
+        assert stored.holders == (1, 2, 3, 4, 5)
+        for unreachable in ((), (1, 2)):
+            restored = allocate_buffer(len(self.buffer))
+            source = self.storage.create_source(unreachable)
+            download_object(source, stored, BlockView(restored), Transfer(JOB_ID))
+            assert bytes(restored) == self.buffer
+
+    def close(self):
+        self.transfer.cancelled.set()
+        self._executor.shutdown()
+        self.storage.close()
+
+
+@pytest.fixture
+def upload(tmp_path):
+    with closing(GatedUpload(tmp_path)) as upload:
+        yield upload
+
+
+@pytest.mark.parametrize(("closed_index", "fragment_count"), [(1, 4), (5, 3)])
+def test_closed_receiver_stops_only_its_own_streams(upload, closed_index, fragment_count):
+    upload.start([closed_index])
+    upload.wait_for_fragments(fragment_count)
+    upload.gates[closed_index].open()
+    upload.check_result()
+    assert upload.transfer.gated_bytes > 0
+
+
+def test_pause_beyond_the_failure_timeout_is_no_slow_disk(upload):
+    upload.start([0], failure_timeout=3.0)
+    time.sleep(3.5)
+    assert upload.transfer.total_bytes == 0
+    upload.gate.open()
+    upload.check_result()
+
+
+def test_gates_of_ranks_that_hang_open_by_themselves(upload):
+    for gate in upload.gates:
+        gate.close_between(0, time.monotonic() + 0.3)
+    upload.start()
+    upload.check_result()
+
+
+def test_ranks_that_never_wait_upload_at_the_minimum_rate(upload):
+    upload.transfer.gating.due_time = 0.0
+    upload.start(range(6))
+    upload.check_result()
+    assert upload.transfer.gated_bytes == 0
+
+
+def test_hold_ends_the_gating_of_a_running_upload(upload):
+    upload.start([1])
+    upload.wait_for_fragments(4)
+    upload.gate.close_between(0, math.inf)
+    upload.transfer.bytes_per_second = None
+    upload.check_result()
+
+
+def test_paused_upload_is_cancelled(upload):
+    upload.start([1])
+    upload.wait_for_fragments(4)
+    upload.transfer.cancelled.set()
+    with pytest.raises(TransferError, match="cancelled"):
+        upload.future.result()
+
+
+def test_paused_upload_is_fenced(upload):
+    upload.start([1])
+    upload.wait_for_fragments(4)
+    for node_id, server in upload.storage.servers.items():
+        server.machine.acceptor.state = AcceptorState(node_id, JOB_ID, GENERATION + 1)
+    with pytest.raises(TransferError, match="fenced"):
+        upload.future.result()
+
+
+def test_byte_that_changes_while_its_stream_is_paused_fails_the_upload(upload):
+    upload.start([1])
+    upload.wait_for_fragments(4)
+    upload.buffer[7] ^= 1
+    upload.gates[1].open()
+    with pytest.raises(CorruptionError, match="changed after it was sealed"):
+        upload.future.result()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_object_is_intact_whatever_the_gates_do(upload, seed):
+    generator = random.Random(seed)
+    del upload.buffer[generator.randrange(2 << 20, len(DATA)) :]
+    upload.start(range(6), data_fragments=generator.choice([3, 8]))
+    while not upload.future.done():
+        now = time.monotonic()
+        start_time, end_time = sorted(now + generator.uniform(-0.02, 0.02) for _ in range(2))
+        generator.choice(upload.gates).close_between(start_time, end_time)
+        time.sleep(0.001)
+    upload.check_result()
