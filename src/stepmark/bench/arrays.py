@@ -11,14 +11,15 @@ from numpy.typing import NDArray
 from stepmark.bench.spec import JobSpec
 from stepmark.bench.workload import count_state_words
 
-ARRAY_WORDS = 2_000_000
 CHUNK_WORDS = 8192
 COPY_REPEAT_COUNT = 5
 WordArray = NDArray[np.uint64]
 
 
-def _allocate_arrays(word_count: int) -> list[WordArray]:
-    bounds = [*range(0, word_count, ARRAY_WORDS), word_count]
+def _allocate_arrays(word_count: int, array_count: int) -> list[WordArray]:
+    """The sizes are log-normal, and in the same proportions on all ranks. No array is empty."""
+    ends = np.random.default_rng(0).lognormal(size=max(1, array_count)).cumsum()
+    bounds = sorted({0, *(round(word_count * end / ends[-1]) for end in ends)})
     return [np.empty(end - start, np.uint64) for start, end in pairwise(bounds)]
 
 
@@ -28,8 +29,9 @@ class StateArrays:
     def __init__(self, spec: JobSpec, rank: int, world_size: int) -> None:
         word_count = count_state_words(spec, rank, world_size)
         frozen_count = round(word_count * spec.frozen_fraction)
-        self.frozen = _allocate_arrays(frozen_count)
-        self.dense = _allocate_arrays(word_count - frozen_count)
+        frozen_array_count = round(spec.arrays * spec.frozen_fraction)
+        self.frozen = _allocate_arrays(frozen_count, frozen_array_count)
+        self.dense = _allocate_arrays(word_count - frozen_count, spec.arrays - frozen_array_count)
         self._seed = [spec.seed, rank]
 
     def fill_arrays(self) -> None:

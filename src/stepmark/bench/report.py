@@ -134,7 +134,7 @@ def _summarize_checkpoints(log: RunLog) -> Report:
     all_commits, commits = log.select_events("commit"), select_measured_commits(log)
 
     def compute_median(name: str) -> float | None:
-        return _compute_median(commit[name] for commit in commits)
+        return _compute_median(commit[name] for commit in commits if name in commit)
 
     pause, copy = compute_median("pause_seconds"), _compute_median(c.seconds for c in log.copies)
     part_bytes, sent_bytes = compute_median("part_bytes"), compute_median("sent_bytes")
@@ -146,6 +146,10 @@ def _summarize_checkpoints(log: RunLog) -> Report:
             "max_seconds": max((commit["max_pause_seconds"] for commit in commits), default=None),
             "plain_copy_seconds": copy,
             "ratio_to_plain_copy": pause and copy and pause / copy,
+        },
+        "digest_pause": {
+            "median_seconds": compute_median("digest_pause_seconds"),
+            "slowest_rank_seconds": compute_median("max_digest_pause_seconds"),
         },
         "commit_latency": {
             "samples": len(latencies),

@@ -18,6 +18,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
     steps: int = 20
     state_mb: float = 400.0
     state_skew: float = 0.0
+    arrays: int = 300
     frozen_fraction: float = 0.0
     hash_rounds: int = 5000
     control_plane_sleep_seconds: float = 0.0
@@ -34,6 +35,7 @@ class JobSpec(msgspec.Struct, frozen=True, kw_only=True):
             "steps": (1, 10**8),
             "state_mb": (0.001, 10**6),
             "state_skew": (0, 0.99),
+            "arrays": (1, 10**6),
             "frozen_fraction": (0, 1),
             "hash_rounds": (0, 10**9),
             "control_plane_sleep_seconds": (0, 3600),

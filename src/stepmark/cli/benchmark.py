@@ -36,6 +36,9 @@ def create_spec(
     state_skew: Annotated[
         float, Option(help="States range from 1 - this to 1 + this times the mean.")
     ] = 0.0,
+    arrays: Annotated[
+        int, Option(help="Number of arrays in a rank's state.")
+    ] = SPEC_DEFAULTS.arrays,
     frozen_fraction: Annotated[
         float, Option(help="Share of the state that no step changes.")
     ] = 0.0,

@@ -128,6 +128,8 @@ class CheckpointAttempt:
         return {
             "pause_seconds": statistics.median(s.pause_seconds for s in snapshots),
             "max_pause_seconds": max(s.pause_seconds for s in snapshots),
+            "digest_pause_seconds": statistics.median(s.digest_pause_seconds for s in snapshots),
+            "max_digest_pause_seconds": max(s.digest_pause_seconds for s in snapshots),
             "checkpoint_cost_seconds": statistics.median(s.cost_seconds for s in snapshots),
             "snapshot_cost_seconds": statistics.median(s.local_cost_seconds for s in snapshots),
         }

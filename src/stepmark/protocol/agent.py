@@ -188,6 +188,8 @@ class Snapshot(Struct, frozen=True, tag=True):
     final: bool
     input_fingerprint: dict[str, str]
     pause_seconds: float = 0.0
+    digest_pause_seconds: float = 0.0
+    """The pause for the reference digests of this worker's previous snapshot; 0 for its first."""
     cost_seconds: float = 0.0
     work_seconds: float = 0.0
     """The rank's usual time per step outside collectives."""

@@ -20,15 +20,19 @@ class CostEstimator:
         self._work_delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._busy_seconds = self._busy_work_seconds = self._collective_seconds = 0.0
         self._busy_step_count = 0
+        self.digest_pause_seconds = 0.0
+        """The time that the reference digests have taken since the last add_pause."""
 
     def add_pause(self, seconds: float) -> None:
         self._pauses.append(seconds)
+        self.digest_pause_seconds = 0.0
 
     def add_background_copy(self, seconds: float) -> None:
         self._pauses[-1] += BACKGROUND_COPY_SHARE * seconds
 
     def add_digests(self, seconds: float) -> None:
         self._pauses[-1] += seconds
+        self.digest_pause_seconds += seconds
 
     def add_collective(self, seconds: float) -> None:
         self._collective_seconds += seconds

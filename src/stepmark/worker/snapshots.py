@@ -79,6 +79,7 @@ class Snapshots:
             PartFooter(rank, action.step, state_size, tail_size, output_size, machine.finish_called)
         )
         pause_seconds = time.perf_counter() - start_time
+        digest_pause_seconds = session.cost.digest_pause_seconds
         session.cost.add_pause(pause_seconds)
         snapshot = Snapshot(
             session.generation,
@@ -92,6 +93,7 @@ class Snapshots:
             final=action.final,
             input_fingerprint=self._input_fingerprint,
             pause_seconds=pause_seconds,
+            digest_pause_seconds=digest_pause_seconds,
             cost_seconds=session.cost.estimate_seconds(),
             work_seconds=session.cost.estimate_work_seconds(),
             local=action.local,

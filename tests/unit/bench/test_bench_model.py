@@ -52,6 +52,12 @@ def test_default_shards_are_skewed_and_hold_every_record():
     assert sizes.max() > 20 * np.median(sizes)
 
 
+def test_default_state_has_300_uneven_arrays():
+    sizes = [array.nbytes for array in StateArrays(JobSpec(), 0, 1).dense]
+    assert (len(sizes), sum(sizes)) == (300, 400 * 10**6)
+    assert max(sizes) > 10 * np.median(sizes) > 100 * min(sizes)
+
+
 def test_a_step_rewrites_every_byte_of_an_incompressible_state():
     arrays = create_arrays()
     before = np.concatenate(arrays.dense).view(np.uint8)

@@ -68,6 +68,8 @@ def create_commit(time, generation, step):
         "commit_latency_seconds": LATENCY,
         "pause_seconds": PAUSE,
         "max_pause_seconds": 0.05,
+        "digest_pause_seconds": 0.02,
+        "max_digest_pause_seconds": 0.03,
         "part_bytes": 300,
         "sent_bytes": 400,
         "stored_bytes": 500,
@@ -87,6 +89,7 @@ def test_metrics_equal_the_true_values(tmp_path):
     # Of the checkpoints of steps 20 to 55, the fault touches that of step 40.
     assert report["checkpoint_cost"]["raw"]["delays"] == pytest.approx([COST] * 7)
     assert report["pause"]["ratio_to_plain_copy"] == pytest.approx(2)
+    assert report["digest_pause"] == {"median_seconds": 0.02, "slowest_rank_seconds": 0.03}
     assert report["step"]["exchange_seconds"] == 0.01
     assert report["peak_slot_memory_bytes"] == 1052
     assert report["bytes"]["disk_per_run"] == 12 * 500
