@@ -61,6 +61,10 @@ def apply_new_settings(structure: Structure, graph: Graph, root: Value) -> list[
     return conflicts
 
 
+def has_initial_scalar(structure: Structure, path: str) -> bool:
+    return _hash_value(path) in structure.settings
+
+
 def _list_settings(
     nodes: list[Node], root: Value, tables: Iterable[AttributeTable] = ()
 ) -> Iterator[tuple[str, Any, Composite, int]]:

@@ -9,9 +9,15 @@ from typing import Any, NamedTuple
 from stepmark.errors import MismatchError
 from stepmark.state.codec.containers import CONTAINERS
 from stepmark.state.codec.instances import get_fields, set_field
-from stepmark.state.snapshot.format import Change, Structure, Value
+from stepmark.state.codec.packing import MIN_ITEM_COUNT
+from stepmark.state.memory.ranges import get_layout
+from stepmark.state.snapshot.format import Array, Change, Node, Structure, Value, list_reachable
+from stepmark.state.snapshot.graph import IMMUTABLE_KINDS
+from stepmark.state.snapshot.migration import has_initial_scalar
 from stepmark.state.snapshot.origins import Origins
+from stepmark.state.snapshot.paths import join_path
 from stepmark.state.variables.declarations import Declarations, describe_remedy
+from stepmark.state.variables.exemptions import is_clock_reading
 
 _VARIABLE_ORIGIN = re.compile(r"<before (?:steps|loop)>(.*)", re.DOTALL)
 _SEGMENT = re.compile(
@@ -52,15 +58,21 @@ class SavedVariables:
             for index, origin in structure.origins.items()
             if (match := _VARIABLE_ORIGIN.fullmatch(origin))
         }
-        if not (changes or node_paths):
+        if not (structure.changes or node_paths):
             return
         self._state, self._initial_objects = state, origins.objects
-        self._match_keys(structure, [*map(_get_path, changes)])
+        linked = node_paths.keys() & _list_linked_indexes(structure)
+        self._match_keys(structure, [*map(_get_path, changes), *(node_paths[i] for i in linked)])
+        if structure.program != origins.program:
+            self._keep_new_scalars(structure)
         missing_paths = []
         for index, path in node_paths.items():
-            if (value := self._find_object(path)) is not _NOT_FOUND:
+            is_constant = structure.nodes[index].kind == "reference"
+            if (value := self._find_object(path, is_constant)) is not _NOT_FOUND:
                 origins.objects[structure.origins[index]] = value
-            elif index <= _get_index(structure.state):
+            elif structure.nodes[index].kind not in IMMUTABLE_KINDS and (
+                index <= _get_index(structure.state) or index in linked
+            ):
                 missing_paths.append(path)
         for change in changes:
             if not self._add_assignment(change):
@@ -72,6 +84,17 @@ class SavedVariables:
                 f"{', '.join(names)}. A variable that moves into `state` under the same name "
                 f"resumes with its value. {describe_remedy(names, self._declarations.names)}"
             )
+        self._check_moved_values(structure)
+
+    def _check_moved_values(self, structure: Structure) -> None:
+        for owner, key, change in self._assignments:
+            roots = [change.value] if owner is self._state and type(change.value) is tuple else []
+            indexes = list_reachable(structure.nodes, roots)
+            if any(structure.nodes[index].kind == "unsaved" for index in indexes):
+                raise MismatchError(
+                    f"release 0.2.0 could not save the value of {key}, so moving it into `state` "
+                    "needs a new job. To start it afresh instead, list it in process_local."
+                )
 
     def apply_changes(self, get_object: Callable[[Value], Any]) -> None:
         """Call after the restore, which has removed the keys that the snapshot lacks."""
@@ -87,11 +110,19 @@ class SavedVariables:
                 set_field(owner, key, value)
 
     def _is_redundant(self, change: Change, structure: Structure, origins: Origins) -> bool:
-        """Whether it binds a variable to an object of the state, which the job still reaches."""
+        """Whether the new process has the variable's value once the state is restored."""
+        name = (path := _get_path(change)).rpartition(".")[2]
+        is_variable = change.path.endswith(("()", "'", _BINDING_SUFFIX))  # It is no item or field.
         if type(change.value) is not tuple:
+            return is_variable and is_clock_reading(self._variables.get(name))
+        node, origin = structure.nodes[change.value[0]], structure.origins.get(change.value[0])
+        if node.kind == "reference" and origin == f"<before loop>{path}":
+            return True
+        if change.action == "follow" and _is_view_of_state(node, structure, origins):
+            return True
+        if not (is_variable or change.action == "follow"):
             return False
-        if (name := _get_path(change).rpartition(".")[2]) in self._variables:
-            origin = structure.origins.get(change.value[0])
+        if name in self._variables:
             return origin in origins.objects and origins.objects[origin] is self._variables[name]
         root: Any = structure.nodes[_get_index(structure.state)]
         return (name, change.value) in zip(root.keys, root.items, strict=False)
@@ -105,20 +136,34 @@ class SavedVariables:
             if key in keys and key not in self._moved_values:
                 self._prefixes[prefix], self._moved_values[key] = key, self._state[key]
 
+    def _keep_new_scalars(self, structure: Structure) -> None:
+        """A variable that no step has changed yet may have moved too."""
+        root: Any = structure.nodes[_get_index(structure.state)]
+        # Release 0.2.0 recorded no initial scalars of a larger dict.
+        if isinstance(self._state, dict) and len(self._state) < MIN_ITEM_COUNT:
+            for key, value in self._state.items():
+                is_scalar = value is None or type(value) in (bool, int, float, str)
+                is_new = type(key) is str and key.isascii() and key not in root.keys
+                if is_scalar and is_new and not has_initial_scalar(structure, join_path("", key)):
+                    self._moved_values[key] = value
+
     def _add_assignment(self, change: Change) -> bool:
         """Return False if the state has no object for it."""
         if change.action not in ("assign", "follow", "delete", "import"):
             return False
-        if (path := _get_path(change)) in self._prefixes:
+        # The path of an item whose key is no identifier is that of its container.
+        if (path := _get_path(change)) in self._prefixes and path != change.path:
             self._assignments.append((self._state, self._prefixes[path], change))
             return change.action != "delete"
         owner = self._find_object(change.path)
-        if type(owner) not in CONTAINERS and not _read_fields(owner):
+        has_key = isinstance(owner, dict) or type(change.key) is int
+        if not (has_key if type(owner) in CONTAINERS else _is_instance(owner)):
             return False
         self._assignments.append((owner, change.key, change))
         return True
 
-    def _find_object(self, path: str) -> Any:
+    def _find_object(self, path: str, is_constant: bool = False) -> Any:
+        """Only a constant, which the snapshot merely refers to, may be outside the state."""
         if path.startswith("state/"):  # An attribute that a state_dict omits.
             path = path.removeprefix("state/")
             ends = (match.start() for match in re.finditer(r"[.\[]|$", path))
@@ -128,11 +173,13 @@ class SavedVariables:
             if prefix in self._prefixes:
                 return _follow_segments(self._moved_values[key], segments)
         # A variable such as `scheduler` may lead to an object that is in the state.
-        state_ids = {id(v) for v in self._initial_objects.values() if hasattr(v, "state_dict")}
+        owners = [v for v in self._initial_objects.values() if hasattr(v, "state_dict")]
+        state_ids = {id(v) for o in owners for v in (o, *getattr(o, "param_groups", ()))}
         for _, key, segments in _list_locations(path):
-            root = self._variables.get(key, self._initial_objects.get(key))
+            root = self._variables.get(key, self._initial_objects.get(key, _NOT_FOUND))
             values = [_follow_segments(root, segments[:end]) for end in range(len(segments) + 1)]
-            if not state_ids.isdisjoint(map(id, values)):
+            is_found = is_constant and values[-1] is not _NOT_FOUND
+            if is_found or not state_ids.isdisjoint(map(id, values)):
                 return values[-1]
         value = self._variables.get(path.partition(".")[2])
         return value if type(value) in (FunctionType, type) else _NOT_FOUND
@@ -156,6 +203,14 @@ def _list_changes(structure: Structure) -> list[Change]:
     ]
 
 
+def _list_linked_indexes(structure: Structure) -> set[int]:
+    """No change refers to a changed object behind a fixed link, such as `rng.bit_generator`."""
+    roots = (v for c in structure.changes for v in (c.key, c.value) if type(v) is tuple)
+    indexes = range(_get_index(structure.global_generators) + 1, len(structure.nodes))
+    saved = {i for i in indexes if structure.nodes[i].kind not in ("reference", "unsaved")}
+    return saved - list_reachable(structure.nodes, roots)
+
+
 def _get_path(change: Change) -> str:
     """Return the path of the changed variable. An iterator of a `for` statement has its type."""
     if change.path.startswith("<loop") and change.action in ("advance", "refuse"):
@@ -170,7 +225,8 @@ def _get_name(path: str) -> str:
     """Return `history` for `train().history[0]`, and `self.best` for `fit().self.best`."""
     if path.startswith("state/"):
         return path
-    return ".".join(location.key for location in _list_locations(path)[:2]) or path
+    locations = _list_locations(path.removesuffix(".bit_generator"))
+    return ".".join(location.key for location in locations[:2]) or path
 
 
 def _list_locations(path: str) -> list[_Location]:
@@ -187,6 +243,8 @@ def _follow_segments(value: Any, segments: list[str]) -> Any:
     for segment in segments:
         if segment[0] == ".":
             value = getattr(value, segment[1:], _NOT_FOUND)
+        elif segment == "['<factory>']":
+            value = getattr(value, "default_factory", _NOT_FOUND)
         elif segment[0] != "[" or type(value) not in CONTAINERS:
             return _NOT_FOUND
         else:
@@ -198,8 +256,24 @@ def _follow_segments(value: Any, segments: list[str]) -> Any:
     return value
 
 
-def _read_fields(value: Any) -> dict[str, Any]:
-    return {} if isinstance(value, type | FunctionType) else get_fields(value)
+def _is_instance(value: Any) -> bool:
+    is_code = isinstance(value, type | FunctionType)
+    return not is_code and bool(hasattr(value, "__dict__") or get_fields(value))
+
+
+def _is_view_of_state(view: Node, structure: Structure, origins: Origins) -> bool:
+    """Whether it lies inside an array of the state that the restore refills."""
+    if type(view) is not Array:
+        return False
+    start, end = (view.offset + bound for bound in get_layout(view)[:2])
+    for index, origin in structure.origins.items():
+        node = structure.nodes[index]
+        if type(node) is Array and node is not view and node.region == view.region:
+            low, high, is_dense = get_layout(node)
+            is_refilled = is_dense and origin in origins.objects and not node.has_new_memory
+            if is_refilled and node.offset + low <= start and end <= node.offset + high:
+                return True
+    return False
 
 
 def _get_index(value: Any) -> int:
