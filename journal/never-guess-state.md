@@ -62,5 +62,4 @@ None of these depends on a size. A resume's verification of steps is their only 
 | A library's data loader in the state has only its `state_dict` | It applies that at its next iteration, so its attributes differ after every correct load |
 | A hook that the first step after a resume installs again is compared by its code and scalars | Its other values belong to the new process |
 | The names in `_EXCLUDED_NAMES` and `_EXCLUDED_PREFIXES` | They are PyTorch's caches and hooks. The DDP, FSDP2, ZeRO and compiled programs resume identically. |
-| Attributes set on a `random.Random`, a `DTensor`, or a tensor that is itself an attribute; deleting a plain tensor's last attribute | Not saved. No program in the tests has one. |
-| A snapshot of 0.2.0 has no digests beyond its limits, and all attributes of its modules | It resumes to the same bits as in that release |
+| A snapshot of 0.2.0 has no digests beyond its limits, and all attributes of its modules | It resumes to the same bits as in that release. A new initial value there cannot be told from a step's change, so a refusal would stop every upgraded job that changes a large list. |

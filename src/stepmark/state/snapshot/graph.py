@@ -20,11 +20,12 @@ from stepmark.state.memory.ranges import (
     get_address,
 )
 from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Node, Value
-from stepmark.state.snapshot.owners import Owner
+from stepmark.state.snapshot.owners import Owner, ValueOwner
 from stepmark.state.sources import is_installed_module
 
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
 IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
+_KINDS_WITH_ATTRIBUTES = {"tensor", "parameter", "torch.sparse", "DTensor", "Random"}
 _IN_PROGRESS = (-1,)
 Fields = dict[str, Any]
 
@@ -110,11 +111,11 @@ class Graph:
     def iterate_owners(self) -> Iterator[Owner]:
         """Yield each owner that needs a table. Adding one may add further owners."""
         self.attributes_start = len(self.nodes)
-        member_ids = {id(member) for owner in self.owners for member in owner.members.values()}
-        for array in map(self.objects.__getitem__, self.addresses):
-            if type(array) is not np.ndarray and array.__dict__ and id(array) not in member_ids:
-                self.owners.append(self._attributes.TorchOwner(array))
-        yield from (owner for owner in self.owners if not owner.is_object)
+        node_count = self._add_value_owners(0)
+        for owner in self.owners:
+            if not owner.is_object:
+                yield owner
+                node_count = self._add_value_owners(node_count)
         finished_count, self._is_in_object = len(self.owners), True
         for position, owner in enumerate(self.owners):
             cls = type(owner.root)
@@ -122,6 +123,21 @@ class Graph:
             is_loader = instances.is_input_source(cls) and is_installed_module(cls.__module__)
             if not is_loader if owner.is_object else position >= finished_count:
                 yield owner
+                node_count = self._add_value_owners(node_count)
+
+    def _add_value_owners(self, start_index: int) -> int:
+        """Add the tensors and generators that have, or had, attributes. Return the node count."""
+        added = zip(self.nodes[start_index:], self.objects[start_index:], strict=True)
+        values = [
+            value
+            for node, value in added
+            if node.kind in _KINDS_WITH_ATTRIBUTES and id(value) in self.references
+            if ValueOwner(value).read_attributes() or self.list_deleted_names(value, {})
+        ]
+        if values:
+            member_ids = {id(member) for owner in self.owners for member in owner.members.values()}
+            self.owners += [ValueOwner(value) for value in values if id(value) not in member_ids]
+        return len(self.nodes)
 
     def add_table(self, owner: Owner, values: Fields) -> AttributeTable:
         members = owner.members.values()

@@ -28,3 +28,16 @@ class Owner:
     def loads_attribute(self, _name: str) -> bool:
         """Whether the object's own code may restore that attribute from the `state_dict`."""
         return True
+
+
+class ValueOwner(Owner):
+    """A tensor or a `random.Random`, whose own node has its data and `gauss_next`."""
+
+    is_object = False
+
+    def read_attributes(self) -> dict[str, Any]:
+        fields = vars(self.root).items()
+        return {n: v for n, v in fields if n != "gauss_next" and not n.startswith("_torchdynamo")}
+
+    def loads_attribute(self, _name: str) -> bool:
+        return False

@@ -6,6 +6,7 @@ import gc
 import marshal
 import operator
 import pickle
+import random
 import re
 import sys
 import types
@@ -144,7 +145,8 @@ class Digester:
             return lambda storage: (str(storage.dtype), [storage._untyped_storage])
         if torch and issubclass(cls, torch.Tensor):
             return self._split_tensor
-        return self._split_job_object if is_job_class else self._split_object
+        has_job_attributes = is_job_class or cls is random.Random
+        return self._split_job_object if has_job_attributes else self._split_object
 
     def _split_object(self, value: Any) -> Parts:
         """Use the pickle protocol, which leaves out caches, or else the object's references."""
