@@ -1,0 +1,117 @@
+"""The check of variables, as a user sees it through the `stepmark` command."""
+
+import json
+import re
+
+import pytest
+
+import stepmark
+from stepmark.reader.disk import find_committed_record
+from tests.cluster.harness import run_command
+
+OPTIONS = {"workers": 1, "checkpoint_steps": 4}
+SECRET_JOB = """
+import os
+
+def train(worker):
+    token = os.environ["SERVICE_TOKEN"]
+    state = {"run_id": "public-run-id"}
+    batches = worker.steps(state, range(8))
+    headers = {"Authorization": token, "Run-Id": state["run_id"]}
+    for step in batches:
+        assert headers and token
+        token = os.environ["SERVICE_TOKEN"] + str(step)
+"""
+TYPICAL_JOB = """
+import time
+
+import torch
+from torch.utils.tensorboard import SummaryWriter
+from tqdm import tqdm
+
+def train(worker):
+    torch.manual_seed(0)
+    model = torch.nn.Linear(4, 1)
+    optimizer = torch.optim.AdamW(model.parameters())
+    writer = SummaryWriter(worker.args[0])
+    start_time = previous_time = time.time()
+    progress = tqdm(worker.steps({"model": model, "optimizer": optimizer}, range(8)))
+    for step in progress:
+        loss = model(torch.rand(2, 4)).pow(2).mean()
+        optimizer.zero_grad()
+        loss.backward()
+        optimizer.step()
+        writer.add_scalar("seconds", time.time() - previous_time, step)
+        previous_time = time.time()
+        progress.set_postfix(loss=loss.item())
+        worker.emit(f"{loss.item()}\\n".encode())
+    writer.close()
+    print(time.time() - start_time)
+"""
+IMPORTING_JOB = """
+def train(worker):
+    for step in worker.steps({}, range(8)):
+        if step == 1:
+            import late_counts
+
+            late_counts.COUNTS.append(late_counts.CONSTANTS[0])
+"""
+LATE_BINDING_JOB = """
+def train(worker):
+    for step in worker.steps({}, range(8)):
+        if step == 0:
+            first_step = step
+        worker.emit(b"%d" % first_step)
+"""
+
+
+@pytest.fixture
+def write_job(tmp_path):
+    def write_source(source):
+        (tmp_path / "job.py").write_text(source)
+        return f"{tmp_path}/job.py:train"
+
+    return write_source
+
+
+def test_secret_is_in_no_archive_and_no_file_of_the_run(cluster, write_job, tmp_path):
+    cluster.run(write_job(SECRET_JOB), environment={"SERVICE_TOKEN": "secret-4711"}, **OPTIONS)
+    run_command("archive", tmp_path / "archive", "--dir", cluster.run_dir)
+    assert stepmark.load_state(cluster.run_dir, 0) == {"run_id": "public-run-id"}
+    for directory in (tmp_path / "archive", cluster.run_dir):
+        content = b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
+        assert b"public-run-id" in content, "compressed parts would hide the secret from this test"
+        assert b"secret-4711" not in content
+
+
+def test_script_with_tqdm_clocks_and_tensorboard_needs_no_declaration(cluster, write_job, tmp_path):
+    for name in ("torch", "tensorboard", "tqdm"):
+        pytest.importorskip(name)
+    arguments = write_job(TYPICAL_JOB), tmp_path / "events"
+    expected = cluster.run(*arguments, **OPTIONS).read_output()
+    assert "the loop changes" not in cluster.read_log()
+    run_command("rollback", "--dir", cluster.run_dir, "--step", 4)
+    assert cluster.run(*arguments, **OPTIONS).read_output() == expected
+
+
+def test_global_of_a_module_that_the_loop_first_imports_is_named(cluster, write_job, tmp_path):
+    (tmp_path / "late_counts.py").write_text("CONSTANTS, COUNTS = [1], []\n")
+    cluster.run(target := write_job(IMPORTING_JOB), **OPTIONS)
+    log = cluster.run(target, exit_code=1, **OPTIONS).read_log()
+    assert json.loads(re.findall(r"process_local=(\[.*\])", log)[-1]) == ["late_counts.COUNTS"]
+
+
+def test_name_error_after_a_resume_is_explained(cluster, write_job):
+    cluster.run(target := write_job(LATE_BINDING_JOB), **OPTIONS)
+    run_command("rollback", "--dir", cluster.run_dir, "--step", 4)
+    log = cluster.run(target, exit_code=1, **OPTIONS).read_log()
+    assert "'first_step'" in log
+    assert "resumed at step 4, so a variable that only an earlier step binds does not exist" in log
+
+
+@pytest.mark.parametrize("argument", ['"total"', "[total]", "None"])
+def test_process_local_must_be_a_collection_of_names(cluster, write_job, argument):
+    source = f"def train(worker, total=0): worker.steps([], range(8), process_local={argument})"
+    log = cluster.run(write_job(source), exit_code=1, **OPTIONS).read_log()
+    assert "UsageError: process_local must be" in log
+    assert not find_committed_record(cluster.run_dir).checkpoints
