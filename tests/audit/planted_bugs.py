@@ -145,6 +145,13 @@ BUGS = {
             [], options=(*OPTIONS, "--trial-restore-seconds", "2"), step_seconds=0.2
         ),
     ),
+    "generator_not_restored": PlantedBug(
+        "state/codec/generators.py",
+        "generator.setstate(items[0])",
+        "pass",
+        "variables_restored",
+        KILLS,
+    ),
     "token_offset_not_restored": PlantedBug(
         "data/packing.py",
         'cursor.get("token", 0)',

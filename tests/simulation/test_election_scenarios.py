@@ -250,6 +250,7 @@ def test_five_candidates_on_a_slow_lossy_network_do_not_duel_for_long():
     """The backoff is random, so 2 to 3% of the seeds need more than 6 generations."""
     generations = [run_five_candidates(seed) for seed in range(64)]
     assert sum(generation > 6 for generation in generations) <= 5
+    assert max(generations) <= 10
     assert sum(generations) <= 4 * len(generations)
 
 
