@@ -180,6 +180,10 @@ def test_job_commits_no_damage_that_follows_a_snapshot_under_random_faults():
     assert {"buffer_corrupted", "read_fragments_damaged", "stop_in_long_step"} <= names
 
 
+def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():
+    assert run_seed(19_000_941).error is None
+
+
 @pytest.mark.parametrize("bug", PLANTED_BUGS)
 def test_planted_bug_is_caught_by_its_scenario(bug):
     scenario, check = CATCHING_SCENARIOS[bug]

@@ -180,6 +180,8 @@ class Campaign:
         remaining = record.get_members() - lost
         names = join_names(record.node_names[node] for node in lost)
         if not has_majority(record, remaining):
+            if remaining - nodes.keys():
+                return None  # After a rollback of a voter's disk, so may an unreachable witness.
             return f"a majority of storage nodes lost their data: {names}"
         if self._config.accept_bare_majority or has_quorum(record, dict.fromkeys(remaining, False)):
             return None
