@@ -115,9 +115,9 @@ def plant_no_holder_confirmation() -> Iterator[None]:
 
 
 def plant_unverified_base() -> AbstractContextManager:
-    def initialize(original, confirmation, context, generation, attempt, objects) -> None:
+    def initialize(original, confirmation, context, generation, attempt, objects, *others) -> None:
         uploaded = [stored for stored in objects if stored.key[:2] == (generation, attempt)]
-        original(confirmation, context, generation, attempt, uploaded)
+        original(confirmation, context, generation, attempt, uploaded, *others)
 
     return _wrap_method(HolderConfirmation, "__init__", initialize)
 
