@@ -230,19 +230,20 @@ class Agent:
                 sealed = Upload(action.snapshot, seal=Seal(experiment.rng.randbytes(16)))
                 experiment.schedule(0.05, self._call, machine.handle_upload_done, sealed)
             elif isinstance(action, StartUpload):
-                seconds, upload = experiment.rng.uniform(2, 4), self._create_upload(action)
+                seconds, upload = experiment.rng.uniform(2, 4), create_upload(action)
                 experiment.schedule(seconds, self._call, machine.handle_upload_done, upload)
             elif isinstance(action, StartRestore):
                 experiment.schedule(0.1, self._call, machine.handle_restore_done, True)
 
-    def _create_upload(self, action: StartUpload) -> Upload:
-        snapshot, digest = action.snapshot, action.seal.part_digest
-        key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
-        holders = tuple(holder.node_id for holder in action.placement.candidates)
-        base = StoredObject(key, PART_BYTES, digest, 8, holders[:10])
-        size, output_key = snapshot.output_size, key._replace(kind="output")
-        stored = replace(base, key=output_key, size=size, data_count=1, holders=holders[:3])
-        return Upload(snapshot, PreparedPart(digest, base, output=OutputSegment(0, size, stored)))
+
+def create_upload(action: StartUpload) -> Upload:
+    snapshot, digest = action.snapshot, action.seal.part_digest
+    key = ObjectKey(snapshot.generation, snapshot.attempt, action.rank, "part")
+    holders = tuple(holder.node_id for holder in action.placement.candidates)
+    base = StoredObject(key, PART_BYTES, digest, 8, holders[:10])
+    size, output_key = snapshot.output_size, key._replace(kind="output")
+    stored = replace(base, key=output_key, size=size, data_count=1, holders=holders[:3])
+    return Upload(snapshot, PreparedPart(digest, base, output=OutputSegment(0, size, stored)))
 
 
 def run_experiment(workers: int, relay_record: bool, profile: bool) -> None:
