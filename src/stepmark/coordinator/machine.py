@@ -108,6 +108,20 @@ class CoordinatorMachine:
         actions, context.actions = context.actions, []
         return actions
 
+    def is_idle(self, now: float) -> bool:
+        """Whether no election, write or recovery is in progress, and no timeout is half over."""
+        registry, group = self.registry, self.leader and self.leader.group
+        if registry.get_longest_silence_seconds(now) > self.context.config.failure_timeout / 2:
+            return False
+        if self.proposer.phase is ProposerPhase.STANDBY:
+            return not any(report.leader_is_silent for report in registry.storage.values())
+        return bool(
+            group
+            and group.is_running
+            and not (self.proposer.pending or group.detector.suspected_ranks)
+            and not any(report.failure for report in group.reports)
+        )
+
     def create_report(self) -> CoordinatorReport:
         """Return the heartbeat for the other coordinators."""
         self._report_count += 1

@@ -17,8 +17,10 @@ from stepmark.coordinator.machine import CoordinatorMachine, CoordinatorMessage
 from stepmark.coordinator.registry import Report
 from stepmark.protocol.config import EVENT_LOG_NAME, NodeConfig
 from stepmark.protocol.control import (
+    Command,
     CoordinatorList,
     CoordinatorReport,
+    JobStatus,
     RecordRequest,
     StatusRequest,
 )
@@ -27,6 +29,9 @@ from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 
 ADVANCE_GAP_FACTOR = 3
 """The wait after each advance(), as a multiple of its duration, so that reports are batched."""
+TICK_SECONDS = 0.1
+READ_BATCH_SECONDS = 0.02
+READ_BATCH_MINIMUM_WORKERS = 64
 Request = CoordinatorMessage | StatusRequest | RecordRequest
 _DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 logger = logging.getLogger(__name__)
@@ -46,6 +51,9 @@ class CoordinatorNode:
         self._machine = CoordinatorMachine(info, config.job, priority, random.Random(), archived)
         self._channels: dict[int, Channel] = {}
         self._wake = asyncio.Event()
+        self._is_idle = False
+        self._polled_status: JobStatus | None = None
+        self._status_deadline = 0.0
         self._event_writer = ThreadPoolExecutor(1)
         self._links: CoordinatorLinks[CoordinatorList] = CoordinatorLinks(
             tasks,
@@ -60,13 +68,19 @@ class CoordinatorNode:
     async def run(self, listener: socket.socket) -> None:
         await serve_channels(listener, self._config.credentials, self._serve, self._tasks)
         self._tasks.create_task(self._send_heartbeats())
+        if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
+            self._tasks.create_task(self._batch_reads())
+        heartbeat_seconds = self._config.job.heartbeat_seconds
+        tick_seconds = min(TICK_SECONDS, heartbeat_seconds)
+        idle_tick_seconds = max(tick_seconds, heartbeat_seconds / 2)
         while True:
             self._wake.clear()
             start_time = time.monotonic()
             self._advance(start_time)
+            self._is_idle = self._machine.is_idle(start_time)
             await asyncio.sleep(min(0.05, ADVANCE_GAP_FACTOR * (time.monotonic() - start_time)))
             with suppress(TimeoutError):
-                async with asyncio.timeout(min(0.1, self._config.job.heartbeat_seconds)):
+                async with asyncio.timeout(idle_tick_seconds if self._is_idle else tick_seconds):
                     await self._wake.wait()
 
     def close(self) -> None:
@@ -74,6 +88,7 @@ class CoordinatorNode:
 
     def _advance(self, now: float) -> None:
         self._machine.context.unix_time_offset = time.time() - now
+        self._polled_status = None
         for action in self._machine.advance(now):
             if isinstance(action, LogEvent):
                 entry = {"time": time.time(), "event": action.name}
@@ -91,6 +106,15 @@ class CoordinatorNode:
         except OSError as error:
             logger.warning("cannot write the event log: %s", error)
 
+    async def _batch_reads(self) -> None:
+        """Block the idle event loop, because waking for a heartbeat costs more than handling it."""
+        while True:
+            if self._is_idle and not self._wake.is_set():
+                time.sleep(READ_BATCH_SECONDS)
+                await asyncio.sleep(READ_BATCH_SECONDS / 50)
+            else:
+                await asyncio.sleep(TICK_SECONDS)
+
     async def _send_heartbeats(self) -> None:
         while True:
             await asyncio.sleep(self._config.job.retry_seconds)
@@ -105,18 +129,29 @@ class CoordinatorNode:
                     stopped.handle_acknowledgement(key, now - channel.read_acknowledgement_age())
                     channel.send(self._machine.get_coordinator_list())
 
+    def _get_status(self, now: float, include_nodes: bool) -> JobStatus:
+        """A status takes linear time, and every launcher polls. A pause expires the cached one."""
+        if include_nodes:
+            return self._machine.get_status(now, include_nodes)
+        if self._polled_status is None or now > self._status_deadline:
+            self._polled_status = self._machine.get_status(now, include_nodes)
+            self._status_deadline = now + self._config.job.heartbeat_seconds / 2
+        return self._polled_status
+
     async def _serve(self, channel: Channel) -> None:
         machine, process_id = self._machine, None
         async for message in channel.iterate(_DECODER):
             now = time.monotonic()
             if isinstance(message, StatusRequest):
-                channel.send(machine.get_status(now, message.include_nodes))
+                channel.send(self._get_status(now, message.include_nodes))
             elif isinstance(message, RecordRequest):
                 channel.send(machine.get_record(now))
             else:
                 if process_id is None and isinstance(message, Report):
                     process_id = message.info.process_id
                     self._channels[process_id] = channel
+                if isinstance(message, Command):
+                    self._polled_status = None
                 if machine.handle_message(now, message):
                     self._wake.set()
                 if isinstance(message, CoordinatorReport):

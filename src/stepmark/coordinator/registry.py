@@ -34,6 +34,7 @@ class Registry:
         self.unreliable_nodes: dict[int, float] = {}
         """Until when fragments avoid each node that has failed consecutive verifications."""
         self._verification_failures: Counter[int] = Counter()
+        self._stage_counts: Counter[tuple[object, ...] | None] = Counter()
         self._failure_timeout = failure_timeout
         self._reports: dict[int, Report] = {}
         self._report_times: dict[int, float] = {}
@@ -52,13 +53,13 @@ class Registry:
         if isinstance(report, CoordinatorReport):
             self.coordinators[process_id] = report
             return previous is None
-        self.agents[process_id] = report
-        return not isinstance(previous, AgentReport) or _summarize(previous) != _summarize(report)
+        return self._add_agent_report(report)
 
     def remove_process(self, process_id: int) -> None:
         report = self._reports.pop(process_id, None)
         report_time = self._report_times.pop(process_id, 0.0)
-        if self.agents.pop(process_id, None):
+        if agent := self.agents.pop(process_id, None):
+            self._leave_stage(agent)
             self.agent_exit_time = max(self.agent_exit_time, report_time)
         self.coordinators.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
@@ -105,6 +106,9 @@ class Registry:
     def get_silence_seconds(self, now: float, process_id: int) -> float:
         return now - self._report_times[process_id]
 
+    def get_longest_silence_seconds(self, now: float) -> float:
+        return now - min(self._report_times.values(), default=now)
+
     def list_processes(self) -> list[NodeInfo]:
         return [report.info for report in self._reports.values()]
 
@@ -118,6 +122,21 @@ class Registry:
             self.job_id = counts.most_common(1)[0][0]
             self.storage = {r.node_id: r for r in reports if r.job_id in (0, self.job_id)}
             self.storage_revision += 1
+
+    def _add_agent_report(self, report: AgentReport) -> bool:
+        """An attempt waits for all ranks, so only the last one to leave a stage is urgent."""
+        previous = self.agents.get(report.info.process_id)
+        self.agents[report.info.process_id] = report
+        self._stage_counts[_get_upload_stage(report)] += 1
+        if previous is None or self._leave_stage(previous):
+            return True
+        return _summarize(previous) != _summarize(report)
+
+    def _leave_stage(self, report: AgentReport) -> bool:
+        """Return whether no agent is left in the upload stage of report."""
+        stage = _get_upload_stage(report)
+        self._stage_counts[stage] -= 1
+        return not self._stage_counts[stage]
 
     def _add_storage_report(self, report: StorageReport) -> bool:
         if report.is_witness:
@@ -142,6 +161,12 @@ def _get_vote(report: StorageReport) -> tuple[object, ...]:
     return report.promised_generation, report.accepted, report.probe, report.leader_is_silent
 
 
+def _get_upload_stage(report: AgentReport) -> tuple[object, ...] | None:
+    if (upload := report.upload) is None:
+        return None
+    return upload.seal is None, upload.prepared is None, bool(report.reference)
+
+
 def _summarize(report: AgentReport) -> tuple[object, ...]:
     return (
         report.worker_is_ready,
@@ -149,7 +174,6 @@ def _summarize(report: AgentReport) -> tuple[object, ...]:
         report.progress.generation,
         report.progress.activity,
         report.failure,
-        report.upload and (report.upload.prepared is None, report.upload.error, report.upload.seal),
-        bool(report.reference),
+        report.upload and (report.upload.error, report.upload.unit_ids),
         report.rewrite is None,
     )

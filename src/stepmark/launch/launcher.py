@@ -58,7 +58,10 @@ class _StatusPoller:
 
     def _poll(self) -> None:
         while not self._closed.wait(self._interval):
-            self.status = self.client.get_status(self.include_nodes, self.commands)
+            if self.include_nodes or self.commands:
+                self.status = self.client.get_status(self.include_nodes, self.commands)
+            else:
+                self.status = self.client.poll_status()
         self.client.close()
 
 

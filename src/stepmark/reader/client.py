@@ -41,6 +41,7 @@ class ControlClient:
         self._leader_wait_seconds = leader_wait_seconds
         self._pool = ConnectionPool(credentials)
         self._generation = 0
+        self._leader_address: Address | None = None
         self._busy: set[Address] = set()
         self._is_refusing: dict[Address, bool] = {}
 
@@ -56,6 +57,18 @@ class ControlClient:
             key=lambda s: (s.is_leader, s.generation, s.state == "failed", len(s.nodes)),
             default=None,
         )
+
+    def poll_status(self) -> JobStatus | None:
+        """Like get_status without nodes, but ask no standby while the last leader has a quorum."""
+        address, self._leader_address = self._leader_address, None
+        request, wait_seconds = StatusRequest(include_nodes=False), self._leader_wait_seconds
+        addresses = {address} if address else set()
+        for reply in self._query_coordinators(addresses, [request], JobStatus, wait_seconds):
+            if reply.has_quorum:
+                self._generation = max(self._generation, reply.generation)
+                self._addresses = self._seeds.union(reply.coordinators)
+                return reply
+        return self.get_status(include_nodes=False)
 
     def get_records(self) -> list[RecordReply]:
         replies = self._find_leader([RecordRequest()], RecordReply)
@@ -82,7 +95,11 @@ class ControlClient:
         return replies
 
     def _query_coordinators(
-        self, addresses: set[Address], messages: Sequence[object], reply_type: type[ReplyT]
+        self,
+        addresses: set[Address],
+        messages: Sequence[object],
+        reply_type: type[ReplyT],
+        wait_seconds: float | None = None,
     ) -> list[ReplyT]:
         results: queue.SimpleQueue[ReplyT | None] = queue.SimpleQueue()
 
@@ -93,6 +110,8 @@ class ControlClient:
                     for message in messages:
                         send_message(connection, message)
                     reply = receive_message(connection, msgspec.msgpack.Decoder(reply_type))
+                if reply.has_quorum:
+                    self._leader_address = address
             except AuthenticationError as error:
                 self.authentication_error = f"coordinator {address[0]}:{address[1]}: {error}"
             except OSError as error:
@@ -107,7 +126,7 @@ class ControlClient:
         for address in addresses:
             threading.Thread(target=query_coordinator, args=(address,), daemon=True).start()
         replies: list[ReplyT] = []
-        deadline = time.monotonic() + self._timeout_seconds
+        deadline = time.monotonic() + (wait_seconds or self._timeout_seconds)
         for _ in addresses:
             try:
                 reply = results.get(timeout=max(0.0, deadline - time.monotonic()))
