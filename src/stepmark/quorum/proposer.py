@@ -21,6 +21,7 @@ from stepmark.quorum.messages import (
     WriteRecord,
     split_relay_targets,
 )
+from stepmark.quorum.patches import create_patch
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Version, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_shutdown_quorum, find_wiped_members
 from stepmark.transport.sockets import Address
@@ -59,7 +60,10 @@ class Proposer:
         self._probe = 0
         self._probe_rounds: list[tuple[int, set[int]]] = []
         self._probe_time = self._read_time = float("-inf")
-        self._encoded_record = b""
+        self._encoded_record = self._patch = b""
+        """Both hold `known`."""
+        self._base_versions: tuple[Version, ...] = ()
+        """The base of the patch, and then that of the previous write's patch."""
         self._confirming: set[int] = set()
         self._confirmable: set[int] = set()
         self._shutdown_quorum: set[int] = set()
@@ -71,6 +75,7 @@ class Proposer:
         if self.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING):
             with suppress(CorruptionError):  # The next request goes to another holder.
                 self.known = decode_envelope(content.encoded_record, ControlRecord)
+                self._encoded_record, self._base_versions = content.encoded_record, ()
 
     def fetch_highest_record(self, now: float, nodes: LiveNodes) -> ControlRecord | None:
         """Return the highest record that nodes hold, or request it and return None."""
@@ -227,8 +232,13 @@ class Proposer:
         self._start_write(replace(record, version=version, next_attempt=0, open_attempts=()), nodes)
 
     def _start_write(self, record: ControlRecord, nodes: LiveNodes) -> None:
+        base, self._encoded_record = self._encoded_record, encode_envelope(record)
+        if base and self.known and self.known.version != NO_VERSION:
+            self._patch = create_patch(base, self._encoded_record)
+            self._base_versions = (self.known.version, *self._base_versions[:1])
+        else:
+            self._base_versions = ()
         self.known = self.pending = record
-        self._encoded_record = encode_envelope(record)
         self._writes_sent.clear()
         # A commit that began after a process started shows that the process has forgotten no
         # promise of a newer generation.
@@ -272,14 +282,23 @@ class Proposer:
         )
         behind = [report for report in nodes.values() if report.accepted < record.version]
         if not self._writes_sent:
-            # Sending n parts to n nodes is quadratic, so the first transmission uses a tree.
-            targets = sorted((r.info for r in behind if not r.is_witness), key=lambda i: i.name)
-            addresses = tuple(info.address for info in targets)
-            for group in split_relay_targets(addresses):
-                relayed = replace(write, relay_targets=addresses[group][1:])
-                self._send(targets[group][0].process_id, relayed)
-            self._writes_sent = {info.process_id: now for info in targets}
+            # A node with the previous base probably has the base in flight. A retry is no patch.
+            patchable = [r for r in behind if r.accepted in self._base_versions]
+            self._send_through_tree(now, replace(write, encoded_record=self._patch), patchable)
+            others = [r for r in behind if r.accepted not in self._base_versions]
+            self._send_through_tree(now, write, others)
         for info in (report.info for report in behind):
             if now - self._writes_sent.get(info.process_id, float("-inf")) >= self._retry_seconds:
                 self._writes_sent[info.process_id] = now
                 self._send(info.process_id, write)
+
+    def _send_through_tree(
+        self, now: float, write: WriteRecord, reports: list[StorageReport]
+    ) -> None:
+        """Sending n parts to n nodes is quadratic, so the nodes relay the first transmission."""
+        targets = sorted((r.info for r in reports if not r.is_witness), key=lambda i: i.name)
+        addresses = tuple(info.address for info in targets)
+        for group in split_relay_targets(addresses):
+            relayed = replace(write, relay_targets=addresses[group][1:])
+            self._send(targets[group][0].process_id, relayed)
+        self._writes_sent |= {info.process_id: now for info in targets}

@@ -21,6 +21,7 @@ from stepmark.quorum.messages import (
     WriteRecord,
     split_relay_targets,
 )
+from stepmark.quorum.patches import expand_record
 from stepmark.quorum.record import NO_VERSION, ControlRecord, FragmentId, ObjectKey, Version
 from stepmark.transport.sockets import Address
 
@@ -121,6 +122,11 @@ class StorageMachine:
     def tick(self, now: float) -> list[StorageAction]:
         return [self._publish_report(now), *self._persist()]
 
+    def expand_write(self, write: WriteRecord) -> WriteRecord | None:
+        """Return write with the whole record, or None if this node lacks the base of its patch."""
+        encoded_record = expand_record(self.acceptor.state.encoded_record, write.encoded_record)
+        return None if encoded_record is None else replace(write, encoded_record=encoded_record)
+
     def check_access(self, job_id: int, generation: int | None) -> Refusal | None:
         """Admit a fragment read or write. generation is None for a reader of committed data."""
         if self.acceptor.state.job_id not in (0, job_id):
@@ -177,7 +183,8 @@ class StorageMachine:
             Relay(targets[group][0], replace(write, relay_targets=targets[group][1:]))
             for group in split_relay_targets(targets)
         ]
-        self.acceptor.handle_write(write)
+        if expanded := self.expand_write(write):
+            self.acceptor.handle_write(expanded)
         return [*relays, *self._persist(), *self._apply_commit(write.committed)]
 
     def _persist(self) -> list[StorageAction]:

@@ -126,8 +126,9 @@ class StorageNode:
         if isinstance(message, CoordinatorList):
             self._links.add_addresses(message.coordinators)
             return
-        if isinstance(message, WriteRecord) and (problem := find_write_problem(message)):
-            self._warnings.log("refused a record of %s: %s", message.version, problem)
+        write = self._machine.expand_write(message) if isinstance(message, WriteRecord) else None
+        if write and (problem := find_write_problem(write)):
+            self._warnings.log("refused a record of %s: %s", write.version, problem)
             return
         self._dispatch(partial(self._machine.handle_message, message=message), channel)
         if isinstance(message, StorageDirective):
