@@ -82,14 +82,16 @@ class WorkerProcess:
             if connection.fileno() >= 0:
                 connection.shutdown(socket.SHUT_RD)
 
+        def forward_message(message: WorkerMessage) -> None:
+            if isinstance(message, WorkerLoaded):
+                self.loaded = message
+            handle_message(self, message)
+
         self._channel = channel = Channel(*await asyncio.open_connection(sock=connection))
         loop.add_reader(self._exit_descriptor, stop_reading)
         timer = loop.call_later(delay_seconds, channel.send, self._setup)
         try:
-            async for message in channel.iterate(_DECODER):
-                if isinstance(message, WorkerLoaded):
-                    self.loaded = message
-                handle_message(self, message)
+            await channel.dispatch_messages(_DECODER, forward_message)
         finally:
             timer.cancel()
             loop.remove_reader(self._exit_descriptor)

@@ -30,6 +30,7 @@ class Committer(abc.ABC):
         self._generation = generation
         self._allocate_attempt = allocate_attempt
         self._attempt_phase = AttemptPhase.OPEN
+        self._had_similar_ranks = False
 
     def list_open_attempts(self) -> list[int]:
         return [self.attempt.number] if self.attempt and not self._is_proposed() else []
@@ -64,6 +65,9 @@ class Committer(abc.ABC):
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
     ) -> None:
         assert self.attempt
+        checkpoint = record.get_launch_checkpoint()
+        if checkpoint and not checkpoint.shared and not self._had_similar_ranks:
+            self.attempt.sharing.plan_separate_uploads(record.world_size)
         try:
             is_prepared = self.attempt.advance(now, record, reports, may_commit)
         except AttemptFailed as error:
@@ -92,5 +96,7 @@ class Committer(abc.ABC):
         self._close_attempt()
 
     def _close_attempt(self) -> None:
+        if self.attempt and self.attempt.sharing.has_similar_ranks is not None:
+            self._had_similar_ranks = self.attempt.sharing.has_similar_ranks
         self.attempt = self.permit = None
         self._attempt_phase = AttemptPhase.OPEN

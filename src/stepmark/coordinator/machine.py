@@ -16,6 +16,7 @@ from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.registry import Registry, Report
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
+from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import (
     Command,
@@ -26,7 +27,7 @@ from stepmark.protocol.control import (
     RecordReply,
 )
 from stepmark.quorum.envelope import encode_envelope
-from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent
+from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent, StorageReport
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import ControlRecord
 
@@ -65,11 +66,15 @@ class CoordinatorMachine:
         """Return whether advance() should be called before the next tick."""
         self._observe_clock(now)
         match message:
+            case AgentReport() | StorageReport() | CoordinatorReport():
+                is_own = message.info.process_id == self.context.info.process_id
+                return not is_own and self.registry.add_report(now, message)
             case RecordContent():
                 self.proposer.handle_content(message)
             case FragmentsConfirmed():
                 if self.leader:
                     self.leader.handle_confirmation(message)
+                return message.lost is not None
             case Command(action="lease"):
                 self.context.leases[message.step] = now + LEASE_SECONDS
                 return False
@@ -78,10 +83,6 @@ class CoordinatorMachine:
                 return False
             case Command():
                 self._operations.handle_command(message, self.leader is not None)
-            case CoordinatorReport() if message.info.process_id == self.context.info.process_id:
-                return False
-            case _:
-                return self.registry.add_report(now, message)
         return True
 
     def handle_disconnect(self, process_id: int) -> None:

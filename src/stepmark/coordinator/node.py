@@ -1,6 +1,7 @@
 """The I/O layer of a coordinator."""
 
 import asyncio
+import gc
 import logging
 import os
 import random
@@ -32,6 +33,8 @@ ADVANCE_GAP_FACTOR = 3
 TICK_SECONDS = 0.1
 READ_BATCH_SECONDS = 0.02
 READ_BATCH_MINIMUM_WORKERS = 64
+GC_THRESHOLD = 50_000
+"""Above the object count of a burst of reports, so that none starts a collection."""
 Request = CoordinatorMessage | StatusRequest | RecordRequest
 _DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 logger = logging.getLogger(__name__)
@@ -66,6 +69,7 @@ class CoordinatorNode:
         )
 
     async def run(self, listener: socket.socket) -> None:
+        gc.set_threshold(GC_THRESHOLD)
         await serve_channels(listener, self._config.credentials, self._serve, self._tasks)
         self._tasks.create_task(self._send_heartbeats())
         if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
@@ -139,8 +143,11 @@ class CoordinatorNode:
         return self._polled_status
 
     async def _serve(self, channel: Channel) -> None:
-        machine, process_id = self._machine, None
-        async for message in channel.iterate(_DECODER):
+        machine = self._machine
+        process_id: int | None = None
+
+        def handle_request(message: Request) -> None:
+            nonlocal process_id
             now = time.monotonic()
             if isinstance(message, StatusRequest):
                 channel.send(self._get_status(now, message.include_nodes))
@@ -157,6 +164,8 @@ class CoordinatorNode:
                 if isinstance(message, CoordinatorReport):
                     self._links.add_addresses([message.info.address])
                     channel.send(machine.get_coordinator_list())
+
+        await channel.dispatch_messages(_DECODER, handle_request)
         if process_id is not None and self._channels.get(process_id) is channel:
             del self._channels[process_id]
             machine.handle_disconnect(process_id)

@@ -3,6 +3,8 @@
 1. Each seal has a sample of the block digests. A rank whose sample meets no other uploads alone.
 2. The other ranks report the ids of their units, and get a plan.
 3. Each reports the share that it uploaded, and the digest of the content in its own buffer.
+
+Ranks that had nothing in common last time start at once. Their samples decide the next attempt.
 """
 
 from collections.abc import Sequence
@@ -27,18 +29,27 @@ class SharingPlanner:
         """By rank. The dictionary is replaced, never changed."""
         self.round_count = 0
         self.is_complete = False
+        self.has_similar_ranks: bool | None = None
+        """None until the samples are compared."""
         self._compared_ranks: list[int] = []
+
+    def plan_separate_uploads(self, world_size: int) -> None:
+        """Let each rank upload without waiting for the others. It has no effect after a plan."""
+        self.plans = self.plans or dict.fromkeys(range(world_size), SharingPlan(1, ()))
 
     def advance(self, uploads: Sequence[Upload]) -> None:
         """uploads has the sealed snapshot of every rank."""
         largest_size = max(upload.snapshot.part_size for upload in uploads)
         stride = 1 << (largest_size // (BLOCK_BYTES * MAX_UNIT_COUNT)).bit_length()
-        if not self.plans:
+        if self.has_similar_ranks is None:
             samples = {r: u.seal.sample for r, u in enumerate(uploads) if u.seal and u.seal.sample}
-            self._compared_ranks = find_similar_ranks(samples)
-            self.plans = dict.fromkeys(samples, SharingPlan(stride, ()))
-            self.plans |= dict.fromkeys(self._compared_ranks, SharingPlan(stride, None))
-            self.round_count += bool(samples)
+            similar_ranks = find_similar_ranks(samples)
+            self.has_similar_ranks = bool(similar_ranks)
+            if not self.plans:
+                self._compared_ranks = similar_ranks
+                self.plans = dict.fromkeys(samples, SharingPlan(stride, ()))
+                self.plans |= dict.fromkeys(similar_ranks, SharingPlan(stride, None))
+                self.round_count += bool(samples)
         unit_ids = {rank: uploads[rank].unit_ids for rank in self._compared_ranks}
         if unit_ids and all(unit_ids.values()):
             minimum_saving = max(MINIMUM_SAVED_BYTES, int(MINIMUM_SAVED_FRACTION * largest_size))

@@ -20,6 +20,8 @@ from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.run_directory import CREATED_NAME
 
 POLL_SECONDS = 0.05
+TOTAL_POLLS_PER_SECOND = 200
+"""Of all launchers, as long as each polls twice in a failure timeout."""
 MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS = 3.0
 LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
@@ -49,7 +51,10 @@ class _StatusPoller:
         self.commands: Sequence[Command] = ()
         self.include_nodes = False
         self.client = ControlClient(plan.coordinators, plan.credentials)
-        self._interval = max(POLL_SECONDS, plan.job.heartbeat_seconds * 2 if plan.machine else 0)
+        self._interval, job = POLL_SECONDS, plan.job
+        if plan.machine:
+            minimum_seconds = min(job.workers / TOTAL_POLLS_PER_SECOND, job.failure_timeout / 2)
+            self._interval = max(POLL_SECONDS, 2 * job.heartbeat_seconds, minimum_seconds)
         self._closed = threading.Event()
         threading.Thread(target=self._poll, daemon=True).start()
 

@@ -5,15 +5,17 @@ import logging
 import math
 import socket
 import struct
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Generic, cast
 
 import msgspec
 
 from stepmark.transport import handshake
-from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
-from stepmark.transport.handshake import Credentials, ProtocolError
-from stepmark.transport.records import EncryptedReader, encrypt_records
+from stepmark.transport.framing import MessageT, encode_frame
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.receiver import MessageReceiver
+from stepmark.transport.records import encrypt_records
 from stepmark.transport.sockets import (
     Address,
     ResultT,
@@ -34,10 +36,10 @@ logger = logging.getLogger(__name__)
 
 class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.reader: asyncio.StreamReader | EncryptedReader = reader
         self.writer = writer
-        self._raw_reader = reader
-        self._cipher: Cipher | None = None
+        self._reader = reader
+        self._sending: Cipher | None = None
+        self._receiving: Cipher | None = None
 
     async def authenticate(self, credentials: Credentials, is_client: bool) -> None:
         connection = self.writer.get_extra_info("socket")
@@ -47,15 +49,14 @@ class Channel:
         if context := credentials.client_context if is_client else credentials.server_context:
             await self.writer.start_tls(context)
         if session := await self._run_handshake(create_handshake(credentials, is_client, address)):
-            self.reader = EncryptedReader(self._raw_reader, session.receiving)
-            self._cipher = session.sending
+            self._sending, self._receiving = session
 
     async def _run_handshake(self, steps: Generator[tuple[bytes, int], bytes, ResultT]) -> ResultT:
         data, size = next(steps)
         try:
             while True:
                 self.writer.write(data)
-                data, size = steps.send(await self.reader.readexactly(size))
+                data, size = steps.send(await self._reader.readexactly(size))
         except StopIteration as end:
             return cast(ResultT, end.value)
 
@@ -64,21 +65,24 @@ class Channel:
         transport = self.writer.transport
         if not transport.is_closing() and transport.get_write_buffer_size() < MAX_QUEUED_BYTES:
             frame = memoryview(encode_frame(message))
-            transport.write(encrypt_records(self._cipher, frame) if self._cipher else frame)
+            transport.write(encrypt_records(self._sending, frame) if self._sending else frame)
 
-    async def receive(self, decoder: msgspec.msgpack.Decoder[MessageT]) -> MessageT:
-        size, checksum = decode_header(await self.reader.readexactly(HEADER.size))
-        return decode_body(await self.reader.readexactly(size), checksum, decoder)
-
-    async def iterate(self, decoder: msgspec.msgpack.Decoder[MessageT]) -> AsyncIterator[MessageT]:
-        """Yield messages until the connection ends or the peer breaks the protocol."""
-        try:
-            while True:
-                yield await self.receive(decoder)
-        except ProtocolError as error:
-            logger.warning("closing a connection: %s", error)
-        except CONNECTION_ERRORS:
-            pass
+    async def dispatch_messages(
+        self, decoder: msgspec.msgpack.Decoder[MessageT], handle_message: Callable[[MessageT], None]
+    ) -> None:
+        """Handle messages until the connection ends or the peer breaks the protocol. Call once."""
+        transport = cast(asyncio.Transport, self.writer.transport)
+        receiver = MessageReceiver(self._receiving, decoder, handle_message)
+        self._reader.feed_eof()
+        with suppress(*CONNECTION_ERRORS):  # After feed_eof, read does not suspend.
+            receiver.data_received(await self._reader.read())
+        if transport.is_closing():
+            receiver.connection_lost(None)
+        else:
+            transport.pause_reading()  # Resuming repeats an EOF that the reader has consumed.
+            transport.set_protocol(receiver)
+            transport.resume_reading()
+        await receiver.end
 
     def read_acknowledgement_age(self) -> float:
         """Return the seconds since the peer's kernel last sent a TCP acknowledgement."""
@@ -220,8 +224,9 @@ class CoordinatorLinks(Generic[MessageT]):
         self._channels.add(channel)
         try:
             self._handle_change(channel, True)
-            async for message in channel.iterate(self._decoder):
-                self._handle_message(message, channel)
+            await channel.dispatch_messages(
+                self._decoder, lambda message: self._handle_message(message, channel)
+            )
         finally:
             self._channels.discard(channel)
             channel.close()

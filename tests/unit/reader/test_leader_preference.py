@@ -32,6 +32,7 @@ class Coordinator(socketserver.ThreadingTCPServer):
     def __init__(self, status, delay_seconds):
         super().__init__(("127.0.0.1", 0), None)
         self.status, self._delay_seconds = status, delay_seconds
+        self.request_count = 0
 
     def finish_request(self, request, client_address):
         decoder = msgspec.msgpack.Decoder(StatusRequest | RecordRequest)
@@ -39,6 +40,7 @@ class Coordinator(socketserver.ThreadingTCPServer):
             connection = authenticate_client(request, CREDENTIALS)
             while True:
                 is_status = isinstance(receive_message(connection, decoder), StatusRequest)
+                self.request_count += 1
                 time.sleep(self._delay_seconds)
                 send_message(connection, self.status if is_status else self._create_record_reply())
 
@@ -106,3 +108,14 @@ def test_rollback_by_the_leader_is_shown(start_coordinator):
         assert job.get_status().committed_step == 40
         coordinator.status = replace(LEADER, record_sequence=1, committed_step=30)
         assert job.get_status().committed_step == 30
+
+
+def test_poll_asks_a_standby_only_once_the_leader_has_no_quorum(start_coordinator, monkeypatch):
+    monkeypatch.setattr(client, "GRACE_SECONDS", 60)
+    leader, standby = start_coordinator(LEADER), start_coordinator(STANDBY)
+    addresses = [leader.server_address, standby.server_address]
+    with closing(client.ControlClient(addresses, CREDENTIALS, 60, 60)) as poller:
+        assert [poller.poll_status() for _ in range(3)] == [LEADER] * 3
+        assert standby.request_count == 1
+        leader.status, standby.status = SUPERSEDED, replace(LEADER, generation=3)
+        assert poller.poll_status().generation == 3

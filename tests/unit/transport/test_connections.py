@@ -136,12 +136,23 @@ def test_pool_reuses_a_connection_until_the_peer_closes_it():
     pool.close()
 
 
+async def receive_first_message(channel):
+    messages = []
+
+    def handle_message(message):
+        messages.append(message)
+        channel.close()
+
+    await channel.dispatch_messages(msgspec.msgpack.Decoder(), handle_message)
+    return messages[0]
+
+
 def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
     monkeypatch.setattr(handshake, "HANDSHAKE_TIMEOUT_SECONDS", 0.5)
 
     async def send_greeting(channel):
         channel.send("hello")
-        assert not [message async for message in channel.iterate(msgspec.msgpack.Decoder())]
+        await channel.dispatch_messages(msgspec.msgpack.Decoder(), pytest.fail)
 
     async def run():
         listener = create_listener("127.0.0.1", 0)
@@ -151,8 +162,7 @@ def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
         ):
             reader, writer = await asyncio.open_connection(*listener.getsockname())
             channel = await open_channel(listener.getsockname(), CREDENTIALS, 60)
-            assert await channel.receive(msgspec.msgpack.Decoder(str)) == "hello"
-            channel.close()
+            assert await receive_first_message(channel) == "hello"
             assert await reader.read() == b""
             writer.close()
 

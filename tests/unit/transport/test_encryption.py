@@ -18,10 +18,10 @@ from hypothesis import strategies as st
 from stepmark.errors import ForkError
 from stepmark.transport import noise
 from stepmark.transport.handshake import AuthenticationError, Credentials, ProtocolError
+from stepmark.transport.receiver import decrypt_records
 from stepmark.transport.records import (
     BATCH_PLAINTEXT_BYTES,
     MAX_PLAINTEXT_BYTES,
-    EncryptedReader,
     EncryptedSocket,
     encrypt_records,
 )
@@ -35,6 +35,7 @@ from stepmark.transport.sockets import (
 )
 from stepmark.transport.streams import open_channel, serve_channels
 from tests.tls_files import create_tls_files
+from tests.unit.transport.test_connections import receive_first_message
 
 CREDENTIALS = Credentials("a token of the unit tests")
 KEY = bytes(range(32))
@@ -84,13 +85,10 @@ def decrypt_with_socket(records, size):
 
 
 def decrypt_with_stream(records, size):
-    async def read_plaintext():
-        reader = asyncio.StreamReader()
-        reader.feed_data(records)
-        reader.feed_eof()
-        return await EncryptedReader(reader, noise.Cipher(KEY)).readexactly(size)
-
-    return asyncio.run(read_plaintext())
+    plaintext = decrypt_records(noise.Cipher(KEY), bytearray(records))
+    if len(plaintext) < size:
+        raise asyncio.IncompleteReadError(bytes(plaintext), size)
+    return plaintext
 
 
 def test_messages_equal_those_of_another_noise_implementation(use_fixed_keys, monkeypatch):
@@ -182,8 +180,7 @@ def modes(tmp_path_factory):
 
 async def echo_from_channel(listener, client, server, message):
     async def echo_messages(channel):
-        async for received in channel.iterate(msgspec.msgpack.Decoder()):
-            channel.send(received)
+        await channel.dispatch_messages(msgspec.msgpack.Decoder(), channel.send)
 
     def run_client():
         with connect(listener.getsockname(), client, 60) as connection:
@@ -210,7 +207,7 @@ async def echo_from_socket(listener, client, server, message):
         executor.submit(run_server)
         with closing(await open_channel(listener.getsockname(), client, 60)) as channel:
             channel.send(message)
-            return await channel.receive(msgspec.msgpack.Decoder())
+            return await receive_first_message(channel)
 
 
 @pytest.mark.parametrize("echo", [echo_from_channel, echo_from_socket])
