@@ -16,5 +16,5 @@ def test_patch_of_a_small_change_is_small():
 def test_truncated_patch_or_another_base_gives_no_record():
     patch = create_patch(BASE, RECORD)
     assert expand_record(BASE, patch[:-1]) is None
-    for base in (b"", RECORD, BASE[:1000] + bytes([BASE[1000] ^ 1]) + BASE[1001:]):
+    for base in (b"", BASE[:-1], BASE[:1000] + bytes([BASE[1000] ^ 1]) + BASE[1001:]):
         assert expand_record(base, patch) is None
