@@ -43,9 +43,9 @@ class HolderConfirmation:
     def error(self) -> str | None:
         return next((round_.error for round_ in self._list_rounds() if round_.error), None)
 
-    def handle_reply(self, reply: FragmentsConfirmed) -> None:
-        for round_ in self._list_rounds():
-            round_.handle_reply(reply)
+    def handle_reply(self, reply: FragmentsConfirmed) -> bool:
+        """Return whether the reply may complete a round."""
+        return any(round_.handle_reply(reply) for round_ in self._list_rounds())
 
     def advance(self, now: float, record: ControlRecord, may_commit: bool = True) -> bool:
         """Return whether the objects may be committed at now. It says nothing of a later time."""

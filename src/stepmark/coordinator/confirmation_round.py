@@ -65,18 +65,20 @@ class ConfirmationRound:
                 node_id = holder if holder in nodes else live_ids.get(names[holder], holder)
                 self._checks[node_id].output_fragments.append(fragment)
 
-    def handle_reply(self, reply: FragmentsConfirmed) -> None:
+    def handle_reply(self, reply: FragmentsConfirmed) -> bool:
+        """Return whether the reply may complete the round."""
         check = self._checks.get(reply.node_id)
         is_own = (reply.generation, reply.attempt, reply.round_number) == self._id
         if not is_own or check is None or check.result:
-            return
+            return False
         if reply.lost is None:
             if reply.read_count > check.read_count:
                 check.read_count, check.progress_time = reply.read_count, None
-            return
+            return False
         check.result = reply
         self._lost.update(reply.lost)
         self._needed_counts.subtract(f.key for f in check.output_fragments if f not in self._lost)
+        return all(other.result for other in self._checks.values() if other.fragments)
 
     def advance(self, now: float) -> bool:
         """Return whether every holder has confirmed and is still the same live process.

@@ -88,12 +88,12 @@ class Leader:
         is_accepted = not {"replay", "dataset"}.isdisjoint(context.config.allowed_changes)
         return outcome if outcome.blocking and not is_accepted else None
 
-    def handle_confirmation(self, reply: FragmentsConfirmed) -> None:
+    def handle_confirmation(self, reply: FragmentsConfirmed) -> bool:
+        """Return whether the reply calls for a decision before the next tick."""
         attempt = self._get_committer().attempt
         tasks = self.rewrites.tasks.values()
-        for confirmation in (attempt and attempt.confirmation, *(t.confirmation for t in tasks)):
-            if confirmation:
-                confirmation.handle_reply(reply)
+        confirmations = (attempt and attempt.confirmation, *(t.confirmation for t in tasks))
+        return any(each.handle_reply(reply) for each in confirmations if each)
 
     def advance(self, now: float) -> LeaderDecision:
         self._observe_commit(now)

@@ -72,9 +72,7 @@ class CoordinatorMachine:
             case RecordContent():
                 self.proposer.handle_content(message)
             case FragmentsConfirmed():
-                if self.leader:
-                    self.leader.handle_confirmation(message)
-                return message.lost is not None
+                return self.leader is not None and self.leader.handle_confirmation(message)
             case Command(action="lease"):
                 self.context.leases[message.step] = now + LEASE_SECONDS
                 return False
