@@ -18,7 +18,7 @@ from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import FragmentId
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.pool import ConnectionPool
-from stepmark.transport.sockets import Address, receive_into, receive_message, send_message
+from stepmark.transport.sockets import Address, receive_batches, receive_message, send_message
 
 OpenFragment = tuple[FragmentHeader, Callable[[memoryview], None]]
 """A fragment's header, and a function that fills a buffer with its next bytes."""
@@ -64,7 +64,7 @@ class RemoteFragmentSource:
             reply = receive_message(connection, _REPLY_DECODER)
             if isinstance(reply, Refusal):
                 raise RefusedError(reply)
-            yield reply, partial(receive_into, connection)
+            yield reply, partial(receive_batches, connection)
 
     def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
         with (

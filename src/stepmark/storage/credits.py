@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from stepmark.parts.messages import CREDIT_BYTES, Credit
 from stepmark.protocol.gate import Gate, GatePoller
-from stepmark.transport.sockets import has_buffered_input, receive_into, send_message
+from stepmark.transport.sockets import has_buffered_input, receive_batches, send_message
 
 MAX_CREDIT_SECONDS = 2.0
 FENCE_CHECK_SECONDS = 1.0
@@ -35,7 +35,7 @@ class GatedReceiver:
             # The next chunk then travels while this one is decrypted and written.
             self._received_bytes += len(chunk)
             self._grant_credit()
-            receive_into(self._connection, chunk)
+            receive_batches(self._connection, chunk)
 
     def _wait_for_input(self) -> None:
         """TCP's keepalive ends the wait for a sender that has vanished."""

@@ -1,5 +1,6 @@
 """Serves fragment reads and writes, with one thread for each connection."""
 
+import io
 import logging
 import socket
 import threading
@@ -15,6 +16,7 @@ from stepmark.parts.messages import (
     Accepted,
     CheckFragment,
     FragmentEnd,
+    FragmentHeader,
     FragmentRequest,
     ReadFragment,
     Refusal,
@@ -27,13 +29,13 @@ from stepmark.protocol.limits import describe_limit
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import FragmentId
 from stepmark.storage.credits import GatedReceiver
-from stepmark.storage.fragment_store import FragmentStore, open_fragment
+from stepmark.storage.fragment_store import FragmentStore, open_fragment, read_uncached
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.verifier import FragmentVerifier
 from stepmark.storage.warning_log import WarningLog
 from stepmark.transport.sockets import (
     authenticate_client,
-    receive_into,
+    receive_batches,
     receive_message,
     send_message,
 )
@@ -112,7 +114,7 @@ class FragmentServer:
         try:
             with open_fragment(self._store.data_dir, fragment) as (file, header):
                 send_message(connection, header)
-                if header.size and connection.sendfile(file, 0, header.size) != header.size:
+                if header.size and _send_data(connection, file, header) != header.size:
                     raise ConnectionAbortedError(f"{fragment} was truncated during the read")
         except (FileNotFoundError, CorruptionError) as error:
             self.verifier.discard(fragment)
@@ -151,7 +153,7 @@ class FragmentServer:
             receive_data(buffer)
 
         with ExitStack() as resources:
-            receive_data: Callable[[memoryview], None] = partial(receive_into, connection)
+            receive_data: Callable[[memoryview], None] = partial(receive_batches, connection)
             if request.is_gated:
                 poller = resources.enter_context(GatePoller(self._gate))
                 receive_data = GatedReceiver(
@@ -164,3 +166,11 @@ class FragmentServer:
                 receive_into=receive_unless_fenced,
                 receive_digest=lambda: receive_message(connection, _END_DECODER).digest,
             )
+
+
+def _send_data(connection: socket.socket, file: io.FileIO, header: FragmentHeader) -> int:
+    """The page cache repays its allocation only if it saves the copy, or the other ranks' reads."""
+    is_encrypted = type(connection) is not socket.socket
+    if is_encrypted and header.fragment.key.kind != "share":
+        return read_uncached(file, header.size, connection.sendall)
+    return connection.sendfile(file, 0, header.size)

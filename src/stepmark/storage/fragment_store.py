@@ -8,7 +8,6 @@ direct I/O costs a tenth of the CPU time of writing a new file through the page 
 import errno
 import fcntl
 import io
-import mmap
 import os
 import re
 import secrets
@@ -26,9 +25,9 @@ from stepmark.files import convert_media_errors, create_directory, sync_director
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import FragmentId
+from stepmark.storage.io_buffers import IO_BYTES, borrow_buffer
 
 BLOCK_BYTES = 4096
-IO_BYTES = 1 << 20
 RESERVED_BYTES = 32 << 20
 """Free space that fragments leave for the control record, without which nothing is deleted."""
 _NAME_PATTERN = re.compile(r"g(\d+)-a(\d+)-r(\d+)\.(part|share|output)\.k(\d+)-(\d+)")
@@ -49,6 +48,24 @@ def open_fragment(
     path = get_fragment_path(data_dir, fragment)
     with convert_media_errors(path), path.open("rb", buffering=0) as file:
         yield file, _read_trailer(file, fragment)
+
+
+def read_uncached(
+    file: io.FileIO,
+    size: int,
+    consume_data: Callable[[memoryview], None],
+    begin_read: Callable[[], None] = lambda: None,
+) -> int:
+    """Pass the first size bytes to consume_data, and return how many the file had."""
+    _enable_direct_io(file.fileno())
+    total = 0
+    with borrow_buffer() as buffer:
+        for offset in range(0, size, IO_BYTES):
+            begin_read()
+            count = min(os.preadv(file.fileno(), [buffer], offset), size - offset)
+            consume_data(buffer[:count])
+            total += count
+    return total
 
 
 def _read_trailer(file: io.FileIO, fragment: FragmentId) -> FragmentHeader:
@@ -147,12 +164,8 @@ class FragmentStore:
                 header = _read_trailer(file, fragment)
                 if not check_data:
                     return True
-                _enable_direct_io(file.fileno())
-                buffer, hasher = _allocate_buffer(header.size), xxhash.xxh3_64()
-                for offset in range(0, header.size, IO_BYTES):
-                    begin_read()
-                    count = os.preadv(file.fileno(), [buffer], offset)
-                    hasher.update(buffer[: min(count, header.size - offset)])
+                hasher = xxhash.xxh3_64()
+                read_uncached(file, header.size, hasher.update, begin_read)
                 return hasher.intdigest() == header.digest
         except (CorruptionError, FileNotFoundError):
             return False
@@ -218,22 +231,18 @@ def _copy_to_file(
 ) -> int:
     """Write size received bytes and the trailer. Return the digest of those bytes."""
     _enable_direct_io(descriptor)
-    buffer, hasher = _allocate_buffer(size), xxhash.xxh3_64()
-    for offset in range(0, size, IO_BYTES):
-        data = buffer[: min(IO_BYTES, size - offset)]
-        receive_into(data)
-        hasher.update(data)
-        _write_fully(descriptor, buffer[: _round_up(len(data))], offset)
-    trailer = encode_envelope(FragmentHeader(fragment, size, hasher.intdigest()))
-    buffer[:BLOCK_BYTES] = trailer.ljust(BLOCK_BYTES, b"\0")
-    _write_fully(descriptor, buffer[:BLOCK_BYTES], _round_up(size))
+    hasher = xxhash.xxh3_64()
+    with borrow_buffer() as buffer:
+        for offset in range(0, size, IO_BYTES):
+            data = buffer[: min(IO_BYTES, size - offset)]
+            receive_into(data)
+            hasher.update(data)
+            _write_fully(descriptor, buffer[: _round_up(len(data))], offset)
+        trailer = encode_envelope(FragmentHeader(fragment, size, hasher.intdigest()))
+        buffer[:BLOCK_BYTES] = trailer.ljust(BLOCK_BYTES, b"\0")
+        _write_fully(descriptor, buffer[:BLOCK_BYTES], _round_up(size))
     os.ftruncate(descriptor, _round_up(size) + BLOCK_BYTES)
     return hasher.intdigest()
-
-
-def _allocate_buffer(fragment_size: int) -> memoryview:
-    """The buffer is aligned for direct I/O."""
-    return memoryview(mmap.mmap(-1, min(IO_BYTES, _round_up(fragment_size) + BLOCK_BYTES)))
 
 
 def _enable_direct_io(descriptor: int) -> None:

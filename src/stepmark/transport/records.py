@@ -1,6 +1,5 @@
 """Encrypted byte streams. A record is a 2-byte length and one Noise transport message."""
 
-import asyncio
 import mmap
 import os
 import socket
@@ -10,6 +9,8 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from stepmark.transport.handshake import ProtocolError
 
 if TYPE_CHECKING:
+    import asyncio  # Each worker would pay 13 ms for it.
+
     from stepmark.transport.noise import Cipher, Session
 
 LENGTH = struct.Struct(">H")
@@ -17,19 +18,18 @@ TAG_BYTES = 16
 OVERHEAD_BYTES = LENGTH.size + TAG_BYTES
 MAX_RECORD_BYTES = LENGTH.size + 0xFFFF
 MAX_PLAINTEXT_BYTES = MAX_RECORD_BYTES - OVERHEAD_BYTES
-BATCH_RECORD_COUNT = 8
-"""Records for each system call. A batch stays in the processor's cache."""
-BATCH_PLAINTEXT_BYTES = BATCH_RECORD_COUNT * MAX_PLAINTEXT_BYTES
+BATCH_PLAINTEXT_BYTES = 512 << 10
+"""For each system call. A batch stays in the processor's cache, and holds a round of an upload."""
 
 
 def encrypt_records(
     cipher: "Cipher", plaintext: memoryview, output: memoryview | None = None
 ) -> memoryview:
     """Return the records, as a prefix of output if there is one."""
-    starts, end = range(0, len(plaintext), MAX_PLAINTEXT_BYTES), 0
+    end = 0
     if output is None:
-        output = memoryview(bytearray(len(plaintext) + len(starts) * OVERHEAD_BYTES))
-    for start in starts:
+        output = memoryview(bytearray(_get_encrypted_size(len(plaintext))))
+    for start in range(0, len(plaintext), MAX_PLAINTEXT_BYTES):
         chunk = plaintext[start : start + MAX_PLAINTEXT_BYTES]
         length = len(chunk) + TAG_BYTES
         LENGTH.pack_into(output, end, length)
@@ -39,7 +39,7 @@ def encrypt_records(
 
 
 class EncryptedReader:
-    def __init__(self, reader: asyncio.StreamReader, cipher: "Cipher") -> None:
+    def __init__(self, reader: "asyncio.StreamReader", cipher: "Cipher") -> None:
         self._reader = reader
         self._cipher = cipher
         self._plaintext = bytearray()
@@ -68,7 +68,7 @@ class EncryptedSocket(socket.socket):
         self.settimeout(timeout)
         self._sending, self._receiving = session
         # Unlike a bytearray, a mapping takes memory only as far as the messages reach.
-        size = BATCH_RECORD_COUNT * MAX_RECORD_BYTES
+        size = _get_encrypted_size(BATCH_PLAINTEXT_BYTES)
         buffers = memoryview(mmap.mmap(-1, 2 * size, mmap.MAP_PRIVATE))
         self._send_buffer, self._receive_buffer = buffers[:size], buffers[size:]
         self._unsent = self._undecrypted = self._unread = buffers[:0]
@@ -151,6 +151,10 @@ class EncryptedSocket(socket.socket):
         size = super().recv_into(self._receive_buffer[partial_size:])
         self._undecrypted = self._receive_buffer[: partial_size + size]
         return size > 0
+
+
+def _get_encrypted_size(plaintext_size: int) -> int:
+    return plaintext_size + -(-plaintext_size // MAX_PLAINTEXT_BYTES) * OVERHEAD_BYTES
 
 
 def _get_plaintext_size(record: bytes | memoryview) -> int:

@@ -1,7 +1,9 @@
 """Authenticated blocking sockets, for threads that move bulk data."""
 
+import select
 import socket
 from collections.abc import Generator
+from contextlib import suppress
 from typing import Annotated, TypeVar, cast
 
 import msgspec
@@ -9,10 +11,12 @@ import msgspec
 from stepmark.transport import handshake
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header, encode_frame
 from stepmark.transport.handshake import Credentials
-from stepmark.transport.records import EncryptedSocket
+from stepmark.transport.records import BATCH_PLAINTEXT_BYTES, MAX_RECORD_BYTES, EncryptedSocket
 
 Address = tuple[str, Annotated[int, msgspec.Meta(ge=0, le=65535)]]
 KEEPALIVE_SECONDS = 10
+BATCH_TIMEOUT_MILLISECONDS = 100
+"""A slower batch is read as it arrives, so that the socket's timeout still measures silence."""
 ResultT = TypeVar("ResultT")
 
 
@@ -97,7 +101,29 @@ def _run_handshake(
 
 def has_buffered_input(connection: socket.socket) -> bool:
     """Whether an encrypted connection has read ahead, which no poll of its descriptor shows."""
-    return hasattr(connection, "pending") and connection.pending() > 0
+    return _count_buffered_bytes(connection) > 0
+
+
+def _count_buffered_bytes(connection: socket.socket) -> int:
+    return connection.pending() if hasattr(connection, "pending") else 0
+
+
+def receive_batches(connection: socket.socket, buffer: memoryview) -> None:
+    """Like receive_into, but the thread wakes once for each batch instead of each packet."""
+    for offset in range(0, len(buffer), BATCH_PLAINTEXT_BYTES):
+        batch = buffer[offset : offset + BATCH_PLAINTEXT_BYTES]
+        if (size := len(batch) - _count_buffered_bytes(connection)) > MAX_RECORD_BYTES:
+            with suppress(OSError):  # A kernel may lack the option.
+                _wait_for_bytes(connection, size)
+        receive_into(connection, batch)
+
+
+def _wait_for_bytes(connection: socket.socket, size: int) -> None:
+    poller = select.poll()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
+    poller.register(connection, select.POLLIN)
+    poller.poll(BATCH_TIMEOUT_MILLISECONDS)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
 
 def receive_into(connection: socket.socket, buffer: memoryview) -> None:

@@ -1,3 +1,4 @@
+import io
 import itertools
 import random
 import socket
@@ -152,7 +153,11 @@ def test_verify_finds_redundancy_that_was_encoded_from_other_data(storage, node_
     fragment, node = stored.list_fragments()[-1]
     other = bytes(len(DATA) if stored.data_count == 1 else 43 * CHUNK_BYTES)
     storage.servers[node].store.write(
-        fragment, len(other), lambda: None, len, lambda: xxhash.xxh3_64_intdigest(other)
+        fragment,
+        len(other),
+        lambda: None,
+        io.BytesIO(other).readinto,
+        lambda: xxhash.xxh3_64_intdigest(other),
     )
     health = verify_object(storage, stored)
     assert health.redundancy == 1
