@@ -1,12 +1,14 @@
 """Systematic Reed-Solomon coding of an object, with ISA-L.
 
 Data fragment i is the i-th contiguous share of the object, so it is sent from, and received
-into, the snapshot buffer without a copy. A stripe is one chunk at the same offset of each share.
+into, the snapshot buffer without a copy. A stripe is the same range of each share.
 With one data fragment, every fragment is a plain copy.
 """
 
+import ctypes
 from collections.abc import Mapping
 from functools import cache
+from typing import cast
 
 from pyeclib.ec_iface import ECDriver
 
@@ -43,16 +45,12 @@ class ErasureCode:
         first = number % self.data_count * self.share_size
         return self.view.list_ranges(first + start, first + min(end, self.share_size))
 
-    def encode_parity(self, start: int, end: int) -> list[bytes]:
-        """Return bytes start to end of each parity fragment. start is a multiple of a chunk."""
+    def encode_parity(self, stripe: memoryview) -> list[memoryview]:
+        """stripe is writable, and has the same whole chunks of each share, padded with zeros."""
         driver, headers = _create_driver(self.data_count, self.parity_count)
-        columns: list[list[memoryview]] = [[] for _ in range(self.parity_count)]
-        for offset in range(start, min(end, self.share_size), CHUNK_BYTES):
-            stripe = b"".join(self._read_chunk(number, offset) for number in range(self.data_count))
-            parity_chunks = driver.encode(stripe)[self.data_count :]
-            for column, chunk in zip(columns, parity_chunks, strict=True):
-                column.append(memoryview(chunk)[len(headers[0]) :])
-        return [b"".join(column) for column in columns]
+        # pyeclib refuses a memoryview, but reads a ctypes array in place.
+        chunks = driver.encode(cast(bytes, (ctypes.c_char * len(stripe)).from_buffer(stripe)))
+        return [memoryview(chunk)[len(headers[0]) :] for chunk in chunks[self.data_count :]]
 
     def reconstruct(self, missing: list[int], parity: Mapping[int, memoryview]) -> None:
         """Fill in the missing data fragments from the others and as many parity fragments."""

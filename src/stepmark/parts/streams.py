@@ -4,6 +4,7 @@ import socket
 import statistics
 import time
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 import msgspec
 import xxhash
@@ -82,7 +83,6 @@ class ObjectSender:
     ) -> None:
         self._code, self._streams, self._transfer = code, streams, transfer
         self._copy = StripeCopy(code, ROUND_BYTES)
-        self._copy_code = ErasureCode(self._copy, code.data_count, code.parity_count)
         self._gating = transfer.gating if is_gated else None
         separate = [s for s in streams if is_gated and not code.is_parity(s.number)]
         self._groups = [_StreamGroup([stream for stream in streams if stream not in separate])]
@@ -96,14 +96,16 @@ class ObjectSender:
             for stream in self._streams:
                 if self._gating and stream.connection:
                     poller.add_connection(stream.connection)
+            delay = 0.0
             while groups := [g for g in self._groups if g.offset < self._code.share_size]:
-                delays = [self._get_delay(group, gate) for group in groups]
-                self._read_credits(poller.wait_for_event(min(CANCELLATION_SECONDS, *delays)))
+                self._read_credits(poller.wait_for_event(delay))
                 self._transfer.check_cancelled()
+                delay, is_open = CANCELLATION_SECONDS, gate.get_open_seconds() > 0
                 # The group that is furthest behind has the fewest chances, so it goes first.
-                ready = [group for group in groups if self._get_delay(group, gate) <= 0]
-                if ready:
-                    self._send_round(min(ready, key=lambda group: group.offset))
+                for group in sorted(groups, key=attrgetter("offset")):
+                    if (delay := min(delay, self._get_delay(group, is_open))) <= 0:
+                        self._send_round(group, is_open)
+                        break
                 if slow_stream_seconds and self._drop_slow_stream(slow_stream_seconds):
                     slow_stream_seconds = None
         if self._gating:
@@ -114,17 +116,17 @@ class ObjectSender:
         rate = self._transfer.bytes_per_second
         return self._start_time + offset * len(self._streams) / rate if rate else time.monotonic()
 
-    def _get_delay(self, group: _StreamGroup, gate: Gate) -> float:
+    def _get_delay(self, group: _StreamGroup, is_open: bool) -> float:
         """Return the seconds until the group's next round may be sent, unless a gate opens."""
         due_time, now = self._get_due_time(group.offset), time.monotonic()
         if self._gating is None:
             return due_time - now
-        count = self._count_waiting_ends(group, gate)
+        count = self._count_waiting_ends(group, is_open)
         return 0.0 if count == 2 else due_time - now - count * self._gating.lead_seconds
 
-    def _count_waiting_ends(self, group: _StreamGroup, gate: Gate) -> int:
+    def _count_waiting_ends(self, group: _StreamGroup, is_open: bool) -> int:
         now = time.monotonic()
-        return (gate.get_open_seconds() > 0) + all(
+        return is_open + all(
             group.offset < stream.granted_bytes and now < stream.credit_deadline
             for stream in group.streams
             if stream.connection
@@ -140,24 +142,21 @@ class ObjectSender:
             except OSError as error:
                 stream.fail(error)
 
-    def _send_round(self, group: _StreamGroup) -> None:
+    def _send_round(self, group: _StreamGroup, is_open: bool) -> None:
         start, end, transfer = group.offset, group.offset + ROUND_BYTES, self._transfer
-        is_free = self._gating and self._count_waiting_ends(group, self._gating.gate) == 2
+        is_free = self._gating and self._count_waiting_ends(group, is_open) == 2
         self._start_time += max(0.0, time.monotonic() - self._get_due_time(start) - MAX_LAG_SECONDS)
-        group.offset, code, parity = end, self._code, None
+        group.offset = end
         if is_first := group is self._groups[0]:
             self._copy.load_ranges(start)
-            code = self._copy_code
         for stream in self._streams if is_first else group.streams:
             if stream.connection is None:
                 continue
-            if code.is_parity(stream.number):
-                parity = parity or code.encode_parity(start, end)
-                ranges = [memoryview(parity[stream.number - code.data_count])]
+            if is_first:
+                ranges = [self._copy.read_range(stream.number)]
+                stream.hasher.update(ranges[0])
             else:
-                ranges = code.list_data_ranges(stream.number, start, end)
-            for data in ranges if is_first else ():
-                stream.hasher.update(data)
+                ranges = self._code.list_data_ranges(stream.number, start, end)
             if stream in group.streams:
                 size = _send_ranges(stream, ranges)
                 transfer.total_bytes += size
@@ -168,7 +167,7 @@ class ObjectSender:
     def _drop_slow_stream(self, seconds: float) -> bool:
         """Fail a stream that makes progress but delays all the others."""
         active = sorted((s for s in self._streams if s.connection), key=lambda s: s.blocked_seconds)
-        if len(active) < 2:
+        if len(active) < 2 or active[-1].blocked_seconds < seconds:
             return False
         others = statistics.fmean(stream.blocked_seconds for stream in active[:-1])
         if active[-1].blocked_seconds < seconds + 10 * others:

@@ -11,6 +11,7 @@ from stepmark.parts.coding import ErasureCode
 from stepmark.parts.download import allocate_buffer, describe_object, is_lost, read_fragment
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.streams import ROUND_BYTES
+from stepmark.parts.stripe_copy import StripeCopy
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import StoredObject
@@ -106,14 +107,12 @@ def _find_inconsistent_fragments(
     code: ErasureCode, fragments: dict[int, list[memoryview]]
 ) -> list[int]:
     """A fragment's own digest shows that it is unchanged, not that it was encoded correctly."""
-    inconsistent = set()
+    inconsistent, copy = set(), StripeCopy(code, ROUND_BYTES)
+    numbers = [number for number in fragments if code.data_count == 1 or code.is_parity(number)]
     for start in range(0, code.share_size, ROUND_BYTES):
-        end = start + ROUND_BYTES
-        if code.data_count == 1:
-            expected = dict.fromkeys(fragments, b"".join(code.list_data_ranges(0, start, end)))
-        else:
-            expected = dict(enumerate(code.encode_parity(start, end), code.data_count))
-        for number in expected.keys() & fragments.keys():
-            if bytes(fragments[number][0][start:end]) != expected[number]:
+        copy.load_ranges(start)
+        for number in numbers:
+            data = fragments[number][0][start : start + ROUND_BYTES]
+            if bytes(data) != bytes(copy.read_range(number)):
                 inconsistent.add(number)
     return sorted(inconsistent)

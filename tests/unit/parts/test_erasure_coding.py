@@ -8,12 +8,22 @@ from hypothesis import strategies as st
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, decode_bitmap, encode_bitmap
 from stepmark.parts.coding import CHUNK_BYTES, ErasureCode, choose_data_count
 from stepmark.parts.extents import ExtentList
+from stepmark.parts.stripe_copy import StripeCopy
+
+
+def encode_parity_fragments(code, range_bytes=2 * CHUNK_BYTES):
+    copy, fragments = StripeCopy(code, range_bytes), [b""] * code.parity_count
+    for start in range(0, code.share_size, range_bytes):
+        copy.load_ranges(start)
+        for index in range(code.parity_count):
+            fragments[index] += copy.read_range(code.data_count + index)
+    return fragments
 
 
 def check_erasure_patterns(size, data_count, parity_count):
     data = random.Random(size).randbytes(size)
     code = ErasureCode(BlockView(memoryview(data)), data_count, parity_count)
-    parity = dict(enumerate(map(memoryview, code.encode_parity(0, code.share_size)), data_count))
+    parity = dict(enumerate(map(memoryview, encode_parity_fragments(code)), data_count))
     assert sum(map(code.get_fragment_size, range(data_count))) == size
     for erased in itertools.combinations(range(data_count + parity_count), parity_count):
         missing = [number for number in erased if number < data_count]

@@ -7,9 +7,10 @@ import pytest
 
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.coding import CHUNK_BYTES, ErasureCode
+from tests.unit.parts.test_erasure_coding import encode_parity_fragments
 
 POLYNOMIAL = 0x11D
-SHARE_BYTES = 2 * CHUNK_BYTES
+SHARE_BYTES = 3 * CHUNK_BYTES
 
 
 def create_product_table():
@@ -34,7 +35,9 @@ def check_code(data_count, parity_count, seed):
     }
     buffer = shares.copy()
     code = ErasureCode(BlockView(memoryview(buffer.reshape(-1))), data_count, parity_count)
-    assert code.encode_parity(0, SHARE_BYTES) == [row.tobytes() for row in expected.values()]
+    for range_bytes in (CHUNK_BYTES, 2 * CHUNK_BYTES, SHARE_BYTES):
+        parity = encode_parity_fragments(code, range_bytes)
+        assert parity == [row.tobytes() for row in expected.values()]
     buffer[:parity_count] = 0
     code.reconstruct(list(range(parity_count)), {i: row.data for i, row in expected.items()})
     assert np.array_equal(buffer, shares)
