@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from stepmark.protocol.control import Command
+from stepmark.protocol.worker import WorkerLoaded
 from tests.simulation.cluster import Cluster, Settings, StepError
 from tests.simulation.scenario_steps import find_agent, start_cluster
 
@@ -88,6 +89,22 @@ def test_job_without_a_spare_waits_and_says_so(cause, workers, bad_count, remedy
     else:
         cluster.add_hosts([("agent",)] * bad_count)
     cluster.run_to_end(200)
+
+
+@pytest.mark.parametrize(("bad_count", "expected_state"), [(1, "waiting"), (3, "failed")])
+def test_import_errors_fail_a_running_job_only_on_most_machines(bad_count, expected_state):
+    cluster = start_cluster(workers=4)
+    error = WorkerLoaded({}, "OSError: [Errno 5]")
+    for agent in (find_agent(cluster, rank) for rank in range(bad_count)):
+        agent.send_from_worker = lambda _, send=agent.send_from_worker: send(error)
+        agent.machine.standby_is_ready = False
+        agent.kill_worker()
+    cluster.run_for(30)
+    status = get_status(cluster)
+    assert status.state == expected_state and status.message.endswith("OSError: [Errno 5]")
+    cluster.add_hosts([("agent",)])
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert cluster.checker.newest.finished == (expected_state == "waiting")
 
 
 def test_quarantine_and_counts_survive_the_leaders_machine():

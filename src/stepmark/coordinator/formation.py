@@ -10,7 +10,7 @@ from stepmark.coordinator.assignment import (
     choose_environment,
     find_refusal,
 )
-from stepmark.coordinator.attribution import Quarantine
+from stepmark.coordinator.attribution import Quarantine, is_single_host
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failure_recorder import FailureRecorder
 from stepmark.coordinator.failures import FailureHistory
@@ -156,7 +156,10 @@ class GroupFormation:
         if refusals:  # The first line of a load error is only the head of its traceback.
             reason = refusals[0].splitlines()[-1]
             self.message = f"{len(refusals)} of {len(agents)} agents cannot run the job; {reason}"
+        # Once a launch has committed, a minority that cannot load the job is not the job's fault.
+        may_wait = is_recovery(self._context, record) and not is_single_host(agents)
         is_refused = len(agents) >= record.world_size
+        is_refused &= not (may_wait and len(refusals) <= usable_count)
         self._refusal_time = (self._refusal_time or now) if is_refused else None
         # An agent that is still starting could replace an ineligible spare.
         timeout = self._context.config.failure_timeout if usable_count else 0.0
