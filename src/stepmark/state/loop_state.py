@@ -71,6 +71,7 @@ class LoopState:
         restore = Restore(self._state, buffer, thread_count, self._origins, saved_variables)
         structure = restore.structure
         self._check.record_digests(graph := self._read_state().graph)
+        saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables = structure.callables
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests

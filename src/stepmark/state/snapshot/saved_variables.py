@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from stepmark.errors import MismatchError
 from stepmark.state.codec.containers import CONTAINERS
-from stepmark.state.codec.instances import get_fields, set_field
+from stepmark.state.codec.instances import get_fields, is_immutable, set_field
 from stepmark.state.codec.packing import MIN_ITEM_COUNT
 from stepmark.state.memory.ranges import get_layout
 from stepmark.state.snapshot.format import Array, Change, Node, Structure, Value, list_reachable
@@ -108,6 +108,16 @@ class SavedVariables:
                 owner[key] = value
             else:
                 set_field(owner, key, value)
+
+    def check_aliases(self, list_referring_names: Callable[[list[Any]], list[str]]) -> None:
+        """Call after `apply_changes`, which replaces the value of a variable that was rebound."""
+        for key, value in self._moved_values.items():
+            is_replaced = self._state[key] is not value and not is_immutable(value)
+            if is_replaced and (names := list_referring_names([value])):
+                raise MismatchError(
+                    f"this checkpoint of release 0.2.0 replaces state[{key!r}], so "
+                    f"{', '.join(names)} would keep its initial value; use state[{key!r}] instead"
+                )
 
     def _is_redundant(self, change: Change, structure: Structure, origins: Origins) -> bool:
         """Whether the new process has the variable's value once the state is restored."""

@@ -140,9 +140,13 @@ class VariableCheck:
             if id(value) not in graph.references and id(value) not in graph.opaque_references
             if (index,) <= root and getattr(structure.nodes[index], "writeable", True)
         ]
-        if not replaced:
+        return self.list_referring_names(graph, replaced)
+
+    def list_referring_names(self, graph: Graph, objects: list[Any]) -> list[str]:
+        """Return the undeclared variables that reach one of `objects`."""
+        if not objects:
             return []
-        reader, marking_reader = self._create_reader(graph), self._create_reader(graph, replaced)
+        reader, marking_reader = self._create_reader(graph), self._create_reader(graph, objects)
         return [
             name
             for _, name, value in self._find_variables(reader)
