@@ -12,9 +12,10 @@ from numpy.typing import DTypeLike, NDArray
 
 from stepmark.data.arguments import check_integer
 from stepmark.data.file_dataset import FileDataset
-from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
-from stepmark.data.index import BlockRule, Shard, describe_block, pack_blocks
+from stepmark.data.file_reader import FileReader, LoadedBlock
+from stepmark.data.index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
+from stepmark.data.scan_stream import ScanStream
 from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError, UsageError
 
@@ -59,14 +60,14 @@ def _scan_records(reader: FileReader, offsets: range, record_type: str, block_by
     """Index the records that start at `offsets`, whose step is the record size."""
     record_size = offsets.step
     block_bytes = max(1, block_bytes // record_size) * record_size
-    chunk_bytes = max(1, SCAN_CHUNK_BYTES // block_bytes) * block_bytes
-    blocks = []
-    for offset in range(offsets.start, offsets.stop, chunk_bytes):
-        chunk = memoryview(reader.read_range(offset, min(chunk_bytes, offsets.stop - offset)))
-        for start in range(0, len(chunk), block_bytes):
-            data = chunk[start : start + block_bytes]
-            blocks.append(describe_block(offset + start, data, len(data) // record_size))
-    return Shard(reader.file, pack_blocks(blocks), len(offsets) * record_size, record_type)
+    with ScanStream(reader) as stream:
+        for start in range(offsets.start, offsets.stop, block_bytes):
+            end = min(start + block_bytes, offsets.stop)
+            for position in range(start, end, reader.scan_chunk_bytes):  # Each call releases pages.
+                stream.add_records(start, position, 0)
+            stream.add_records(start, end, (end - start) // record_size)
+            stream.end_block()
+    return Shard(reader.file, pack_blocks(stream.blocks), len(offsets) * record_size, record_type)
 
 
 class BinaryDataset(_ArrayDataset):

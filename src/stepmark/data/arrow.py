@@ -90,6 +90,7 @@ class ArrowDataset(FileDataset[tables.TableWindow]):
         return tables.merge_fields(files.values())
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
+        tables.release_memory(self._files)
         return tables.TableWindow(map(_decode_block, blocks))
 
     def take_records(self, window: tables.TableWindow, offsets: IntArray) -> Any:
@@ -180,6 +181,7 @@ def _decode_block(block: LoadedBlock) -> Any:
     # Arrow's pool reuses the pages of earlier windows, which malloc would return to the system.
     parts[block.offset] = pyarrow.allocate_buffer(len(block.data))
     memoryview(parts[block.offset]).cast("B")[:] = block.data
+    block.data = b""  # Release it before the table is copied.
     source = _SparseStream(block, parts)
     with tables.report_arrow_errors(block.reader.path, "Arrow", block.offset):
         file = _open_ipc(source, details)

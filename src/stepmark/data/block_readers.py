@@ -1,5 +1,6 @@
 """Readers that load a file dataset's blocks and return its records."""
 
+import ctypes
 import threading
 from collections import Counter, OrderedDict, deque
 from collections.abc import Iterator
@@ -10,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from stepmark.data.arguments import check_integer
 from stepmark.data.compression import create_stream, report_stream_errors
-from stepmark.data.file_reader import LARGE_READ_BYTES, FileReader, LoadedBlock
+from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.index import Block, Shard, ShardIndex
 from stepmark.data.layout import IntArray, Layout, Segment, group_offsets
 from stepmark.data.shard_files import ShardFile, ShardFiles
@@ -23,6 +24,12 @@ if TYPE_CHECKING:
 CACHE_BYTES = 256 * 2**20
 _CACHED_STREAM_COUNT = 4
 _SKIP_BYTES = 256 * 1024
+
+
+def _trim_heap() -> None:
+    """glibc keeps the pages of the many small buffers in which earlier responses arrived."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
 
 
 class WindowReader:
@@ -72,14 +79,15 @@ class WindowReader:
 
     def load_blocks(self, blocks: IntArray) -> Iterator[LoadedBlock]:
         locations = self._index.locate_blocks(blocks)
-        # A large block has concurrent requests of its own.
-        if self._index.is_compressed or self._index.payload_bytes_per_block > LARGE_READ_BYTES:
+        if self._index.is_compressed:
             return map(self._load_block, locations)
         return self._files.map_calls(self._load_block, locations)
 
     def _load_window(self, blocks: IntArray) -> Any:
         if self._current is None or self._current[0] is not blocks:
             self._current = None  # Free the old window before reading the new one.
+            if self._files.is_remote:
+                _trim_heap()
             starts = self._index.block_starts
             record_count = int((starts[blocks + 1] - starts[blocks]).sum())
             window = self._dataset.decode_window(self.load_blocks(blocks), record_count)

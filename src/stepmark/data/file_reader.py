@@ -1,11 +1,8 @@
 """Verified range reads of one shard file."""
 
-import io
 import threading
-from collections.abc import Iterator
 from concurrent.futures import CancelledError
 from dataclasses import dataclass
-from itertools import islice
 from typing import Any
 
 import xxhash
@@ -15,8 +12,6 @@ from stepmark.data.shard_files import Ranges, ShardFile, ShardFiles
 from stepmark.errors import DataError
 
 SCAN_CHUNK_BYTES = 4 * 2**20
-_BLOCK_REQUEST_COUNT = 4
-LARGE_READ_BYTES = _BLOCK_REQUEST_COUNT * SCAN_CHUNK_BYTES
 
 
 @dataclass(slots=True)
@@ -32,6 +27,11 @@ class FileReader:
     def path(self) -> str:
         return self.files.get_path(self.file.name)
 
+    @property
+    def scan_chunk_bytes(self) -> int:
+        """The size of one read of a scan. A remote request has a high fixed cost."""
+        return 2 * SCAN_CHUNK_BYTES if self.files.is_remote else SCAN_CHUNK_BYTES
+
     def read_range(self, offset: int, length: int) -> bytes:
         """Return `length` bytes, or fewer at the end of the file."""
         return self.read_ranges([(offset, min(length, self.file.size - offset))])
@@ -45,21 +45,15 @@ class FileReader:
 
     def compute_digest(self, ranges: Ranges) -> int:
         """Return the digest of a block that consists of `ranges`, without holding all of it."""
-        hasher = xxhash.xxh3_64()
-        for offset, length in _split_ranges(ranges):
-            hasher.update(self.read_range(offset, length))
+        hasher, chunk_bytes = xxhash.xxh3_64(), self.scan_chunk_bytes
+        for offset, length in ranges:
+            for start in range(0, length, chunk_bytes):
+                hasher.update(self.read_range(offset + start, min(chunk_bytes, length - start)))
         return hasher.intdigest()
 
     def read_block(self, block: Block, ranges: Ranges | None = None) -> bytes:
         """Return the bytes of `block`, which may consist of `ranges`, if its digest matches."""
-        ranges = ranges or [block[:2]]
-        if block[1] <= SCAN_CHUNK_BYTES or not self.files.is_remote:
-            return self.verify_block(block, self.read_ranges(ranges))
-        # A client holds up to three copies of a response, so the requests are kept small.
-        buffer, pieces = io.BytesIO(), _split_ranges(ranges)
-        while requests := [[piece] for piece in islice(pieces, _BLOCK_REQUEST_COUNT)]:
-            buffer.writelines(self.files.map_calls(self.read_ranges, requests))
-        return self.verify_block(block, buffer.getvalue())
+        return self.verify_block(block, self.read_ranges(ranges or [block[:2]]))
 
     def verify_block(self, block: Block, data: bytes) -> bytes:
         offset, length, _, digest = block
@@ -69,12 +63,6 @@ class FileReader:
                 "do not match their digest. Restore the file to continue this job."
             )
         return data
-
-
-def _split_ranges(ranges: Ranges) -> Iterator[tuple[int, int]]:
-    for offset, length in ranges:
-        for start in range(0, length, SCAN_CHUNK_BYTES):
-            yield offset + start, min(SCAN_CHUNK_BYTES, length - start)
 
 
 @dataclass(slots=True)

@@ -193,6 +193,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         return self._merge_ranges(_list_chunks(groups)) if self._columns else None, groups
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
+        tables.release_memory(self._files)
         return tables.TableWindow(self._decode_blocks(blocks))
 
     def take_records(self, window: tables.TableWindow, offsets: IntArray) -> Any:

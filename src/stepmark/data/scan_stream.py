@@ -9,10 +9,10 @@ from typing import IO
 import xxhash
 
 from stepmark.data.compression import SeekableStream, is_compressed, open_stream
-from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader
+from stepmark.data.file_reader import FileReader
 from stepmark.data.index import Block
 
-_MAX_PAGE_COUNT = 3
+_MAX_PAGE_COUNT = 2
 # Of the concurrent scans, only the holder of this lock keeps more than _MAX_PAGE_COUNT pages.
 _large_record_lock = threading.Lock()
 
@@ -33,6 +33,7 @@ class ScanStream(SeekableStream):
         self._block_end = 0
         self._hasher = xxhash.xxh3_64()
         self._reader = reader
+        self._page_bytes = reader.scan_chunk_bytes
         self._decompressed = decompressed
         self._pages: dict[int, memoryview] = {}
         self._decompressed_page_count = 0
@@ -55,7 +56,7 @@ class ScanStream(SeekableStream):
         self._block_end = end
         self.record_count += record_count
         if len(self._pages) > 1:
-            self._release_pages(end // SCAN_CHUNK_BYTES)
+            self._release_pages(end // self._page_bytes)
 
     def end_block(self) -> None:
         """Append the open block to `blocks`, unless it has no records."""
@@ -76,7 +77,7 @@ class ScanStream(SeekableStream):
 
     def _slice_pages(self, start: int, end: int) -> Iterator[memoryview]:
         while start < min(end, self._size):
-            index, offset = divmod(start, SCAN_CHUNK_BYTES)
+            index, offset = divmod(start, self._page_bytes)
             if index in self._pages:
                 data = self._pages[index][offset : offset + end - start]
                 start += len(data)
@@ -91,11 +92,11 @@ class ScanStream(SeekableStream):
         if self._decompressed:
             index = self._decompressed_page_count
             self._decompressed_page_count += 1
-            data = self._decompressed.read(SCAN_CHUNK_BYTES)
+            data = self._decompressed.read(self._page_bytes)
         else:
-            data = self._reader.read_range(index * SCAN_CHUNK_BYTES, SCAN_CHUNK_BYTES)
-        if len(data) < SCAN_CHUNK_BYTES:
-            self._size = index * SCAN_CHUNK_BYTES + len(data)
+            data = self._reader.read_range(index * self._page_bytes, self._page_bytes)
+        if len(data) < self._page_bytes:
+            self._size = index * self._page_bytes + len(data)
         self._pages[index] = memoryview(data)
 
 

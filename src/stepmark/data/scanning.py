@@ -15,8 +15,8 @@ from stepmark.data.file_reader import FileReader
 from stepmark.data.index import BlockRule, Shard, load_shard, save_shard
 from stepmark.data.shard_files import ShardFile, ShardFiles
 
-_SCAN_MEMORY_BYTES = 192 * 2**20
-_MAX_FILE_MEMORY_BYTES = 32 * 2**20  # The pages, requests and temporary arrays of one scan.
+_SCAN_MEMORY_BYTES = 288 * 2**20
+_MAX_FILE_MEMORY_BYTES = 48 * 2**20  # The pages, requests and temporary arrays of one scan.
 _MAX_THREAD_COUNT = 16
 _FILE_COST_BYTES = 64 * 1024  # Opening a file costs about as much as reading this many bytes.
 _PROGRESS_INTERVAL_SECONDS = 0.1

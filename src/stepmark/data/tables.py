@@ -12,6 +12,7 @@ import numpy as np
 import xxhash
 
 from stepmark.data.layout import IntArray, compute_starts, group_offsets
+from stepmark.data.shard_files import ShardFiles
 from stepmark.errors import DataError, UsageError
 
 MAX_BLOCK_BYTES = 2**31
@@ -179,6 +180,14 @@ def cast_table(table: Any, schema: Any) -> Any:
             column = column.cast(_normalize_type(column.type, keeps_dictionaries=True))
         columns.append(column)
     return pyarrow.Table.from_arrays(columns, schema=schema)
+
+
+def release_memory(files: ShardFiles) -> None:
+    """Return the last window's pages to the system before all blocks of the next are fetched."""
+    import pyarrow
+
+    if files.is_remote:
+        pyarrow.default_memory_pool().release_unused()
 
 
 class TableWindow:

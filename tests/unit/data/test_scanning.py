@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow
 import pytest
 
-from stepmark.data import JsonlDataset, Loader, file_reader, indexing, jsonl, scan_stream
+from stepmark.data import JsonlDataset, Loader, file_reader, indexing, jsonl
 from stepmark.data.shard_files import ShardFiles
 from tests.unit.data.support import (
     FORMATS,
@@ -25,7 +25,6 @@ from tests.unit.data.support import (
 
 
 def set_chunk_bytes(monkeypatch, size):
-    monkeypatch.setattr(scan_stream, "SCAN_CHUNK_BYTES", size)
     monkeypatch.setattr(file_reader, "SCAN_CHUNK_BYTES", size)
     monkeypatch.setattr(jsonl, "_LINE_CHUNK_BYTES", size)
 
@@ -55,11 +54,9 @@ def test_fingerprint_equals_that_of_release_0_2_0(
 
 
 @pytest.mark.parametrize("suffix", FORMATS)
-def test_remote_file_is_scanned_once_and_read_in_pieces(
-    tmp_path, monkeypatch, remote_directory, suffix
-):
+def test_remote_file_is_scanned_once(tmp_path, monkeypatch, remote_directory, suffix):
     monkeypatch.setattr(indexing, "MIN_BLOCK_BYTES", 9000)
-    set_chunk_bytes(monkeypatch, 2000)
+    set_chunk_bytes(monkeypatch, 500)
     write_dataset(tmp_path, suffix, [1000])
     content = (tmp_path / f"0.{suffix}").read_bytes()
     fsspec.filesystem("memory").pipe(f"{remote_directory}/0.{suffix}", content)
