@@ -1,6 +1,7 @@
 """Tells the job's source files from those of installed code."""
 
 import functools
+import os
 import sys
 import sysconfig
 import weakref
@@ -31,5 +32,11 @@ def get_module_file(module: object) -> str:
 def resolve_uninstalled_source(file: str) -> Path | None:
     if not file.endswith(".py") or "-packages/" in file:
         return None
-    path = Path(file).resolve()
-    return None if any(map(path.is_relative_to, _LIBRARY_DIRECTORIES)) else path
+    if os.path.islink(file) or not os.path.isabs(file):
+        file = os.path.realpath(file)
+    return None if _is_library_directory(os.path.dirname(file)) else Path(file).resolve()
+
+
+@functools.cache
+def _is_library_directory(directory: str) -> bool:
+    return any(map(Path(directory).resolve().is_relative_to, _LIBRARY_DIRECTORIES))

@@ -2,7 +2,6 @@
 
 import functools
 import importlib
-import importlib.metadata
 import importlib.util
 import inspect
 import json
@@ -196,7 +195,9 @@ def predict_import(key: str, saved: Import) -> Import:
 
 
 def _read_version(library: str) -> str | None:
-    return next((found.version for found in importlib.metadata.distributions(name=library)), None)
+    from importlib.metadata import distributions  # A NumPy job does not pay for this import.
+
+    return next((found.version for found in distributions(name=library)), None)
 
 
 def _compute_file_digest(path: Path) -> str | None:
