@@ -174,6 +174,7 @@ def _summarize(report: AgentReport) -> tuple[object, ...]:
         report.progress.generation,
         report.progress.activity,
         report.failure,
+        report.variables and report.variables.lost,
         report.upload and (report.upload.error, report.upload.unit_ids),
         report.rewrite is None,
     )

@@ -9,26 +9,12 @@ import msgspec
 
 from stepmark.transport.framing import HEADER, MessageT, decode_body, decode_header
 from stepmark.transport.handshake import ProtocolError
-from stepmark.transport.records import LENGTH, OVERHEAD_BYTES, _get_plaintext_size
+from stepmark.transport.records import decrypt_records
 
 if TYPE_CHECKING:
     from stepmark.transport.noise import Cipher
 
 logger = logging.getLogger(__name__)
-
-
-def decrypt_records(cipher: "Cipher", records: bytearray) -> bytearray:
-    """Remove the complete records from the start of records, and return their plaintext."""
-    plaintext = bytearray()
-    while len(records) >= LENGTH.size:
-        size = _get_plaintext_size(bytes(records[: LENGTH.size]))
-        if len(records) < (end := size + OVERHEAD_BYTES):
-            break
-        chunk = memoryview(bytearray(size))
-        cipher.decrypt_into(bytes(records[LENGTH.size : end]), chunk)
-        plaintext += chunk
-        del records[:end]
-    return plaintext
 
 
 class MessageReceiver(asyncio.Protocol, Generic[MessageT]):

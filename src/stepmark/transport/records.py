@@ -9,8 +9,6 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from stepmark.transport.handshake import ProtocolError
 
 if TYPE_CHECKING:
-    import asyncio  # Each worker would pay 13 ms for it.
-
     from stepmark.transport.noise import Cipher, Session
 
 LENGTH = struct.Struct(">H")
@@ -38,21 +36,18 @@ def encrypt_records(
     return output[:end]
 
 
-class EncryptedReader:
-    def __init__(self, reader: "asyncio.StreamReader", cipher: "Cipher") -> None:
-        self._reader = reader
-        self._cipher = cipher
-        self._plaintext = bytearray()
-
-    async def readexactly(self, size: int) -> bytes:
-        while len(self._plaintext) < size:
-            chunk = bytearray(_get_plaintext_size(await self._reader.readexactly(LENGTH.size)))
-            message = await self._reader.readexactly(len(chunk) + TAG_BYTES)
-            self._cipher.decrypt_into(message, memoryview(chunk))
-            self._plaintext += chunk
-        data = bytes(self._plaintext[:size])
-        del self._plaintext[:size]
-        return data
+def decrypt_records(cipher: "Cipher", records: bytearray) -> bytearray:
+    """Remove the complete records from the start of records, and return their plaintext."""
+    plaintext = bytearray()
+    while len(records) >= LENGTH.size:
+        size = _get_plaintext_size(records)
+        if len(records) < (end := size + OVERHEAD_BYTES):
+            break
+        chunk = memoryview(bytearray(size))
+        cipher.decrypt_into(bytes(records[LENGTH.size : end]), chunk)
+        plaintext += chunk
+        del records[:end]
+    return plaintext
 
 
 class EncryptedSocket(socket.socket):
@@ -157,7 +152,7 @@ def _get_encrypted_size(plaintext_size: int) -> int:
     return plaintext_size + -(-plaintext_size // MAX_PLAINTEXT_BYTES) * OVERHEAD_BYTES
 
 
-def _get_plaintext_size(record: bytes | memoryview) -> int:
+def _get_plaintext_size(record: bytes | bytearray | memoryview) -> int:
     length: int = LENGTH.unpack_from(record)[0]
     if length < TAG_BYTES:
         raise ProtocolError(f"record of {length} bytes is shorter than its tag of {TAG_BYTES}")

@@ -18,11 +18,11 @@ from hypothesis import strategies as st
 from stepmark.errors import ForkError
 from stepmark.transport import noise
 from stepmark.transport.handshake import AuthenticationError, Credentials, ProtocolError
-from stepmark.transport.receiver import decrypt_records
 from stepmark.transport.records import (
     BATCH_PLAINTEXT_BYTES,
     MAX_PLAINTEXT_BYTES,
     EncryptedSocket,
+    decrypt_records,
     encrypt_records,
 )
 from stepmark.transport.sockets import (
