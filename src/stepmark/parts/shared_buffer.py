@@ -1,5 +1,6 @@
 """A snapshot buffer in anonymous shared memory, which vanishes with its last process."""
 
+import ctypes
 import mmap
 import os
 import threading
@@ -8,8 +9,16 @@ from contextlib import suppress
 from stepmark.protocol.limits import describe_allocation
 
 MADV_POPULATE_WRITE = 23  # Linux 5.14
-_PREFAULT_STEP_BYTES = 1 << 20
+_PREFAULT_STEP_BYTES = 2 << 20
 _PREFAULT_LOCK = threading.Lock()
+_madvise = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
+    ("madvise", ctypes.pythonapi)
+)
+
+
+def populate_pages(address: int, size: int) -> None:
+    """Map pages for writing, unless the kernel refuses. mmap.madvise would hold the GIL."""
+    _madvise(address, size, MADV_POPULATE_WRITE)
 
 
 class SharedBuffer:
@@ -19,6 +28,8 @@ class SharedBuffer:
         self.descriptor = descriptor
         self._mapping: mmap.mmap | None = None
         self.prefaulted_size = 0
+        self.requested_size = 0
+        """Of the largest prefault that a thread has yet to finish."""
         self._lock = threading.Lock()
 
     def get_view(self, size: int) -> memoryview:
@@ -27,13 +38,13 @@ class SharedBuffer:
 
     def prefault(self, size: int) -> None:
         """Allocate and map pages now, which is 10 to 40 times as slow as a copy into them."""
-        mapping = self._map(size)
+        first_byte = ctypes.c_char.from_buffer(self._map(size))  # Keeps the mapping alive.
         first = self.prefaulted_size // mmap.PAGESIZE * mmap.PAGESIZE
         for start in range(first, size, _PREFAULT_STEP_BYTES):
             length = min(_PREFAULT_STEP_BYTES, size - start)
-            os.posix_fallocate(self.descriptor, start, length)  # Releases the GIL.
-            with suppress(OSError):  # Before Linux 5.14, the first copy maps the pages.
-                mapping.madvise(MADV_POPULATE_WRITE, start, length)
+            os.posix_fallocate(self.descriptor, start, length)
+            # This zeroes the pages, which is the slow part. Before Linux 5.14, the first copy does.
+            populate_pages(ctypes.addressof(first_byte) + start, length)
             self.prefaulted_size = start + length
 
     def _map(self, size: int) -> mmap.mmap:
@@ -54,10 +65,16 @@ def list_used_buffers(buffers: list[SharedBuffer]) -> list[SharedBuffer]:
 
 
 def prefault_in_background(buffers: list[SharedBuffer], size: int) -> None:
+    """Prefault buffers in their order, after all earlier requests."""
+
     def prefault() -> None:
         with _PREFAULT_LOCK, suppress(OSError):  # The snapshot reports the same error.
             for buffer in buffers:
                 buffer.prefault(size)
+        for buffer in buffers:
+            buffer.requested_size = 0
 
-    if any(buffer.prefaulted_size < size for buffer in buffers) and not _PREFAULT_LOCK.locked():
+    if any(max(buffer.prefaulted_size, buffer.requested_size) < size for buffer in buffers):
+        for buffer in buffers:
+            buffer.requested_size = size
         threading.Thread(target=prefault, daemon=True).start()

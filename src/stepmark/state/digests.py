@@ -25,7 +25,9 @@ from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.paths import list_children
 
 _BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque", "instance"}
-_BLOCK_BYTES = 4 << 20
+BLOCK_BYTES = 4 << 20
+LARGE_ARRAY_BYTES = 256 << 10
+"""Reading a smaller array takes less time than handing it to another thread."""
 Block = tuple[int, int]
 """An address and a size."""
 DeferBlocks = Callable[[list[Block]], Iterable[int] | None]
@@ -98,7 +100,7 @@ def _hash_large_arrays(
     for index, address in graph.addresses.items():
         node: Any = graph.nodes[index]
         size, strides = _compute_c_layout(node.shape, node.itemsize)
-        is_large = size >= 16 * LARGE_COPY_BYTES and (index,) in values
+        is_large = size >= LARGE_ARRAY_BYTES and (index,) in values
         if is_large and node.strides == strides and get_layout(node).dense:
             if lazy := defer(blocks := _split_blocks(address, size)):
                 deferred[index,] = (node, lazy)
@@ -138,8 +140,8 @@ def _compute_c_layout(shape: tuple[int, ...], itemsize: int) -> tuple[int, tuple
 
 
 def _split_blocks(address: int, size: int) -> list[tuple[int, int]]:
-    offsets = range(0, size or 1, _BLOCK_BYTES)
-    return [(address + offset, min(_BLOCK_BYTES, size - offset)) for offset in offsets]
+    offsets = range(0, size or 1, BLOCK_BYTES)
+    return [(address + offset, min(BLOCK_BYTES, size - offset)) for offset in offsets]
 
 
 def hash_block(block: tuple[int, int]) -> int:
@@ -157,5 +159,5 @@ def _hash_array(node: Array, address: int) -> int:
         data = np.zeros(size, np.uint8)
         copy_elements(node, get_address(data), strides, address, node.strides)
         address = get_address(data)
-    blocks = _split_blocks(address, size) if size > _BLOCK_BYTES else [(address, size)]
+    blocks = _split_blocks(address, size) if size > BLOCK_BYTES else [(address, size)]
     return _hash_fields(node.dtype, node.shape, *map(hash_block, blocks))

@@ -6,33 +6,37 @@ and the kernel reports any write in between, which voids the snapshot. So the dr
 only speed. See journal/snapshot-pause.md.
 """
 
+import ctypes
 import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
-from functools import partial
 
 import numpy as np
 
 from stepmark.state import Capture
-from stepmark.state.digests import DeferBlocks
-from stepmark.state.memory.ranges import Copy, get_address, get_buffer_address, view_memory
+from stepmark.state.digests import BLOCK_BYTES, LARGE_ARRAY_BYTES, DeferBlocks
+from stepmark.state.memory.ranges import Copy, get_address, get_buffer_address
 from stepmark.state.memory.write_tracking import (
     WriteTracker,
     get_whole_pages,
     may_have_pinned_pages,
     read_memory,
 )
-from stepmark.worker.background_digests import ArrayChanged, defer_blocks
+from stepmark.worker.background_digests import ArrayChanged, DeferredHasher
 
-MINIMUM_ARRAY_BYTES = 1 << 20
+CONTENDED_ARRAY_BYTES = 1 << 20
+"""A step that holds the GIL delays the hashing or comparison of each array by two switch intervals.
+Once either has not finished in time, only arrays of this size take part."""
 MINIMUM_TOTAL_BYTES = 16 << 20
 DRY_RUN_BYTES_PER_SECOND = 1e9
 """A dry run waits as long as a copy at this rate takes, which is several times too slow."""
 MINIMUM_DRY_RUN_SECONDS = 0.05
-COMPARISON_BYTES = 4 << 20
 BACKOFF_FACTOR = 4
 WRITE_ERROR = "the step changed an array while it was being copied"
+_memcmp = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t)(
+    ("memcmp", ctypes.pythonapi)
+)
 
 
 class BackgroundCopier:
@@ -43,6 +47,8 @@ class BackgroundCopier:
         """Of the large arrays that passed the dry run; None until one has completed."""
         self._written_indexes: set[int] = set()
         self._deferred: list[Copy] = []
+        self._minimum_bytes = 0
+        self._scratch = np.empty(BLOCK_BYTES, np.uint8)
         self._backoff_count = 1
         self._direct_count = 0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="stepmark-background-copy")
@@ -70,8 +76,8 @@ class BackgroundCopier:
             for index, (destination, source, size) in large.items()
             if index in stable_indexes and destination + size <= mapped_end
         }
-        self._deferred = list(deferred.values()) if _exceeds_minimum_bytes(deferred) else []
-        tracker = self._track_deferred()
+        self._set_deferred(deferred)
+        tracker = self._track_unpinned(self._deferred)
         # A tensor that the step drops, such as a gradient, stays allocated until it is read.
         owners = [buffer, *capture.list_tensors()]
         if tracker:
@@ -92,17 +98,23 @@ class BackgroundCopier:
         start_digests: Callable[[DeferBlocks], Callable[[], dict[str, int]]],
         report: Callable[[dict[str, int]], None],
     ) -> bool:
-        """Hash the arrays that the last snapshot copied late. Return False if there are none.
+        """Hash the arrays that the last snapshot could copy late. Return False without any.
 
         report is called at the latest in end_step, unless the step writes to one of them first.
         """
-        if (tracker := self._track_deferred()) is None:
+        copies = [copy for copy in self._deferred if copy[2] >= self._minimum_bytes]
+        if (tracker := self._track_unpinned(copies)) is None:
             return False
-        complete = start_digests(partial(defer_blocks, tracker, {c[1:] for c in self._deferred}))
+        hasher = DeferredHasher(get_address(self._scratch), {copy[1:] for copy in copies})
+        complete = start_digests(hasher.defer_blocks)
 
         def report_digests() -> None:
             with closing(tracker), suppress(ArrayChanged):
-                report(complete())
+                digests = complete()
+                if not (hasher.ranges and tracker.find_changed_ranges(hasher.ranges)):
+                    report(digests)
+                    return
+            self._minimum_bytes = CONTENDED_ARRAY_BYTES
 
         self._tasks.append(self._executor.submit(report_digests))
         return True
@@ -124,8 +136,11 @@ class BackgroundCopier:
         self._step_ended.set()
         self._executor.shutdown()
 
-    def _track_deferred(self) -> WriteTracker | None:
-        tracker = _track_sources(self._deferred) if self._deferred else None
+    def _set_deferred(self, copies: dict[int, Copy]) -> None:
+        self._deferred = list(copies.values()) if _exceeds_minimum_bytes(copies) else []
+
+    def _track_unpinned(self, copies: list[Copy]) -> WriteTracker | None:
+        tracker = _track_sources(copies) if copies else None
         # A later pin counts as a write, and one that has ended can write no more.
         if tracker and may_have_pinned_pages():
             tracker.close()
@@ -137,7 +152,7 @@ class BackgroundCopier:
     ) -> str | None:
         with closing(tracker):
             is_read = read_memory(list(copies.values()))
-            written = {i for i, copy in copies.items() if not tracker.is_unchanged(*copy[1:])}
+            written = _find_written_indexes(tracker, copies)
         owners.clear()
         self._written_indexes |= written
         return None if is_read and not written else WRITE_ERROR
@@ -147,21 +162,24 @@ class BackgroundCopier:
         delay = _count_bytes(copies) / DRY_RUN_BYTES_PER_SECOND
         if not self._step_ended.wait(max(MINIMUM_DRY_RUN_SECONDS, delay)):
             candidates = {} if may_have_pinned_pages() else copies
-            stable = {i for i, c in candidates.items() if _is_trackable(c) and self._is_stable(c)}
-            self._stable_indexes = None if self._step_ended.is_set() else stable
+            stable = {index: copy for index, copy in candidates.items() if self._is_stable(copy)}
+            if self._step_ended.is_set():
+                self._minimum_bytes = CONTENDED_ARRAY_BYTES
+            else:
+                self._stable_indexes = _find_trackable(stable)
+                self._set_deferred({index: copies[index] for index in self._stable_indexes})
         owners.clear()
 
     def _is_stable(self, copy: Copy) -> bool:
         destination, source, size = copy
-        scratch = np.empty(COMPARISON_BYTES // 8, np.uint64)
-        for offset in range(0, size, COMPARISON_BYTES):
-            length = min(COMPARISON_BYTES, size - offset)
-            if self._step_ended.is_set():
+        scratch_address = get_address(self._scratch)
+        for offset in range(0, size, BLOCK_BYTES):
+            length = min(BLOCK_BYTES, size - offset)
+            if size < self._minimum_bytes or self._step_ended.is_set():
                 return False
-            if not read_memory([(get_address(scratch), source + offset, length)]):
+            if not read_memory([(scratch_address, source + offset, length)]):
                 return False
-            saved = view_memory(destination + offset, (length // 8,), (8,), 8)
-            if not np.array_equal(scratch[: len(saved)], saved):
+            if _memcmp(scratch_address, destination + offset, length):
                 return False
         return True
 
@@ -170,7 +188,7 @@ def _list_large_copies(capture: Capture, buffer_address: int) -> dict[int, Copy]
     """Return the whole pages of each large array. The others share pages with unrelated data."""
     copies = []
     for offset, source, size in capture.copies:
-        if size >= MINIMUM_ARRAY_BYTES:
+        if size >= LARGE_ARRAY_BYTES:
             start, length = get_whole_pages(source, size)
             copies.append((buffer_address + offset + start - source, start, length))
     return dict(enumerate(copies))
@@ -180,18 +198,23 @@ def _track_sources(copies: Iterable[Copy]) -> WriteTracker | None:
     """Return None on an old kernel, or in a sandbox that forbids userfaultfd."""
     with suppress(OSError), ExitStack() as stack:
         tracker = stack.enter_context(closing(WriteTracker()))
-        for _, source, size in copies:
-            tracker.track(source, size)
+        tracker.track_ranges(copy[1:] for copy in copies)
         stack.pop_all()
         return tracker
     return None
 
 
-def _is_trackable(copy: Copy) -> bool:
-    if (tracker := _track_sources([copy])) is None:
-        return False
-    with closing(tracker):
-        return tracker.is_unchanged(*copy[1:])
+def _find_written_indexes(tracker: WriteTracker, copies: dict[int, Copy]) -> set[int]:
+    changed = tracker.find_changed_ranges([copy[1:] for copy in copies.values()])
+    return {index for index, copy in copies.items() if copy[1:] in changed}
+
+
+def _find_trackable(copies: dict[int, Copy]) -> set[int]:
+    """Return the indexes of private memory. If the kernel refuses a source, try each alone."""
+    if copies and (tracker := _track_sources(copies.values())):
+        with closing(tracker):
+            return copies.keys() - _find_written_indexes(tracker, copies)
+    return {i for i, copy in copies.items() if len(copies) > 1 and _find_trackable({i: copy})}
 
 
 def _count_bytes(copies: dict[int, Copy]) -> int:

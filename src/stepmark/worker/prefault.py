@@ -1,16 +1,12 @@
 """Maps the pages of a state that the user's function has allocated and not yet written."""
 
-import ctypes
 import mmap
 
-from stepmark.parts.shared_buffer import MADV_POPULATE_WRITE
+from stepmark.parts.shared_buffer import populate_pages
 from stepmark.state.snapshot.capture import group_regions
 from stepmark.state.snapshot.origins import Target
 
 _MINIMUM_BYTES = 1 << 20
-_madvise = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
-    ("madvise", ctypes.pythonapi)
-)
 
 
 def prefault_state(state: object) -> None:
@@ -23,4 +19,4 @@ def prefault_state(state: object) -> None:
     for region in group_regions(target.graph):
         if region.dense and region.end - region.start >= _MINIMUM_BYTES:
             start = region.start - region.start % mmap.PAGESIZE
-            _madvise(start, region.end - start, MADV_POPULATE_WRITE)
+            populate_pages(start, region.end - start)

@@ -39,7 +39,7 @@ class Snapshots:
         session, machine = self._session, self._session.machine
         if restored is None:
             # This also refuses an unsupported value before the first step.
-            prefault_in_background(session.buffers[:2], self._state.capture(None).size_bytes)
+            self._prefault_buffers(self._state.capture(None).size_bytes)
             return None
         buffer = session.buffers[restored.buffer_index].get_view(restored.size)
         state, tail, footer = split_part(buffer)
@@ -52,7 +52,7 @@ class Snapshots:
         machine.output = OutputBuffer(bytes(tail), footer.output_size)
         is_continued = session.config.job.continue_after == session.step
         machine.finish_called = bool(footer.finish_called) and not is_continued
-        prefault_in_background(list_used_buffers(session.buffers), restored.size)
+        self._prefault_buffers(restored.size)
         return cursor
 
     def take(self, action: TakeSnapshot, cursor: object) -> None:
@@ -113,8 +113,14 @@ class Snapshots:
             self.copier.back_off()
         if self._part_size and machine.pending is None:
             # A state that grew has touched only the buffer of its snapshot.
-            prefault_in_background(list_used_buffers(self._session.buffers), self._part_size)
+            self._prefault_buffers(self._part_size)
             self._part_size = 0
+
+    def _prefault_buffers(self, size: int) -> None:
+        """Start with the buffer of the next snapshot."""
+        session = self._session
+        free_buffer = session.buffers[session.link.directive.free_buffer_index]
+        prefault_in_background([free_buffer, *list_used_buffers(session.buffers)], size)
 
     def _report(self, snapshot: Snapshot, pause_end_time: float, error: str | None) -> None:
         seconds = time.perf_counter() - pause_end_time

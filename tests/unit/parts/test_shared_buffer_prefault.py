@@ -1,4 +1,5 @@
 import os
+import threading
 
 import pytest
 
@@ -16,3 +17,15 @@ def test_prefault_allocates_pages_if_the_kernel_refuses_the_advice(
         buffer.prefault(size)
         assert buffer.prefaulted_size == size
         assert 512 * os.fstat(file.fileno()).st_blocks >= size
+
+
+def test_requests_during_a_prefault_are_served_by_one_further_thread() -> None:
+    size, earlier_threads = 3 << 20, set(threading.enumerate())
+    with os.fdopen(create_memory_file("test-snapshot")) as file:
+        buffer = shared_buffer.SharedBuffer(file.fileno())
+        with shared_buffer._PREFAULT_LOCK:
+            for _ in range(3):
+                shared_buffer.prefault_in_background([buffer], size)
+            (thread,) = set(threading.enumerate()) - earlier_threads
+        thread.join()
+        assert buffer.prefaulted_size == size

@@ -148,6 +148,18 @@ def test_untouched_memory_is_tracked():
         assert not tracker.is_unchanged(get_address(state[0]), ARRAY_BYTES)
 
 
+def test_memory_with_more_gaps_than_one_scan_reports_is_tracked():
+    size = 4 * write_tracking._MAX_PRESENT_RUNS * mmap.PAGESIZE
+    array = np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE), np.uint8)
+    array[:: 2 * mmap.PAGESIZE] = 1
+    ranges = [(get_address(array), size)]
+    with closing(write_tracking.WriteTracker()) as tracker:
+        tracker.track_ranges(ranges)
+        assert not tracker.find_changed_ranges(ranges)
+        array[-2 * mmap.PAGESIZE] = 2
+        assert tracker.find_changed_ranges(ranges) == set(ranges)
+
+
 def test_absent_page_is_not_taken_for_unchanged():
     array = map_array(mmap.MAP_SHARED)
     with closing(write_tracking.WriteTracker()) as tracker:
@@ -179,6 +191,42 @@ def test_page_migration_is_no_write_and_hides_none(written_index):
             migration.result()
         results.add(tracker.is_unchanged(get_address(array), ARRAY_BYTES))
     assert results == {written_index is None}
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_page_that_is_migrating_when_tracking_starts_is_protected(is_written):
+    array, results = map_array(), set()
+    pages = [(get_address(array) + start, 1 << 16) for start in range(0, ARRAY_BYTES, 1 << 16)]
+    with ThreadPoolExecutor(1) as executor:
+        for delay_microseconds in range(0, 1000, 10):
+            array.fill(1)  # Only the migration entry of a writable page loses its protection bit.
+            migration = executor.submit(migrate_pages, array)
+            time.sleep(delay_microseconds / 1e6)
+            with closing(write_tracking.WriteTracker()) as tracker:
+                tracker.track_ranges(pages)
+                migration.result()
+                if is_written:
+                    array[:: 1 << 16] = 2
+                results.add(len(tracker.find_changed_ranges(pages)))
+    assert results == {len(pages) * is_written}
+
+
+@settings(max_examples=50, derandomize=True, deadline=None)
+@given(st.sets(st.integers(0, 32), min_size=2), st.sets(st.integers(0, 31)), st.booleans())
+def test_one_scan_finds_exactly_the_changed_ranges(bounds, changed_pages, is_discarded):
+    array, bounds = map_array(), sorted(bounds)
+    ranges = {
+        (get_address(array) + low * mmap.PAGESIZE, (high - low) * mmap.PAGESIZE): range(low, high)
+        for low, high in zip(bounds[::2], bounds[1::2], strict=False)
+    }
+    with closing(write_tracking.WriteTracker()) as tracker:
+        tracker.track_ranges(ranges)
+        for page in changed_pages:
+            array[page * mmap.PAGESIZE] = 0
+            if is_discarded:
+                array.base.obj.madvise(mmap.MADV_DONTNEED, page * mmap.PAGESIZE, mmap.PAGESIZE)
+        expected = {key for key, pages in ranges.items() if changed_pages.intersection(pages)}
+        assert tracker.find_changed_ranges(list(ranges)) == expected
 
 
 @pytest.mark.parametrize("is_file", [False, True])
@@ -226,6 +274,25 @@ def test_shared_memory_is_copied_during_the_pause():
         assert take_snapshot(copier, state, lambda: state["shared"].fill(0)) == (None, True)
         state["private"] = map_array(mmap.MAP_SHARED)
         assert take_snapshot(copier, state) == (WRITE_ERROR, True)
+
+
+def test_mapping_that_cannot_be_tracked_does_not_affect_the_other_arrays(tmp_path):
+    (tmp_path / "array").write_bytes(create_array(0))
+    state = [np.asarray(np.memmap(tmp_path / "array", mode="r")), create_array(1)]
+    with create_calibrated_copier(state) as copier:
+        assert take_snapshot(copier, state) == (None, True)
+
+
+def test_write_to_one_of_many_adjacent_arrays_excludes_only_that_array():
+    state = np.array_split(create_array(0, 9_000_001), 30)
+
+    def run_step():
+        state[7][150_000] ^= 1
+
+    with create_calibrated_copier(state) as copier:
+        assert take_snapshot(copier, state) == (None, True)
+        assert take_snapshot(copier, state, run_step) == (WRITE_ERROR, True)
+        assert take_snapshot(copier, state, run_step) == (None, True)
 
 
 def test_dry_run_excludes_an_array_that_the_step_writes_early():
@@ -368,3 +435,13 @@ def test_digests_after_the_pause_are_those_of_the_boundary_or_withheld(start, ex
     assert is_deferred and reports in ([], [expected])
     if written_index in (None, 1 << 19):  # The bytes at the ends may be outside the tracked pages.
         assert bool(reports) == (written_index is None)
+
+
+def test_digests_after_a_dry_run_are_computed_in_the_background():
+    state, reports = np.array_split(create_array(0, 9_000_001), 30), []
+    with create_calibrated_copier(state) as copier:
+        assert copier.digest_in_background(
+            lambda defer: digests.start_state_digests(state, 2, (), defer), reports.append
+        )
+        copier.end_step()
+    assert reports == [digests.compute_state_digests(state)]

@@ -6,13 +6,14 @@ Pinning a page for writing counts as a write too, but writes through an earlier 
 tables. So a caller checks `may_have_pinned_pages` after `track`, before it lets the process go on.
 """
 
+import bisect
 import ctypes
 import errno
 import mmap
 import os
 import platform
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack, suppress
 
 from stepmark.state.memory.ranges import Copy
@@ -31,8 +32,10 @@ _UFFDIO_WRITEPROTECT = 0xC018AA06
 _UFFDIO_WRITEPROTECT_MODE_WP = 1
 _PAGEMAP_SCAN = 0xC0606610
 _PM_SCAN_ARG_BYTES = 96
+_PM_SCAN_WP_MATCHING, _PM_SCAN_CHECK_WPASYNC = 1, 2
 _PAGE_IS_WPALLOWED, _PAGE_IS_WRITTEN, _PAGE_IS_FILE, _PAGE_IS_PRESENT = 1, 2, 4, 8
 _MADV_POPULATE_READ = 22
+_MAX_PRESENT_RUNS = 256
 _MAX_FAULT_COUNT = 8
 """A page that is still absent after this many read faults counts as written."""
 _DEVICE_MAPPING = re.compile(rb"/(?<= /)(dev/(?!shm/|zero)|\[aio\])|:(?<=anon_inode:|    socket:)")
@@ -44,6 +47,10 @@ _NO_RING_ERRORS = {errno.EBADF, errno.EOPNOTSUPP, errno.EINVAL, errno.ENOSYS, er
 _MAX_VECTOR_COUNT = 1024
 _MAX_READ_BYTES = 1 << 30
 """The kernel ends a read at 2 GiB."""
+_MAX_GAP_BYTES = 2 * mmap.PAGESIZE
+"""The partial pages between two adjacent arrays."""
+_RELEASE_GIL_BYTES = 8 << 20
+"""The kernel scans or unprotects this many bytes of 4 KiB pages in about 0.5 ms."""
 
 # While another Python thread runs, taking the GIL back costs 5 ms, so short calls keep it.
 _libc_with_gil = ctypes.PyDLL(None, use_errno=True)
@@ -68,7 +75,37 @@ class WriteTracker:
         _run_ioctl(descriptor, _UFFDIO_REGISTER, address, size, _UFFDIO_REGISTER_MODE_WP, 0)
         # Closing the descriptor is not enough, because a forked child may hold it too.
         self._cleanup.callback(self._untrack, address, size)
-        _run_ioctl(descriptor, _UFFDIO_WRITEPROTECT, address, size, _UFFDIO_WRITEPROTECT_MODE_WP)
+        # A scan protects four times as fast as UFFDIO_WRITEPROTECT, but only for present pages:
+        # one that is being migrated would lose its protection bit, and count as written.
+        end, flags = address + size, _PM_SCAN_WP_MATCHING | _PM_SCAN_CHECK_WPASYNC
+        runs = self._scan_pages((address, end), _MAX_PRESENT_RUNS, _PAGE_IS_PRESENT, 0, flags)
+        for start, stop, _ in (*runs, [end, end, 0]):
+            if address < start:
+                mode = _UFFDIO_WRITEPROTECT_MODE_WP
+                _run_ioctl(descriptor, _UFFDIO_WRITEPROTECT, address, start - address, mode)
+            address = stop
+
+    def track_ranges(self, ranges: Iterable[tuple[int, int]]) -> None:
+        """Track adjacent ranges as one, so that `close` needs few calls and can release the GIL."""
+        bounds: list[list[int]] = []
+        for address, size in sorted(ranges):
+            if not bounds or address - bounds[-1][1] > _MAX_GAP_BYTES:
+                bounds.append([address, address])
+            bounds[-1][1] = address + size
+        for start, end in bounds:
+            self.track(start, end - start)
+
+    def find_changed_ranges(self, ranges: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
+        """Return the ranges that fail `is_unchanged`. One scan without the GIL passes most."""
+        runs = self._find_unwritten_runs(min(ranges)[0], sum(max(ranges)), 2 * len(ranges))
+        bounds = [bound for *run, is_present in runs if is_present for bound in run]
+        changed = set()
+        for address, size in ranges:
+            index = bisect.bisect_right(bounds, address)
+            is_in_run = index % 2 and address + size <= bounds[index]
+            if not (is_in_run or self.is_unchanged(address, size)):
+                changed.add((address, size))
+        return changed
 
     def is_unchanged(self, address: int, size: int) -> bool:
         """Whether every page is present, still tracked, unwritten, and neither shared nor a file's.
@@ -79,9 +116,10 @@ class WriteTracker:
         """
         end, fault_count = address + size, 0
         while address < end:
-            start, stop, is_present = self._find_unwritten_run(address, end)
-            if start != address:
+            runs = self._find_unwritten_runs(address, end, 1)
+            if not runs or runs[0][0] != address:
                 return False
+            start, stop, is_present = runs[0]
             if is_present:
                 address, fault_count = stop, 0
             elif fault_count < _MAX_FAULT_COUNT and _fault_in_pages(start, stop - start):
@@ -93,18 +131,25 @@ class WriteTracker:
     def close(self) -> None:
         self._cleanup.close()
 
-    def _find_unwritten_run(self, address: int, end: int) -> list[int]:
-        """Return the bounds and presence of the first run of tracked, unwritten private pages."""
-        found = (ctypes.c_uint64 * 3)()
+    def _find_unwritten_runs(self, address: int, end: int, run_count: int) -> list[list[int]]:
+        """Return the first runs of tracked, unwritten private pages."""
         excluded = _PAGE_IS_WRITTEN | _PAGE_IS_FILE
-        search = (_PM_SCAN_ARG_BYTES, 0, address, end, 0, ctypes.addressof(found), 1, 0)
-        categories = (excluded, excluded | _PAGE_IS_WPALLOWED, 0, _PAGE_IS_PRESENT)
-        _run_ioctl(self._pagemap, _PAGEMAP_SCAN, *search, *categories)
-        return found[:]
+        return self._scan_pages((address, end), run_count, _PAGE_IS_WPALLOWED, excluded, 0)
+
+    def _scan_pages(
+        self, bounds: tuple[int, int], run_count: int, required: int, excluded: int, flags: int
+    ) -> list[list[int]]:
+        """Return the start, end and presence of at most run_count runs of matching pages."""
+        found = (ctypes.c_uint64 * 3 * run_count)()
+        search = (_PM_SCAN_ARG_BYTES, flags, *bounds, 0, ctypes.addressof(found), run_count, 0)
+        categories = (excluded, excluded | required, 0, _PAGE_IS_PRESENT)
+        size = 0 if flags else bounds[1] - bounds[0]  # Protecting keeps the GIL: it is the pause.
+        count = _run_ioctl(self._pagemap, _PAGEMAP_SCAN, *search, *categories, size=size)
+        return [run[:] for run in found[:count]]
 
     def _untrack(self, address: int, size: int) -> None:
         with suppress(OSError):  # The memory was freed.
-            _run_ioctl(self._descriptor, _UFFDIO_UNREGISTER, address, size)
+            _run_ioctl(self._descriptor, _UFFDIO_UNREGISTER, address, size, size=size)
 
 
 def get_whole_pages(address: int, size: int) -> tuple[int, int]:
@@ -185,5 +230,7 @@ def _pack_words(words: Sequence[int]) -> ctypes.Array[ctypes.c_uint64]:
     return (ctypes.c_uint64 * len(words))(*words)
 
 
-def _run_ioctl(descriptor: int, request: int, *words: int) -> None:
-    check_result(_libc_with_gil.ioctl(descriptor, ctypes.c_ulong(request), _pack_words(words)))
+def _run_ioctl(descriptor: int, request: int, *words: int, size: int = 0) -> int:
+    """Release the GIL if size, the length of the range that the kernel walks, is large."""
+    libc = _libc if size >= _RELEASE_GIL_BYTES else _libc_with_gil
+    return check_result(libc.ioctl(descriptor, ctypes.c_ulong(request), _pack_words(words)))
