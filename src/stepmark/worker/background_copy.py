@@ -80,9 +80,11 @@ class BackgroundCopier:
         tracker = self._track_unpinned(self._deferred)
         # A tensor that the step drops, such as a gradient, stays allocated until it is read.
         owners = [buffer, *capture.list_tensors()]
-        if tracker:
-            self._copy_task = self._executor.submit(self._copy, tracker, deferred, owners)
-        capture.write_into(buffer, self._thread_count, deferred.values() if tracker else ())
+        try:
+            capture.write_into(buffer, self._thread_count, deferred.values() if tracker else ())
+        finally:
+            if tracker:  # An earlier start would compete with write_into for the spare core.
+                self._copy_task = self._executor.submit(self._copy, tracker, deferred, owners)
         if self._stable_indexes is None:
             self._tasks.append(self._executor.submit(self._find_stable_arrays, large, owners))
 
