@@ -239,6 +239,18 @@ def test_job_waits_through_a_store_outage_of_six_minutes(first_step):
     assert not cluster.list_events("failure")
 
 
+def test_crashes_during_a_store_outage_do_not_fail_the_job():
+    cluster = start_cluster(workers=3)
+    cluster.store_outages.append(cluster.hosts)
+    for _ in range(4):
+        cluster.run_for(3)
+        find_agent(cluster, 1).kill_worker(-signal.SIGBUS)
+    cluster.run_for(3)
+    cluster.store_outages.clear()
+    cluster.run_to_end()
+    assert len(cluster.list_events("failure")) == 4
+
+
 def test_only_machine_that_cannot_reach_the_store_is_replaced():
     cluster = start_cluster(workers=4, spares=1)
     host = find_agent(cluster, 1).host

@@ -68,9 +68,11 @@ class FailureRecorder:
         if diagnosis.cause == "input" and is_single_host(context.registry.agents.values()):
             diagnosis = dataclasses.replace(diagnosis, cause="fatal", stops_job=True)
         self._count_failure(machines)
-        self._add_entry(diagnosis, nodes, step, record.get_committed_step())
+        if diagnosis.is_evidence:
+            self._add_entry(diagnosis, nodes, step, record.get_committed_step())
         attribution = self.create_attribution(record)
-        if reason := attribution.describe_job_failure({node.machine for node in nodes}):
+        rank_machines = {node.machine for node in nodes}
+        if diagnosis.failures and (reason := attribution.describe_job_failure(rank_machines)):
             message = f"{reason}; the last on {diagnosis.message}"
             diagnosis = dataclasses.replace(diagnosis, message=message, stops_job=True)
         context.log_event(
@@ -84,7 +86,7 @@ class FailureRecorder:
             stops_job=diagnosis.stops_job,
         )
         for machine, quarantine in attribution.list_quarantines().items():
-            if machine in machines and not diagnosis.stops_job:
+            if machine in machines and diagnosis.is_evidence and not diagnosis.stops_job:
                 context.log_event(
                     "quarantine", machine=machine, seconds=quarantine.remaining_seconds
                 )

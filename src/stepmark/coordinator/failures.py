@@ -35,6 +35,7 @@ class FailureDiagnosis:
     stops_job: bool = False
     failures: dict[int, Failure] = field(default_factory=dict)
     """By rank, if the job or a machine may be at fault. attribution.py decides which."""
+    is_evidence: bool = True
 
 
 @dataclass
@@ -141,6 +142,9 @@ class FailureDetector:
             if self._may_be_dead(reports, failure.peer_rank):
                 return None  # Its next reports, its disconnection or its timeout decide.
             return self._record_link_failure(now, reports, rank, failure.peer_rank, message)
+        if any(report.store_error for report in reports):
+            # The outage holds the job at one step, so a repeat there is no evidence of a bug.
+            return FailureDiagnosis(failure.cause, (rank,), message, is_evidence=False)
         if failure.step in self._failed_steps and any(
             self._may_still_fail(reports, r) for r in range(len(reports)) if r not in failures
         ):
