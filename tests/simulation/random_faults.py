@@ -27,7 +27,7 @@ LATE_DAMAGE_SEEDS = range(19_000_000, 20_000_000)
 """With these seeds, buffers and fragments are also damaged between a snapshot and its commit."""
 VARIABLE_SEEDS = range(17_000_000, 18_000_000)
 """With these seeds, the loop changes variables that the operator declares once the job fails."""
-BAD_MACHINE_SEEDS = range(19_000_000, 20_000_000)
+BAD_MACHINE_SEEDS = range(23_000_000, 24_000_000)
 """These seeds add bad machines, store outages and bursts of failures."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
