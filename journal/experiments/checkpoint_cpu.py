@@ -1,16 +1,17 @@
 """Prints the CPU milliseconds that one 400 MB part costs an agent and a storage process.
 
-taskset -c 0,1 python -m journal.experiments.checkpoint_cpu [STREAM_MB_PER_SECOND]
+taskset -c 0,1 python -m journal.experiments.checkpoint_cpu [--mb-per-second N] [--call-isal]
 
 One process serves every fragment, as a storage node of a cluster serves one fragment of as many
 parts. With a rate, the kernel paces each connection, so that packets arrive one at a time, as from
 a network. See journal/checkpoint-cpu.md.
 """
 
+import argparse
+import ctypes
 import multiprocessing
 import socket
 import statistics
-import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -21,9 +22,11 @@ from pathlib import Path
 import numpy as np
 
 from stepmark.parts.blocks import BlockView
+from stepmark.parts.coding import ErasureCode, _create_driver
 from stepmark.parts.download import download_object
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.shared_buffer import SharedBuffer
+from stepmark.parts.streams import ROUND_BYTES
 from stepmark.parts.transfer import Gating, Transfer
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Placement
@@ -50,6 +53,26 @@ def pace_connections(bytes_per_second):
         connection.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, bytes_per_second)
 
     sockets.configure_socket = configure_paced_socket
+
+
+def replace_encoder():
+    """Call the ISA-L that pyeclib's wheel has loaded, without pyeclib's copies."""
+    count = NODE_COUNT - 2
+    _create_driver(count, 2)
+    library, parity = ctypes.CDLL("libisal-pyeclib.so.2"), np.zeros((2, ROUND_BYTES), "u1")
+    matrix, tables = map(ctypes.create_string_buffer, (NODE_COUNT * count, 64 * count))
+    library.gf_gen_cauchy1_matrix(matrix, NODE_COUNT, count)
+    library.ec_init_tables(count, 2, ctypes.byref(matrix, count * count), tables)
+
+    def list_addresses(rows):
+        return (ctypes.c_void_p * len(rows))(*(row.ctypes.data for row in rows))
+
+    def encode_parity(_code, stripe):
+        data, size = np.asarray(stripe).reshape(count, -1), len(stripe) // count
+        library.ec_encode_data(size, count, 2, tables, list_addresses(data), list_addresses(parity))
+        return [row[:size].data for row in parity]
+
+    ErasureCode.encode_parity = encode_parity
 
 
 def serve_fragments(directory, pipe):
@@ -102,8 +125,14 @@ def measure_phases(pipe):
 
 
 def main():
-    if sys.argv[1:]:
-        pace_connections(int(sys.argv[1]) * 10**6)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--mb-per-second", type=int)
+    parser.add_argument("--call-isal", action="store_true")
+    options = parser.parse_args()
+    if options.mb_per_second:
+        pace_connections(options.mb_per_second * 10**6)
+    if options.call_isal:
+        replace_encoder()
     pipe, server_pipe = multiprocessing.Pipe()
     with tempfile.TemporaryDirectory() as directory:
         arguments = directory, server_pipe
