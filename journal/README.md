@@ -11,6 +11,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [whole-restart.md](whole-restart.md) | Restarting without a minority of the disks |
 | [verified-commits.md](verified-commits.md) | Reading fragments back before a commit |
 | [changed-buffers.md](changed-buffers.md) | Comparing the bytes of an upload with their seal |
+| [checkpoint-cpu.md](checkpoint-cpu.md) | The passes over a checkpoint's bytes, and the CPU time of restarts |
 | [run-directory-lease.md](run-directory-lease.md) | One host for each run directory |
 | [encryption.md](encryption.md) | Encryption by default |
 | [coding.md](coding.md) | Code width; colocated against dedicated storage |

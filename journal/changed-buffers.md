@@ -33,7 +33,7 @@ python -m journal.experiments.upload_cpu [no-copy | one-copy] [ROUND_KIB]
 | Hash the buffer after each round | 607, 653, 661 | 798, 821, 854 | Misses a change that is undone within a round, which a blocked socket makes seconds long |
 | Copy each round, then send, encode and hash the copy | 662, 672, 727 | 836, 866, 902 | Chosen: about 65 ms more, and the buffer is read once |
 | The same with rounds of 128 KiB, to stay in the L2 cache | 830, 865, 869 | 1,137, 1,141, 1,219 | A wrong guess |
-| The copy is also the encoder's one stripe | 603, 646, 683 | 736, 758, 768 | Worth adopting. Its parity has not been compared with the stored format. |
+| The copy is also the encoder's one stripe | 603, 646, 683 | 736, 758, 768 | Adopted later, with the same parity. See [checkpoint-cpu.md](checkpoint-cpu.md). |
 
 An earlier series gave 574 to 609 ms without the check and 667 to 691 ms with it. The `nodigest` variant of
 `single_machine.py` invents digests, so it needs release 0.2.0.

@@ -3,7 +3,7 @@
 python -m journal.experiments.upload_cpu [no-copy | one-copy] [ROUND_KIB]
 
 no-copy hashes the buffer itself after each round. one-copy encodes a round as one stripe, and sends
-that stripe. See journal/changed-buffers.md.
+that stripe. Run the variants and ROUND_KIB at commit 6baf2db. See journal/changed-buffers.md.
 """
 
 import statistics
