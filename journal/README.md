@@ -37,6 +37,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [small-objects.md](small-objects.md) | Packing containers of small objects |
 | [exchange.md](exchange.md) | The collectives, against Gloo |
 | [shuffle-and-index.md](shuffle-and-index.md) | The computed shuffle and the shard index |
+| [large-index.md](large-index.md) | Indexing and reading 20,000 real files; skipping malformed records |
 | [parquet.md](parquet.md) | Reading Parquet in shuffled order |
 | [corpora.md](corpora.md) | Compressed shards, mixing and packing |
 | [mix-order.md](mix-order.md) | Independent orders and exact weights in a mix |
