@@ -18,6 +18,7 @@ from stepmark.coordinator.intervals import (
 )
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.slow_machines import choose_slow_machines
+from stepmark.coordinator.speeds import measure_ranks
 from stepmark.coordinator.upload_mode import LossModel
 from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
 from stepmark.quorum.record import ControlRecord
@@ -39,7 +40,6 @@ class Checkpoints(Committer):
         super().__init__(context, record.version.generation, allocate_attempt)
         self.committed: Snapshot | None = None
         """Rank 0's snapshot in the last checkpoint that this generation committed."""
-        self.slow_machines: frozenset[str] = frozenset()
         self.last_error = ""
         self.boundary_time = now
         """When the job was at the step that it would roll back to."""
@@ -109,6 +109,7 @@ class Checkpoints(Committer):
             return
         if attempt.is_local and attempt.uploads:
             self._complete_local_attempt(attempt)
+            self._update_slow_machines(reports)
             return
         if attempt.snapshot_time is None or permit is None:
             due |= attempt.is_local
@@ -123,7 +124,7 @@ class Checkpoints(Committer):
         """Add the manifest if it is ready. The caller must propose the result."""
         updated = self._add_manifest(now, record, reports, storage)
         if self.attempt and updated is not record:
-            self._update_slow_machines(reports, self.attempt.uploads)
+            self._update_slow_machines(reports)
             self._proposed_reports = reports
         return updated
 
@@ -137,7 +138,7 @@ class Checkpoints(Committer):
 
     def _handle_commit(self, now: float, attempt: CheckpointAttempt) -> None:
         assert attempt.snapshot_time is not None
-        metrics = attempt.log_commit(now, slow_machine_count=len(self.slow_machines))
+        metrics = attempt.log_commit(now, slow_machine_count=len(self._context.slow_machines))
         self._context.gauges.update(metrics)
         self._update_costs(attempt.uploads, now - attempt.snapshot_time)
         self._context.upload_modes.add_commit(
@@ -195,14 +196,15 @@ class Checkpoints(Committer):
             latency_seconds,
         )
 
-    def _update_slow_machines(self, reports: list[AgentReport], uploads: list[Upload]) -> None:
-        cost, _, latency = self._context.costs
+    def _update_slow_machines(self, reports: list[AgentReport]) -> None:
+        """Call this only when an attempt ends, because a change rebuilds every directive."""
+        if (measured := measure_ranks(reports, minimum_samples=1)) is None:
+            return
+        context = self._context
+        cost, _, latency = context.costs
         slowdown = cost / latency if latency else 0.0
-        work_seconds = (
-            (report.info.machine, upload.snapshot.work_seconds)
-            for report, upload in zip(reports, uploads, strict=True)
-        )
-        self.slow_machines = choose_slow_machines(work_seconds, self.slow_machines, slowdown)
+        work = zip(measured.machines, measured.work, strict=True)
+        context.slow_machines = choose_slow_machines(work, context.slow_machines, slowdown)
 
     def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
         self.last_error = f"the last checkpoint was aborted: {reason}"

@@ -38,6 +38,8 @@ class CoordinatorContext:
     costs: CheckpointCosts = field(default_factory=CheckpointCosts)
     """Only Checkpoints writes them."""
     upload_modes: UploadModes = field(default_factory=UploadModes)
+    slow_machines: frozenset[str] = frozenset()
+    """They receive no fragments while the ranks step. A new generation starts with this choice."""
     leases: dict[int, float] = field(default_factory=dict)
     """Until when a reader retains the checkpoint of each step."""
 

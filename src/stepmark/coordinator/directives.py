@@ -165,8 +165,11 @@ def _build_directive(
     placement = paced_placement = None
     local_snapshot = inputs.local_snapshots.get(process_id)
     if uploader := assignment or local_snapshot:
-        placement = storage.get_placement(machine, uploader.rank / record.world_size)
+        ring_fraction = uploader.rank / record.world_size
+        placement = storage.get_placement(machine, ring_fraction, is_even=True)
         paced_placement = storage.get_paced_placement(machine, uploader.rank, record.world_size)
+        if paced_placement is None and storage.has_slow_machines:
+            paced_placement = storage.get_placement(machine, ring_fraction)
     elif rewrite:
         placement = storage.get_paced_placement(machine, rewrite.key.rank, record.world_size)
         placement = placement or storage.get_placement(

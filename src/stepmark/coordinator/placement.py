@@ -70,9 +70,10 @@ class StorageMap:
             [r for r in self._ring if r.info.machine not in slow_machines],
             [r for r in self._ring if r.info.machine in slow_machines],
         ]
+        self.has_slow_machines = bool(self._tiers[1])
         self.domain_count = len(by_domain)
         self._width = min(self.domain_count, data_fragments + parity_count + REDIRECT_CANDIDATES)
-        self._placements: dict[tuple[int, bool], Placement] = {}
+        self._placements: dict[tuple[int, bool, bool], Placement] = {}
         self._spare_storage = spare_storage
         spare_nodes = spare_storage.nodes if spare_storage else frozenset()
         self._spare_ring = [r for r in self._ring if r.node_id in spare_nodes]
@@ -82,14 +83,18 @@ class StorageMap:
     def can_store(self) -> bool:
         return self.domain_count > self.parity_count
 
-    def get_placement(self, machine: str, ring_fraction: float) -> Placement:
-        """Start at the machine's own storage node if it has one, else at ring_fraction."""
+    def get_placement(self, machine: str, ring_fraction: float, is_even: bool = False) -> Placement:
+        """Start at the machine's own storage node if it has one, else at ring_fraction.
+
+        Unless is_even, the slow machines come last.
+        """
         start = self._machine_indexes.get(machine, int(ring_fraction * len(self._ring)))
         is_local = machine in self._machine_indexes
-        if (start, is_local) not in self._placements:
-            reports = self._iterate_candidates(start, is_local, self._tiers)
-            self._placements[start, is_local] = self._create_placement(reports, is_local)
-        return self._placements[start, is_local]
+        if (key := (start, is_local, is_even)) not in self._placements:
+            tiers = [self._ring] if is_even else self._tiers
+            reports = self._iterate_candidates(start, is_local, tiers)
+            self._placements[key] = self._create_placement(reports, is_local)
+        return self._placements[key]
 
     def get_paced_placement(self, machine: str, rank: int, world_size: int) -> Placement | None:
         """After its own node, each rank takes the next few spare nodes, and then the others."""

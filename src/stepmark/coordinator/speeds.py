@@ -43,10 +43,12 @@ class Measurement(NamedTuple):
         return 1 + NOISE_STANDARD_ERRORS * self.standard_error
 
 
-def measure_ranks(reports: Sequence[AgentReport]) -> Measurement | None:
-    """Return None until every rank has MINIMUM_SAMPLES."""
+def measure_ranks(
+    reports: Sequence[AgentReport], minimum_samples: int = MINIMUM_SAMPLES
+) -> Measurement | None:
+    """Return None until every rank has minimum_samples."""
     times = [report.step_times for report in reports if report.step_times]
-    if len(times) < len(reports) or (count := min(t.sample_count for t in times)) < MINIMUM_SAMPLES:
+    if len(times) < len(reports) or (count := min(t.sample_count for t in times)) < minimum_samples:
         return None
     quartiles = [t.work_quartiles for t in times]
     unit = max(1e-6, statistics.median_low(median for _, median, _ in quartiles))

@@ -19,7 +19,7 @@ class StorageView:
         self, record: ControlRecord, group: RankGroup | None, draining: set[int]
     ) -> StorageMap:
         registry = self._context.registry
-        slow_machines = group.checkpoints.slow_machines if group else frozenset()
+        slow_machines = self._context.slow_machines
         spares = self._get_spare_storage(record, group) if group and group.is_running else None
         inputs = (registry.storage_revision, record.parity_count, draining, slow_machines, spares)
         if inputs != self._map_inputs:
