@@ -148,6 +148,8 @@ class Checkpoints(Committer):
         interval_seconds = attempt.snapshot_time - self.boundary_time
         self._request_interval_seconds = interval_seconds if is_requested else None
         self.committed = attempt.uploads[0].snapshot
+        if self.committed.held:
+            self._context.held_commit_seconds = now - attempt.snapshot_time
         self.boundary_time = self.local_time = attempt.snapshot_time
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
 

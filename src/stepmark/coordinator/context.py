@@ -37,6 +37,8 @@ class CoordinatorContext:
     """For the status and the metrics. No decision reads them."""
     costs: CheckpointCosts = field(default_factory=CheckpointCosts)
     """Only Checkpoints writes them."""
+    held_commit_seconds: float | None = None
+    """The latency of the last commit that the ranks waited for."""
     upload_modes: UploadModes = field(default_factory=UploadModes)
     slow_machines: frozenset[str] = frozenset()
     """They receive no fragments while the ranks step. A new generation starts with this choice."""
