@@ -15,3 +15,8 @@ if "stepmark.launch.node_main" in sys.orig_argv and "coordinator" in sys.orig_ar
     rates = itertools.cycle(os.environ["GATED_MB_PER_SECOND"].split(","))
     UploadModes.choose_gated_rate = lambda *_: 1e6 * float(next(rates))
     spares.UPLOAD_INTERVAL_FRACTION = 1.0
+
+if "stepmark.worker.main" in sys.orig_argv and "GUARD_QUANTILE" in os.environ:
+    from stepmark.worker import waits
+
+    waits.GUARD_QUANTILE = float(os.environ["GUARD_QUANTILE"])

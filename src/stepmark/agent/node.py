@@ -170,7 +170,7 @@ class AgentNode:
                     # It may restore redundancy, so it never falls behind the paced rate.
                     plan = (
                         self._pacer.bytes_per_second,
-                        Gating(self._gate, 0.0, 0.0) if self._may_gate else None,
+                        Gating(self._gate, 0.0) if self._may_gate else None,
                     )
                     self._start("rewrite", rewrite, machine.handle_rewrite_done, *plan)
                 case StartRestore():

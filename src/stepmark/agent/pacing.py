@@ -19,14 +19,12 @@ GRACE_STEPS = 3
 
 
 def create_gating(config: JobConfig, gate: Gate, now: float, times: StepTimes) -> Gating:
-    """A rank that waits may first move ahead of the rate. Another starts in its first step.
+    """A rank that waits may first move ahead of the rate. Another starts at once.
 
     The delay stays below the leader's timeout for an attempt without progress.
     """
     step_seconds = min(times.step_seconds, config.failure_timeout)
-    return Gating(
-        gate, now + (GRACE_STEPS if times.idle_seconds else 1) * step_seconds, step_seconds
-    )
+    return Gating(gate, now + (GRACE_STEPS if times.idle_seconds else 0) * step_seconds)
 
 
 class UploadPacer:

@@ -156,6 +156,7 @@ class Checkpoints(Committer):
     def _plan_gating(self, attempt: CheckpointAttempt, record: ControlRecord) -> None:
         """The retry of an aborted attempt is late already, and a given rate is a limit."""
         config, modes = self._context.config, self._context.upload_modes
+        self._context.receiver_weights = {}
         if self._abort_count or config.upload_bytes_per_second:
             return
         interval_seconds = (
@@ -171,6 +172,7 @@ class Checkpoints(Committer):
         if rate := modes.choose_gated_rate(model):
             wait_seconds = min(READ_BACK_STEPS * modes.step_seconds, config.failure_timeout)
             attempt.enable_gating(rate, wait_seconds)
+            self._context.receiver_weights = modes.receiver_weights
 
     def _is_reference_overdue(self, now: float, reports: list[AgentReport], hold: bool) -> bool:
         """A held snapshot ends the generation even if hold has been withdrawn since."""

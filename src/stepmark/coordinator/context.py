@@ -42,6 +42,8 @@ class CoordinatorContext:
     upload_modes: UploadModes = field(default_factory=UploadModes)
     slow_machines: frozenset[str] = frozenset()
     """They receive no fragments while the ranks step. A new generation starts with this choice."""
+    receiver_weights: dict[str, float] = field(default_factory=dict)
+    """By machine, if the next upload is gated."""
     leases: dict[int, float] = field(default_factory=dict)
     """Until when a reader retains the checkpoint of each step."""
 

@@ -2,9 +2,10 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from stepmark.coordinator.receivers import WeightedRing
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.text import get_natural_order
 from stepmark.quorum.messages import StorageReport
@@ -44,6 +45,7 @@ class StorageMap:
         slow_machines: Collection[str] = (),
         unreliable_nodes: Collection[int] = (),
         spare_storage: SpareStorage | None = None,
+        receiver_weights: Mapping[str, float] | None = None,
     ) -> None:
         self.parity_count = parity_count
         self._nodes = dict(nodes)
@@ -70,7 +72,9 @@ class StorageMap:
             [r for r in self._ring if r.info.machine not in slow_machines],
             [r for r in self._ring if r.info.machine in slow_machines],
         ]
-        self.has_slow_machines = bool(self._tiers[1])
+        self.has_slow_machines = bool(self._tiers[1] or receiver_weights)
+        self._receivers = WeightedRing(self._ring, receiver_weights or {})
+        self._fragment_count = data_fragments + parity_count
         self.domain_count = len(by_domain)
         self._width = min(self.domain_count, data_fragments + parity_count + REDIRECT_CANDIDATES)
         self._placements: dict[tuple[int, bool, bool], Placement] = {}
@@ -92,7 +96,8 @@ class StorageMap:
         is_local = machine in self._machine_indexes
         if (key := (start, is_local, is_even)) not in self._placements:
             tiers = [self._ring] if is_even else self._tiers
-            reports = self._iterate_candidates(start, is_local, tiers)
+            count = 0 if is_even else self._fragment_count - is_local
+            reports = self._iterate_candidates(start, is_local, tiers, count)
             self._placements[key] = self._create_placement(reports, is_local)
         return self._placements[key]
 
@@ -109,7 +114,12 @@ class StorageMap:
             reports = itertools.chain(
                 local,
                 (spares[index % len(spares)] for index in indexes),
-                self._iterate_candidates(start, False, self._other_tiers),
+                self._iterate_candidates(
+                    start,
+                    False,
+                    self._other_tiers,
+                    self._fragment_count - len(local) - len(indexes),
+                ),
                 spares,
             )
             placement = self._create_placement(reports, bool(local), plan.bytes_per_second)
@@ -129,11 +139,12 @@ class StorageMap:
         return Placement(holders, self.parity_count, holders[0].node_id if is_local else 0, rate)
 
     def _iterate_candidates(
-        self, start: int, is_local: bool, tiers: list[list[StorageReport]]
+        self, start: int, is_local: bool, tiers: list[list[StorageReport]], weighted_count: int
     ) -> Iterator[StorageReport]:
         """Scaling start to each part of the ring spreads the fragments evenly over that part."""
         if is_local:
             yield self._ring[start]
+        yield from self._receivers.iterate_nodes(start / len(self._ring), weighted_count)
         for reports in tiers:
             for offset in range(len(reports)):
                 yield reports[(start * len(reports) // len(self._ring) + offset) % len(reports)]

@@ -20,8 +20,16 @@ class StorageView:
     ) -> StorageMap:
         registry = self._context.registry
         slow_machines = self._context.slow_machines
+        weights = self._context.receiver_weights
         spares = self._get_spare_storage(record, group) if group and group.is_running else None
-        inputs = (registry.storage_revision, record.parity_count, draining, slow_machines, spares)
+        inputs = (
+            registry.storage_revision,
+            record.parity_count,
+            draining,
+            slow_machines,
+            spares,
+            weights,
+        )
         if inputs != self._map_inputs:
             self._map_inputs = inputs
             self._map = StorageMap(
@@ -32,6 +40,7 @@ class StorageView:
                 slow_machines,
                 registry.unreliable_nodes,
                 spares,
+                weights,
             )
         return self._map
 

@@ -9,13 +9,12 @@ from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from stepmark.coordinator.receivers import compute_receiver_weights
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import StepTotals
 
 IDLE_BYTES_PER_SECOND = 100e6
 """What a small machine sends, beside what it receives, in a second in which its rank waits."""
-IDLE_QUANTILE = 0.25
-"""The slowest quarter of the machines receives nothing, so this rank limits the others."""
 MAX_GATED_SECONDS = 60.0
 MINIMUM_GATED_SHARE = 0.5
 """If the waits cannot take this share of the bytes, gating is not tried."""
@@ -64,6 +63,7 @@ class UploadModes:
             is_gated: deque[_Sample](maxlen=SAMPLE_COUNT) for is_gated in (False, True)
         }
         self._generation, self._totals = 0, StepTotals()
+        self.receiver_weights: dict[str, float] = {}
         self._commit_count = self._rank_bytes = 0
         self.step_seconds = self._idle_seconds = 0.0
 
@@ -71,11 +71,11 @@ class UploadModes:
         self, reports: Sequence[AgentReport], is_gated: bool, latency_seconds: float
     ) -> None:
         """reports are those of the ranks, from just before the commit."""
-        if times := [report.step_times for report in reports if report.step_times]:
-            self.step_seconds = statistics.median(entry.step_seconds for entry in times)
-            self._idle_seconds = sorted(t.idle_seconds for t in times)[
-                int(IDLE_QUANTILE * len(times))
-            ]
+        if times := {r.info.machine: r.step_times for r in reports if r.step_times}:
+            self.step_seconds = statistics.median(entry.step_seconds for entry in times.values())
+            idle_seconds = {machine: entry.idle_seconds for machine, entry in times.items()}
+            self._idle_seconds = statistics.median(idle_seconds.values())
+            self.receiver_weights = compute_receiver_weights(idle_seconds)
         uploads = [report.upload for report in reports if report.upload]
         self._rank_bytes = max(
             upload.prepared.stored_bytes if upload.prepared else 0 for upload in uploads

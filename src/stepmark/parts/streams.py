@@ -67,6 +67,8 @@ class _StreamGroup:
     """Streams that advance together, one round at a time."""
 
     streams: list[Stream]
+    phase_bytes: int = 0
+    """Spreads the due times of the groups over a round."""
     offset: int = 0
 
 
@@ -86,7 +88,10 @@ class ObjectSender:
         self._gating = transfer.gating if is_gated else None
         separate = [s for s in streams if is_gated and not code.is_parity(s.number)]
         self._groups = [_StreamGroup([stream for stream in streams if stream not in separate])]
-        self._groups += (_StreamGroup([stream]) for stream in separate)
+        self._groups += (
+            _StreamGroup([stream], index * ROUND_BYTES // len(streams))
+            for index, stream in enumerate(separate, 1)
+        )
         self._start_time = max(time.monotonic(), self._gating.due_time if self._gating else 0.0)
 
     def send_fragments(self, slow_stream_seconds: float | None) -> bytes:
@@ -118,15 +123,13 @@ class ObjectSender:
 
     def _get_delay(self, group: _StreamGroup, is_open: bool) -> float:
         """Return the seconds until the group's next round may be sent, unless a gate opens."""
-        due_time, now = self._get_due_time(group.offset), time.monotonic()
-        if self._gating is None:
-            return due_time - now
-        count = self._count_waiting_ends(group, is_open)
-        return 0.0 if count == 2 else due_time - now - count * self._gating.lead_seconds
+        if self._gating and self._are_ends_waiting(group, is_open):
+            return 0.0
+        return self._get_due_time(group.offset + group.phase_bytes) - time.monotonic()
 
-    def _count_waiting_ends(self, group: _StreamGroup, is_open: bool) -> int:
+    def _are_ends_waiting(self, group: _StreamGroup, is_open: bool) -> bool:
         now = time.monotonic()
-        return is_open + all(
+        return is_open and all(
             group.offset < stream.granted_bytes and now < stream.credit_deadline
             for stream in group.streams
             if stream.connection
@@ -144,7 +147,7 @@ class ObjectSender:
 
     def _send_round(self, group: _StreamGroup, is_open: bool) -> None:
         start, end, transfer = group.offset, group.offset + ROUND_BYTES, self._transfer
-        is_free = self._gating and self._count_waiting_ends(group, is_open) == 2
+        is_free = self._gating and self._are_ends_waiting(group, is_open)
         self._start_time += max(0.0, time.monotonic() - self._get_due_time(start) - MAX_LAG_SECONDS)
         group.offset = end
         if is_first := group is self._groups[0]:

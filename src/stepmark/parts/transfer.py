@@ -17,8 +17,6 @@ class Gating:
     gate: Gate
     due_time: float
     """When the next object's first bytes are sent even if neither end waits."""
-    lead_seconds: float
-    """While one end waits, bytes are sent this long before they are due."""
 
 
 @dataclass

@@ -27,7 +27,7 @@ class GatedUpload:
     def __init__(self, directory):
         self.storage, self.gate = FragmentCluster(directory, 5), Gate(create_gate(1))
         self.gates = [self.gate, *(server.gate for server in self.storage.servers.values())]
-        self.transfer = Transfer(JOB_ID, 1e9, Gating(self.gate, time.monotonic() + 1e6, 0.0))
+        self.transfer = Transfer(JOB_ID, 1e9, Gating(self.gate, time.monotonic() + 1e6))
         self.buffer = bytearray(DATA)
         self._executor = ThreadPoolExecutor(1)
 

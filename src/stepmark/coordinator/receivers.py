@@ -1,0 +1,47 @@
+"""Divides the fragments of a gated upload among the machines, by the time that their ranks wait."""
+
+import bisect
+import itertools
+import statistics
+from collections.abc import Iterator, Mapping, Sequence
+
+from stepmark.quorum.messages import StorageReport
+
+SENDING_SHARE = 0.7
+"""A machine needs this share of the mean idle time for its own upload."""
+MAX_WEIGHT_RATIO = 2.0
+"""Bounds a machine's share of the fragments, which its disk must hold."""
+
+
+def compute_receiver_weights(idle_seconds: Mapping[str, float]) -> dict[str, float]:
+    """Leave out the machines that have no time to receive."""
+    reserved_seconds = SENDING_SHARE * statistics.fmean(idle_seconds.values())
+    weights = {m: s - reserved_seconds for m, s in idle_seconds.items() if s > reserved_seconds}
+    # The largest limit that is at most MAX_WEIGHT_RATIO times the mean of the limited weights.
+    ordered, total = sorted(weights.values()), 0.0
+    limit = 0.0
+    for index, weight in enumerate(ordered):
+        if weight * len(idle_seconds) <= MAX_WEIGHT_RATIO * (
+            total + weight * (len(ordered) - index)
+        ):
+            limit = weight
+        total += weight
+    if not limit:
+        machines = sorted(idle_seconds, key=idle_seconds.__getitem__)
+        return dict.fromkeys(machines[int(len(machines) * (1 - 1 / MAX_WEIGHT_RATIO)) :], 1.0)
+    return {machine: min(limit, weight) for machine, weight in weights.items()}
+
+
+class WeightedRing:
+    """Each node has an arc of the ring in proportion to its machine's weight."""
+
+    def __init__(self, nodes: Sequence[StorageReport], weights: Mapping[str, float]) -> None:
+        self._nodes = [node for node in nodes if node.info.machine in weights]
+        self._ends = list(itertools.accumulate(weights[node.info.machine] for node in self._nodes))
+
+    def iterate_nodes(self, ring_fraction: float, count: int) -> Iterator[StorageReport]:
+        """Yield the nodes at count evenly spaced points, and then those halfway between them."""
+        for shift, index in itertools.product((0, 0.5), range(count)) if self._nodes else ():
+            # The order rotates, so that no node gets the same fragment of every part.
+            fraction = (index + shift + ring_fraction + int(ring_fraction * count)) / count % 1
+            yield self._nodes[bisect.bisect_left(self._ends, fraction * self._ends[-1])]
