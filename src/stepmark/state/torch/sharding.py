@@ -3,6 +3,7 @@
 import sys
 from typing import Any
 
+from stepmark.errors import UsageError
 from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.dtypes import UnsupportedValueError
 
@@ -13,6 +14,10 @@ _GROUP_FIELDS = (
     "all_reduce_grads",
     "reshard_after_backward",
     "_partial_reduce_output",
+)
+_UNREDUCED_ERROR = (
+    "this PyTorch version cannot load FSDP2's unreduced gradients. Call "
+    "set_requires_gradient_sync(True) before the last backward pass of each step"
 )
 
 
@@ -38,10 +43,18 @@ def split_fsdp_module(module: Any) -> list[dict[str, Any]]:
 
 def load_fsdp_module(module: Any, saved_groups: list[dict[str, Any]]) -> None:
     for group, saved in zip(_list_parameter_groups(module), saved_groups, strict=True):
+        has_layout = hasattr(group, "_partial_reduce_output_layout")  # Since PyTorch 2.16.
+        if has_layout and saved["_partial_reduce_output"] is not None:
+            raise UsageError(_UNREDUCED_ERROR)
         vars(group).update({name: saved[name] for name in _GROUP_FIELDS})
         # The gathered parameter, which held the gradient, does not exist before a forward pass.
         for parameter, gradient in zip(group.fsdp_params, saved["gradients"], strict=True):
-            parameter.unsharded_accumulated_grad = gradient
+            if "unsharded_accumulated_grad" in vars(parameter):
+                parameter.unsharded_accumulated_grad = gradient
+            elif gradient is not None:  # Since PyTorch 2.16, nothing else can hold it.
+                raise UsageError(_UNREDUCED_ERROR)
+            elif hasattr(parameter, "_unsharded_param"):
+                parameter._unsharded_param.grad = None
 
 
 def is_zero_optimizer(optimizer: Any) -> bool:
