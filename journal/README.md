@@ -20,6 +20,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [roles-by-speed.md](roles-by-speed.md) | Moving slow ranks, and storing on spares |
 | [single-machine.md](single-machine.md) | Where C goes on one machine; the PyTorch baseline |
 | [snapshot-pause.md](snapshot-pause.md) | The copy, and hiding it with write tracking |
+| [many-arrays.md](many-arrays.md) | Both pauses for a state of many arrays with small pages |
 | [delta-uploads.md](delta-uploads.md) | Not sending unchanged blocks |
 | [shared-content.md](shared-content.md) | Storing the bytes that ranks have in common once |
 | [requested-checkpoints.md](requested-checkpoints.md) | Checkpoints that fall due during an upload |

@@ -1,6 +1,6 @@
 """Times what a snapshot adds to one rank's steps, in ms. It also runs on release 0.2.0.
 
-taskset -c 0,1 python snapshot_phases.py arrays|adam late|early [--profile]
+taskset -c 0,1 python snapshot_phases.py arrays|adam late|early [--profile] [--without-CHANGE]
 
 With "early", a step updates the state before its computation, so nothing is copied after the pause.
 """
@@ -21,7 +21,9 @@ from pathlib import Path
 import numpy as np
 
 from stepmark.parts.shared_buffer import SharedBuffer, prefault_in_background
+from stepmark.state import digests
 from stepmark.state.loop_state import LoopState
+from stepmark.worker import background_copy
 from stepmark.worker.background_copy import BackgroundCopier
 
 SNAPSHOT_COUNT = 6
@@ -86,7 +88,21 @@ def run_step(update_state, name):
             update_state()
 
 
+def disable_changes():
+    write_tracking = sys.modules[background_copy.WriteTracker.__module__]
+    if "--without-scan" in sys.argv:
+        scan_pages = write_tracking.WriteTracker._scan_pages
+        write_tracking.WriteTracker._scan_pages = lambda *a: [] if a[-1] else scan_pages(*a)
+    if "--without-small-arrays" in sys.argv:
+        background_copy.LARGE_ARRAY_BYTES = digests.LARGE_ARRAY_BYTES = 1 << 20
+    if "--without-merging" in sys.argv:
+        write_tracking._MAX_GAP_BYTES = -1
+    if "--without-gil-release" in sys.argv:
+        write_tracking._RELEASE_GIL_BYTES = sys.maxsize
+
+
 def main():
+    disable_changes()
     state, update_state = create_adam() if "adam" in sys.argv else create_arrays()
     with measure_phase("constructor"):
         loop_state = LoopState(state, "", lambda _: False)

@@ -78,6 +78,7 @@ def test_bench_report_repeats_the_figures_and_rejects_wrong_output(tmp_path):
     )
     assert [entry["cause"] for entry in report["faults"]] == ["lost", "lost"]
     assert report["pause"]["ratio_to_plain_copy"] > 0
+    assert report["digest_pause"]["median_seconds"] > 0
     assert report["bytes"]["wire_per_checkpoint"] > report["bytes"]["state_per_checkpoint"] > 2e6
     directory, output_path = report["directory"], tmp_path / "output"
     output = run_command("output", "--dir", f"{directory}/run").stdout

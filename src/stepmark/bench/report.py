@@ -134,7 +134,11 @@ def _summarize_checkpoints(log: RunLog) -> Report:
     all_commits, commits = log.select_events("commit"), select_measured_commits(log)
 
     def compute_median(name: str) -> float | None:
-        return _compute_median(commit[name] for commit in commits if name in commit)
+        return _compute_median(commit[name] for commit in commits)
+
+    def compute_nonzero_median(name: str) -> float | None:
+        """The first snapshot of a generation reports no digest pause."""
+        return _compute_median(commit[name] for commit in commits if commit.get(name))
 
     pause, copy = compute_median("pause_seconds"), _compute_median(c.seconds for c in log.copies)
     part_bytes, sent_bytes = compute_median("part_bytes"), compute_median("sent_bytes")
@@ -148,8 +152,8 @@ def _summarize_checkpoints(log: RunLog) -> Report:
             "ratio_to_plain_copy": pause and copy and pause / copy,
         },
         "digest_pause": {
-            "median_seconds": compute_median("digest_pause_seconds"),
-            "slowest_rank_seconds": compute_median("max_digest_pause_seconds"),
+            "median_seconds": compute_nonzero_median("digest_pause_seconds"),
+            "slowest_rank_seconds": compute_nonzero_median("max_digest_pause_seconds"),
         },
         "commit_latency": {
             "samples": len(latencies),

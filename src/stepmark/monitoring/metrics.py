@@ -25,6 +25,8 @@ _STATUS_GAUGES = {
 _COMMIT_GAUGES = {
     "pause_seconds": "Snapshot pause of the median rank in the last commit.",
     "max_pause_seconds": "Snapshot pause of the slowest rank in the last commit.",
+    "digest_pause_seconds": "Pause of the median rank for the previous reference digests.",
+    "max_digest_pause_seconds": "Pause of the slowest rank for the previous reference digests.",
     "checkpoint_cost_seconds": "Estimated delay that one checkpoint causes.",
     "commit_latency_seconds": "Time from the snapshot to the commit in the last commit.",
     "slow_machine_count": "Machines on which the next checkpoint stores no fragments of others.",
