@@ -144,7 +144,7 @@ class StorageMap:
         """Scaling start to each part of the ring spreads the fragments evenly over that part."""
         if is_local:
             yield self._ring[start]
-        yield from self._receivers.iterate_nodes(start / len(self._ring), weighted_count)
+        yield from self._receivers.iterate_nodes(start / max(1, len(self._ring)), weighted_count)
         for reports in tiers:
             for offset in range(len(reports)):
                 yield reports[(start * len(reports) // len(self._ring) + offset) % len(reports)]
