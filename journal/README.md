@@ -8,6 +8,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | File | Decision |
 |---|---|
 | [control-record.md](control-record.md) | Elections, old disks, relaying the record, output segments |
+| [coordinator-load.md](coordinator-load.md) | The CPU time of coordinators; patches of the record |
 | [whole-restart.md](whole-restart.md) | Restarting without a minority of the disks |
 | [verified-commits.md](verified-commits.md) | Reading fragments back before a commit |
 | [changed-buffers.md](changed-buffers.md) | Comparing the bytes of an upload with their seal |
