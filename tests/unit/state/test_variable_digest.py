@@ -1,5 +1,6 @@
 """The generic digest: equal for equal values, different after any change, and never a crash."""
 
+import collections
 import copy
 import subprocess
 import sys
@@ -108,3 +109,18 @@ def test_tensors_of_every_kind_are_read():
     digests = [compute_digest(t) for t in (*tensors, freed, parameter, parameter.bfloat16())]
     parameter.sum().backward()
     assert len({*digests, compute_digest(parameter)}) == len(digests) + 1
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (None, 13059550625037133294),
+        ([True, -1, 2**70, 0.5, 1j, "ü", b"a"], 14467413077373148769),
+        ({"a": (1, [2]), 3: {4}}, 4829832234782289886),
+        (np.arange(6, dtype="<i4").reshape(2, 3), 14352400651334480371),
+        (collections.deque([1], 2), 16766965548991907751),
+    ],
+)
+def test_digest_is_unchanged(value, expected):
+    """Snapshots and cursors store these digests, so a change needs a migration."""
+    assert Digester(lambda _: False).compute_digest(value) == expected

@@ -27,6 +27,8 @@ from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
 from stepmark.integrations.torch.variable_monitors import COMPONENT_NAMES
 
 _SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
+_UNPICKLED_PATH_NAMES = frozenset({"files_iterables", "last_item"})
+"""`datasets` tracks its current file for messages. Its pickle, and so a digest, omits that."""
 _COMPONENT_STATE_KEYS = (
     "dataset_state",
     "dataset_iter_state",
@@ -96,6 +98,7 @@ class ReleasedCursorResume(LoaderResume):
             if (
                 names[0] not in COMPONENT_NAMES
                 or not SEEK_VARIABLES["datasets"].isdisjoint(names)
+                or _UNPICKLED_PATH_NAMES.issubset(names)
                 or is_declared(path.replace("()", ""), monitor.process_local)
             ):
                 continue

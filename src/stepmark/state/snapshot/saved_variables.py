@@ -85,6 +85,10 @@ class SavedVariables:
                 f"resumes with its value. {describe_remedy(names, self._declarations.names)}"
             )
         self._check_moved_values(structure)
+        callables = structure.callables.items()
+        structure.callables = {
+            p: d for p, d in callables if "()." not in p or not self._is_declared(p)
+        }
 
     def _check_moved_values(self, structure: Structure) -> None:
         for owner, key, change in self._assignments:
