@@ -61,6 +61,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [programs.md](programs.md) | Testing resumes with many programs |
 | [audit.md](audit.md) | Audits of the promises |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
+| [known-wrong-results.md](known-wrong-results.md) | The test of each wrong result of 0.2.0, and a trial of the migration |
 | [library-review.md](library-review.md) | Library assumptions |
 | [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |
 | [test-suite.md](test-suite.md) | The tests' time on 2 cores |
