@@ -114,3 +114,28 @@ behaviour is gone. Files that only gained tests or follow a renamed interface ar
 In two full runs on Python 3.14, `test_background_copy` found a copy not deferred. The cause is unknown: 48 runs of
 the file and 3,903 tracked heap arrays did not reproduce it. A retry of the setup's dry run was added and then removed,
 because it could hide the cause.
+
+## After 0.2.0
+
+Every changed or removed line of an existing test, from `ece3c42` to `b3d9d12`.
+
+| Test | Cause | Verdict |
+|---|---|---|
+| `tests/unit/state`: variables are named, not restored | Only `state` is saved | Strict: the exact names are asserted. The database cases are obsolete. |
+| `test_only_a_changed_program_...` | An unchanged attribute keeps its new value | Strict |
+| `test_stored_runs`: two jobs of 0.2.0 are edited first | The same | Strict: the output's digest is unchanged, and the unedited job is refused |
+| `test_five_candidates_...`: a distribution over 64 seeds, not at most 6 generations on 8 | The old bound was wrong: 0.2.0 exceeds it on 8 of 256 seeds, with up to 10. This version did on 2, with 7. | Tightened: no seed may exceed 10 |
+| `absent_as_wiped` violates `newest`, not `fencing` | Another check fires first | Strict: the same scenario must catch it |
+| The checker's deadlines for damage; `plant_unverified_base` | Read-backs expire; a new parameter | Stricter; the same bug |
+| `test_3000_checkpoints_...`: growth below 80 objects, not a total below 500 | More constant objects | Stricter for a leak. The constant is no longer bounded. |
+| The audit's `request_stop` accepts exit code 1 of a stop without its checkpoint | The new exit code | Strict: `planned_stops_exact` rejects that unless another fault intervened |
+| The audit's variables are in `state`; `variables_not_restored` is gone | Only `state` is saved | Tightened: `generator_not_restored` must fail the same check. The audited job has no other variable, so `unrecorded_loss` is planted in the simulator. |
+| `pending_offset` is not sought; the timer's test; endless streams | Every local is compared; `endless=True` | Strict: a declaration restores the seek, and no record may be lost |
+| `test_cursor_of_the_first_release_resumes` | Moved | Stricter: the releases wrote the cursors. One kind is skipped before `datasets` 5.3, which has another order. |
+| `test_global_draws`, `test_failure_detector`, `test_changed_buffers` | Moved code | Strict |
+| `comparison.py`: a `Generator`, a `Tree` and a structured array by their parts | Addresses and padding | Strict |
+| The programs' `changed_names` | Only `state` is saved | Stricter than `refusal_names`: the names are exact, and the correction must be identical |
+
+No correction declares progress. Each declared variable is a resource, a cache, a constant, only printed, or
+rebuilt from `state`. Three programs have a `limit`, each of which the design states: `variable_running_hash`
+and `variable_duckdb_table_after_loop` change C objects, and `torch_default_dtype_set_once_late` a library's global.

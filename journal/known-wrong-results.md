@@ -58,3 +58,38 @@ Names omit `test_`. A star marks a test that this reading added.
 
 The README's job, the tutorial and the examples declare nothing. Their tests resume them, and none of the
 40 logs of one run mentioned a variable.
+
+## A trial of the migration
+
+Release 0.2.0 ran each of its 238 programs to a checkpoint, and this version resumed it. A refused program was
+then given its correction, or else the declaration from the message, with `--allow-change code`.
+
+| Unchanged program | Count |
+|---|---|
+| Identical | 103 |
+| Refused with the names of its saved variables | 119 |
+| Refused by the check of hooks or of `TorchLoader` | 14 |
+| Refused by 0.2.0 without a failure | 2 |
+
+Of the 119, 60 were then identical. 41 were named again, mostly because their corrections rename or remove a
+variable, and 17 stopped with another error. The counts precede the third and the last two fixes below.
+
+| Fault | Fix |
+|---|---|
+| A NumPy `Generator` was silently lost, because no change refers to its bit generator | Such nodes count as variables |
+| A moved dict whose keys are no identifiers silently lost its items | An item is no binding |
+| `state["teacher"] = teacher` silently separated if the old loop had rebound `teacher` | Refused by name |
+| A `GradScaler`'s factory, or a shared empty tuple, became a placeholder | Constants are found through any variable |
+| A moved scalar that no step had changed was removed from `state` | It keeps its value |
+| Views of the state, a parameter group, a clock and tqdm were named | They are not |
+| A Hugging Face stream of files was refused for `last_item` | That attribute is not compared |
+| A hook of a declared variable was refused | The declaration covers it |
+
+These remain:
+
+- 0.2.0 saved some temporaries, such as a `loss` that is bound in a `with` block. Nothing tells them from
+  progress, so they must be declared.
+- A new key that is no scalar and no saved variable is removed, as in 0.2.0, because a step may have deleted it.
+- One corrected program differs. It declares a coroutine whose sums 0.2.0 could not save.
+- A `TorchLoader` whose batches depend on a changing `state` is refused, because its stored cursor cannot
+  verify a seek. Two programs that are identical as new jobs have one.
