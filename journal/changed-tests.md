@@ -127,6 +127,7 @@ Every changed or removed line of an existing test, from `ece3c42` to `b3d9d12`.
 | `test_five_candidates_...`: a distribution over 64 seeds, not at most 6 generations on 8 | The old bound was wrong: 0.2.0 exceeds it on 8 of 256 seeds, with up to 10. This version did on 2, with 7. | Tightened: no seed may exceed 10 |
 | `absent_as_wiped` violates `newest`, not `fencing` | Another check fires first | Strict: the same scenario must catch it |
 | The checker's deadlines for damage; `plant_unverified_base` | Read-backs expire; a new parameter | Stricter; the same bug |
+| `BAD_MACHINE_SEEDS` has another range | It overlapped `LATE_DAMAGE_SEEDS` | Tightened: seed 19,000,941 passes without the fix that it was to test, so `test_lost_quorum` covers that |
 | `test_3000_checkpoints_...`: growth below 80 objects, not a total below 500 | More constant objects | Stricter for a leak. The constant is no longer bounded. |
 | The audit's `request_stop` accepts exit code 1 of a stop without its checkpoint | The new exit code | Strict: `planned_stops_exact` rejects that unless another fault intervened |
 | The audit's variables are in `state`; `variables_not_restored` is gone | Only `state` is saved | Tightened: `generator_not_restored` must fail the same check. The audited job has no other variable, so `unrecorded_loss` is planted in the simulator. |
