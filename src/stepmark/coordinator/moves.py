@@ -10,7 +10,13 @@ from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.spares import list_busy_machines
-from stepmark.coordinator.speeds import add_moves, evaluate_moves, measure_ranks, plan_moves
+from stepmark.coordinator.speeds import (
+    add_moves,
+    discount_seconds,
+    evaluate_moves,
+    measure_ranks,
+    plan_moves,
+)
 from stepmark.coordinator.trial import TrialPhase
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
@@ -19,8 +25,8 @@ from stepmark.quorum.speeds import Move, Speeds
 INITIAL_BATCHES = 2
 """One measures the spares, and one corrects for those that proved slow."""
 AMORTIZATION_FACTOR = 2
-TRANSFERS_PER_MOVE = 3
-"""In a held checkpoint each machine sends and receives a part. Then the spare downloads one."""
+TRANSFERS_PER_COMMIT = 2
+"""Each machine sends and receives a part."""
 
 
 class Moves:
@@ -61,11 +67,12 @@ class Moves:
             or group.step <= self._history.trial_end_step
         ):
             return
-        required = AMORTIZATION_FACTOR * (self._estimate_restart(record) + measured.step_seconds)
+        required = AMORTIZATION_FACTOR * self._estimate_cost(record, measured.step_seconds)
         # A job of unknown length is expected to run as long again.
         steps_left = group.step if group.step_count is None else group.step_count - group.step
+        saved_seconds = gain * discount_seconds(measured.step_seconds * steps_left)
         is_persistent = self.speeds.batch_count < INITIAL_BATCHES or self._lost_seconds >= required
-        if is_persistent and gain * measured.step_seconds * steps_left >= required:
+        if is_persistent and saved_seconds >= required:
             self.batch = batch
 
     def get_speeds(self, group: RankGroup) -> Speeds:
@@ -74,12 +81,15 @@ class Moves:
             return add_moves(self.speeds, self.batch, group.step)
         return self.speeds
 
-    def _estimate_restart(self, record: ControlRecord) -> float:
+    def _estimate_cost(self, record: ControlRecord, step_seconds: float) -> float:
         """Return the seconds from a held snapshot until the next generation runs."""
         size = max((part.size for c in record.checkpoints[-1:] for part in c.parts), default=0)
-        transfer_seconds = TRANSFERS_PER_MOVE * size / DOWNLOAD_BYTES_PER_SECOND
+        transfer_seconds = size / DOWNLOAD_BYTES_PER_SECOND
+        commit_seconds = self._context.held_commit_seconds or (
+            TRANSFERS_PER_COMMIT * transfer_seconds + step_seconds
+        )
         election_seconds = self._context.config.retry_seconds
-        return transfer_seconds + election_seconds + self._history.recovery_seconds
+        return commit_seconds + election_seconds + transfer_seconds + self._history.recovery_seconds
 
     def _list_targets(
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
