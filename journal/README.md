@@ -19,6 +19,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [upload-pacing.md](upload-pacing.md) | Pacing, priority and core isolation on real machines |
 | [slow-machines.md](slow-machines.md) | Keeping fragments off the slowest machines |
 | [roles-by-speed.md](roles-by-speed.md) | Moving slow ranks, and storing on spares |
+| [move-gains.md](move-gains.md) | Which moves repay their cost |
 | [single-machine.md](single-machine.md) | Where C goes on one machine; the PyTorch baseline |
 | [snapshot-pause.md](snapshot-pause.md) | The copy, and hiding it with write tracking |
 | [many-arrays.md](many-arrays.md) | Both pauses for a state of many arrays with small pages |

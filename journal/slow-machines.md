@@ -46,5 +46,5 @@ were left.
 
 ## Cost
 
-The other machines store a third more. The first checkpoint of a generation is spread evenly, because the leader
-learns the work times from the snapshots.
+The other machines store a third more. A leader's first checkpoint and every held one are spread evenly:
+see [one estimate of speeds](move-gains.md#one-estimate-of-speeds).

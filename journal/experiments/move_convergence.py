@@ -32,7 +32,7 @@ def simulate_job(seed, rank_count, spare_count, noise):
         step_times.append(step_seconds := max(work))
         reports = []
         for rank, window in enumerate(windows):
-            count, compute, _, exchange = totals[rank]
+            count, compute, _, exchange, *_ = totals[rank]
             exchange += step_seconds - work[rank]
             totals[rank] = StepTotals(count + 1, compute + work[rank], 0.0, exchange)
             window.observe_progress(Progress(len(move_steps) + 1, totals=totals[rank]))
