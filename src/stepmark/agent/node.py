@@ -186,7 +186,7 @@ class AgentNode:
         permit, times = self._machine.directive.permit, self._machine.get_step_times()
         if permit and permit.gated_bytes_per_second and times and not action.snapshot.held:
             return permit.gated_bytes_per_second, create_gating(
-                self._config.job, self._gate, now, times
+                self._config.job, self._gate, now, times, permit.gated_bytes_per_second
             )
         return rate, None
 

@@ -128,6 +128,8 @@ class ObjectSender:
         return self._get_due_time(group.offset + group.phase_bytes) - time.monotonic()
 
     def _are_ends_waiting(self, group: _StreamGroup, is_open: bool) -> bool:
+        if self._gating and self._gating.uses_every_wait:
+            return not self._gating.gate.is_any_rank_working()
         now = time.monotonic()
         return is_open and all(
             group.offset < stream.granted_bytes and now < stream.credit_deadline

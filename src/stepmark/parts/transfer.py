@@ -17,6 +17,8 @@ class Gating:
     gate: Gate
     due_time: float
     """When the next object's first bytes are sent even if neither end waits."""
+    uses_every_wait: bool = False
+    """For a rank that seldom waits. The holders' ranks are faster, so they are waiting then too."""
 
 
 @dataclass

@@ -35,7 +35,11 @@ class Gate:
         self._times = memoryview(memory).cast("d")
 
     def close_between(self, start_time: float, end_time: float) -> None:
-        """Replace this rank's interval. The times are those of time.monotonic."""
+        """Replace this rank's interval. The times are those of time.monotonic.
+
+        start_time is 0 while the rank works. A later one starts a guard: the rank waits, but
+        expects the exchange in that interval.
+        """
         if descriptors := self.descriptors:
             self._times[2 * descriptors.slot], self._times[2 * descriptors.slot + 1] = (
                 start_time,
@@ -55,6 +59,12 @@ class Gate:
             start - now if now < start else now - end for start, end in intervals if now < end
         )
         return min(seconds, default=math.inf)
+
+    def is_any_rank_working(self) -> bool:
+        now, times = time.monotonic(), self._times.tolist()
+        return any(
+            not start and now < end for start, end in zip(times[::2], times[1::2], strict=True)
+        )
 
     def wait_until_open(self, timeout_seconds: float) -> None:
         if timeout_seconds > 0 and self.get_open_seconds() < 0:

@@ -25,8 +25,7 @@ MAX_COLLECTIVE_INDEX = 1023
 
 
 def close_gate(gate: Gate, timer: StepTimer) -> None:
-    now = time.monotonic()
-    gate.close_between(now, now + LEASE_SECONDS + 2 * timer.last_step_seconds)
+    gate.close_between(0.0, time.monotonic() + LEASE_SECONDS + 2 * timer.last_step_seconds)
 
 
 class GatingWaiter(Waiter):
