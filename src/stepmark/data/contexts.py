@@ -28,10 +28,10 @@ def set_index_exchange(exchange: IndexExchange) -> None:
     _index_exchange = exchange
 
 
-def open_outside_steps(key: bytes, open_dataset: OpenDataset) -> None:
+def open_outside_steps(cache_name: str, open_dataset: OpenDataset) -> None:
     """Like IndexExchange.open_dataset, but it also works in a process that has no rank."""
     if _index_exchange:
-        _index_exchange.open_dataset(key, open_dataset)
+        _index_exchange.open_dataset(cache_name, open_dataset)
         return
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as path:
         open_dataset(InputContext(0, 1, Path(path), lambda value: [value], lambda *_: None))

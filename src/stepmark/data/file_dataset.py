@@ -5,7 +5,6 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Generic, TypeVar
 
 import numpy as np
-import xxhash
 from numpy.typing import ArrayLike
 
 from stepmark.data.block_readers import RandomAccessReader, WindowReader
@@ -14,7 +13,7 @@ from stepmark.data.contexts import open_outside_steps, wrapper_scope
 from stepmark.data.file_reader import FileReader, LoadedBlock
 from stepmark.data.file_systems import create_shard_files
 from stepmark.data.index import BLOCK_DTYPE, BlockRule, Shard
-from stepmark.data.indexing import Indexer
+from stepmark.data.indexing import Indexer, get_cache_name
 from stepmark.data.layout import IntArray, Layout
 from stepmark.data.sampler_version import get_sampler_version
 from stepmark.data.shard_files import DirectoryMatcher, Paths, Ranges
@@ -75,8 +74,7 @@ class FileDataset(ABC, Generic[WindowT]):
     def _open_locally(self) -> tuple[Layout, RandomAccessReader]:
         # Module-level code runs before the sampler version of a resumed job is known.
         if self._opened is None or self._opened[0].min_sampler_version > get_sampler_version():
-            definition = ascii([self._format_name, self._files.get_path(""), self._files.patterns])
-            open_outside_steps(xxhash.xxh3_128_digest(definition.encode()), self.open)
+            open_outside_steps(get_cache_name(self._format_name, self._files), self.open)
         assert self._opened is not None
         return self._opened
 

@@ -2,7 +2,7 @@
 
 Any subset of the ranks may do so, and nobody knows which. So until the first step, each other
 collective is preceded by all_gather rounds that end once every rank is idle. The ranks that send
-one dataset's key in the same round form a group, and use the following rounds as their all_gather.
+one cache file name in the same round form a group, and use the next rounds as their all_gather.
 """
 
 import os
@@ -12,6 +12,8 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 
+from stepmark.data.index import ShardIndex, load_index, save_index
+from stepmark.data.indexing import is_saved_index
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
@@ -33,25 +35,21 @@ class IndexExchange:
         self._unfinished: list[Future[None]] = []
         self.is_open = True
 
-    def open_dataset(self, key: bytes, open_dataset: OpenDataset) -> None:
-        """Call open_dataset with a context of the ranks that pass the same `key`."""
+    def open_dataset(self, cache_name: str, open_dataset: OpenDataset) -> None:
+        """Call open_dataset with a context of the ranks that pass the same `cache_name`."""
         if not self.is_open or self._owner != (os.getpid(), threading.get_ident()):
             self._open_alone(open_dataset, lambda *_: None)
             return
         joined = threading.Event()
-        future = self._executor.submit(self._open_in_group, key, open_dataset, joined)
+        future = self._executor.submit(self._open_in_group, cache_name, open_dataset, joined)
 
         def report_until_joined(label: str, done: int, total: int) -> None:
             if joined.is_set():
                 raise CancelledError
             self._context.report_progress(label, done, total)
 
-        for seconds in range(1, ARRIVAL_TIMEOUT_SECONDS + 1):
-            if joined.wait(1):
-                break
-            label = "Waiting for the other ranks to index shards, second"
-            self._context.report_progress(label, seconds, ARRIVAL_TIMEOUT_SECONDS)
-        else:  # A rank may be waiting for this one elsewhere, such as in torch.distributed.
+        # A rank may be waiting for this one elsewhere, such as in torch.distributed.
+        if not self._wait_for_peers(cache_name, joined):
             with suppress(CancelledError):
                 self._open_alone(open_dataset, report_until_joined)
                 self._unfinished.append(future)
@@ -63,13 +61,46 @@ class IndexExchange:
         while self._unfinished:
             with suppress(DataError):  # This rank has its index, and the others raise the error.
                 self._unfinished.pop(0).result()
-        while any(self._context.all_gather(_IDLE)):
+        while any(self._run_round(_IDLE)):
             pass
 
     def close(self) -> None:
         """All ranks must call it between the same two collectives."""
         self.is_open = False
         self._executor.shutdown()
+
+    def _wait_for_peers(self, cache_name: str, joined: threading.Event) -> bool:
+        """A rank that has the job's index needs no peer, so it waits for only one second."""
+        context = self._context
+        cache_path = context.cache_directory / cache_name
+        for seconds in range(1, ARRIVAL_TIMEOUT_SECONDS + 1):
+            if joined.wait(1):
+                return True
+            if seconds == 1 and is_saved_index(load_index(cache_path), context):
+                break
+            label = "Waiting for the other ranks to index shards, second"
+            context.report_progress(label, seconds, ARRIVAL_TIMEOUT_SECONDS)
+        return False
+
+    def _run_round(self, message: bytes) -> list[bytes]:
+        """In a recovery, the members of a new group may all be spares, which have no cache."""
+        messages = self._context.all_gather(message)
+        distinct_messages = set(messages)
+        if self._context.is_recovery and len(distinct_messages) > 1:
+            for request in sorted(other for other in distinct_messages if other.startswith(_JOIN)):
+                self._share_cached_index(request[1:].decode())
+        return messages
+
+    def _share_cached_index(self, cache_name: str) -> None:
+        """Copy the cache file from the first rank that has it to those that lack it."""
+        context = self._context
+        path = context.cache_directory / cache_name
+        has_file = list(map(bool, context.all_gather(b"1" if os.path.exists(path) else b"")))
+        if any(has_file) and not all(has_file):
+            index = load_index(path) if context.rank == has_file.index(True) else None
+            encoded = max(context.all_gather(index.encode() if index else b""))
+            if encoded and not has_file[context.rank]:
+                save_index(path, ShardIndex(encoded))
 
     def _open_alone(
         self, open_dataset: OpenDataset, report_progress: Callable[[str, int, int], None]
@@ -78,29 +109,29 @@ class IndexExchange:
         open_dataset(replace(context, report_progress=report_progress))
 
     def _open_in_group(
-        self, key: bytes, open_dataset: OpenDataset, joined: threading.Event
+        self, cache_name: str, open_dataset: OpenDataset, joined: threading.Event
     ) -> None:
-        context = self._context
+        context, request = self._context, _JOIN + cache_name.encode()
         try:
-            messages = context.all_gather(_JOIN + key)
+            messages = self._run_round(request)
         finally:
             joined.set()
-        members = [rank for rank, message in enumerate(messages) if message == _JOIN + key]
+        members = tuple(rank for rank, message in enumerate(messages) if message == request)
 
         def gather_from_members(value: bytes) -> list[bytes]:
-            messages = context.all_gather(_DATA + value)
+            messages = self._run_round(_DATA + value)
             if absent := [rank for rank in members if not messages[rank].startswith(_DATA)]:
                 raise ConnectionError(f"rank {absent[0]} stopped indexing after an exception")
             return [messages[rank][1:] for rank in members]
 
         group = replace(context, rank=members.index(context.rank), world_size=len(members))
         try:
-            open_dataset(replace(group, all_gather=gather_from_members))
+            open_dataset(replace(group, all_gather=gather_from_members, job_ranks=members))
         except DataError:  # Every member raises it in the same round.
             self._relay_rounds()
             raise
         self._relay_rounds()
 
     def _relay_rounds(self) -> None:
-        while any(message not in (_IDLE, _RELAY) for message in self._context.all_gather(_RELAY)):
+        while any(message not in (_IDLE, _RELAY) for message in self._run_round(_RELAY)):
             pass

@@ -10,13 +10,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import chain, compress, zip_longest
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 import numpy as np
 import xxhash
 
+from stepmark.data.file_lists import compare_file_lists
 from stepmark.data.file_reader import FileReader
+from stepmark.data.gathering import gather_results
 from stepmark.data.index import (
     BlockRule,
     IndexData,
@@ -30,9 +31,7 @@ from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
 from stepmark.data.scanning import Scanner, assign_files
 from stepmark.data.shard_files import ShardFile, ShardFiles
 from stepmark.data.source import InputContext
-from stepmark.errors import DataError, MismatchError
-
-ValueT = TypeVar("ValueT")
+from stepmark.errors import MismatchError
 
 # These three limits determine the record order.
 MIN_BLOCK_BYTES = 256 * 1024
@@ -51,6 +50,7 @@ class _Status(msgspec.Struct, array_like=True):
     checksum: bytes | None
     is_active: bool
     is_saved: bool
+    root_url: str | None
 
 
 class _Plan(msgspec.Struct, array_like=True):
@@ -72,14 +72,17 @@ class Indexer:
 
     def obtain_index(self) -> ShardIndex:
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
-        definition, cache_path = self._get_definition(), self._get_cache_path()
+        definition, cache_path = (
+            _get_definition(self.format_name, self.files),
+            self._get_cache_path(),
+        )
         known = active_indexes.get(cache_path) or load_index(cache_path)
         checksum = known.checksum if known else None
-        # A recovery keeps the file list that the job started with. Block digests detect changes.
-        saved_dataset = self.context.saved_dataset if self.context.is_recovery else ""
-        is_saved = known is not None and known.content_digest in saved_dataset
-        status = _Status(definition, checksum, is_saved or cache_path in active_indexes, is_saved)
-        statuses = self._gather_results(lambda: status, _Status)
+        is_saved = is_saved_index(known, self.context)
+        is_active = is_saved or cache_path in active_indexes
+        root_url = self.files.get_path("") if self.files.is_remote else None
+        status = _Status(definition, checksum, is_active, is_saved, root_url)
+        statuses = gather_results(self.context, lambda: status, _Status)
         for rank, other in enumerate(statuses):
             if other.definition != statuses[0].definition:
                 raise MismatchError(
@@ -94,14 +97,8 @@ class Indexer:
         active_indexes[cache_path] = index
         return index
 
-    def _get_definition(self) -> str:
-        """Return what must be equal on the ranks that share an index."""
-        patterns = self.files.patterns
-        return f"{self.format_name} {patterns[0]!r}, patterns {_hash_value(patterns)}"
-
     def _get_cache_path(self) -> Path:
-        key = _hash_value([self._get_definition(), self.files.get_path("")])
-        return self.context.cache_directory / f"shards-{key}.index"
+        return self.context.cache_directory / get_cache_name(self.format_name, self.files)
 
     def _get_results_directory(self) -> Path:
         return self._get_cache_path().with_suffix(".partial")
@@ -113,14 +110,18 @@ class Indexer:
         source_rank = preferences.index(max(preferences))
         source = statuses[source_rank]
         is_source = self.context.rank == source_rank
+        files = self._agree_on_files(known, statuses, source_rank)
         if not source.is_active:
-            plans = self._gather_results(
-                lambda: [self._plan_scan(known)] if is_source else [], list[_Plan | None]
+            plans = gather_results(
+                self.context,
+                lambda: [self._plan_scan(files, known)] if is_source else [],
+                list[_Plan | None],
             )
             if (plan := plans[source_rank][0]) is not None:
                 index = ShardIndex(msgspec.msgpack.encode(self._execute_plan(plan)))
                 if source.checksum is not None:
-                    changes = self._gather_results(
+                    changes = gather_results(
+                        self.context,
                         lambda: self._describe_changes(known, index) if known and is_source else "",
                         str,
                     )[source_rank]
@@ -134,9 +135,27 @@ class Indexer:
             ]
         return known if known and known.checksum == source.checksum else ShardIndex(encoded)
 
-    def _plan_scan(self, cached: ShardIndex | None) -> _Plan | None:
-        """List the files, and return None if `cached` describes exactly those."""
-        files = self.files.list_files()
+    def _agree_on_files(
+        self, known: ShardIndex | None, statuses: list[_Status], source_rank: int
+    ) -> list[ShardFile]:
+        """Compare all copies of the dataset. Return this rank's files, if it had to list them."""
+        source, rank = statuses[source_rank], self.context.rank
+        other_ranks = _select_compared_ranks(statuses, source)
+        if source.is_active and not other_ranks:
+            return []
+
+        def list_files() -> list[ShardFile]:
+            if rank != source_rank and rank not in other_ranks:
+                return []
+            if known and statuses[rank].is_active:
+                return [shard.file for shard in known.data.shards]
+            return self.files.list_files()
+
+        reference_rank = source_rank if source.is_saved else None
+        return compare_file_lists(self.context, list_files, self.files.get_path, reference_rank)
+
+    def _plan_scan(self, files: list[ShardFile], cached: ShardIndex | None) -> _Plan | None:
+        """Return None if `cached` describes exactly `files`."""
         rule = self._choose_rule(files)
         reusable = {}
         if cached is not None and cached.data.rule == rule:
@@ -182,11 +201,14 @@ class Indexer:
             return scan_share()[(number + self.context.rank) % _ROUND_COUNT :: _ROUND_COUNT]
 
         for number in range(_ROUND_COUNT):
-            results = self._gather_results(functools.partial(get_round_shards, number), list[Shard])
+            results = gather_results(
+                self.context, functools.partial(get_round_shards, number), list[Shard]
+            )
             shards += chain.from_iterable(results)
         shards.sort(key=lambda shard: shard.file.name)
         nonempty = [shard for shard in shards if shard.packed_blocks]
-        schema = self._gather_results(
+        schema = gather_results(
+            self.context,
             lambda: self.merge_schemas(nonempty) if nonempty and self.context.rank == 0 else b"",
             bytes,
         )[0]
@@ -204,23 +226,6 @@ class Indexer:
             is_unscanned &= ~has_result
         shares = assign_files(list(compress(files, is_unscanned)), self.context.world_size)
         return finished + shares[self.context.rank]
-
-    def _gather_results(
-        self, compute_value: Callable[[], ValueT], value_type: type[ValueT]
-    ) -> list[ValueT]:
-        """Gather each rank's value. A DataError on any rank is raised on all ranks."""
-        try:
-            message = b"V" + msgspec.msgpack.encode(compute_value())
-        except DataError as error:
-            message = b"E" + str(error).encode(errors="backslashreplace")
-        messages = self.context.all_gather(message)
-        for other in messages:
-            if other.startswith(b"E"):
-                shared_error = DataError(other[1:].decode())
-                shared_error.is_from_peer = not message.startswith(b"E")
-                raise shared_error
-        decoder = msgspec.msgpack.Decoder(value_type)
-        return [decoder.decode(memoryview(message)[1:]) for message in messages]
 
     def _describe_changes(self, old: ShardIndex, new: ShardIndex) -> str:
         """Name the files behind a changed fingerprint, which is too small to name them itself."""
@@ -241,6 +246,35 @@ class Indexer:
             f"{self.files.get_path(name)!r} {change}"
             for name, change in changes[:_MAX_LISTED_CHANGES]
         )
+
+
+def get_cache_name(format_name: str, files: ShardFiles) -> str:
+    return f"shards-{_hash_value([_get_definition(format_name, files), files.get_path('')])}.index"
+
+
+def is_saved_index(index: ShardIndex | None, context: InputContext) -> bool:
+    """A recovery keeps the file list that the job started with. Block digests detect changes."""
+    return (
+        context.is_recovery and index is not None and index.content_digest in context.saved_dataset
+    )
+
+
+def _get_definition(format_name: str, files: ShardFiles) -> str:
+    """Return what must be equal on the ranks that share an index."""
+    return f"{format_name} {files.patterns[0]!r}, patterns {_hash_value(files.patterns)}"
+
+
+def _select_compared_ranks(statuses: list[_Status], source: _Status) -> set[int]:
+    """Return the ranks whose files may differ from those of `source`. One rank lists each URL."""
+    ranks, listed_urls = set(), {source.root_url}
+    for rank, status in enumerate(statuses):
+        if status.is_active:
+            if not status.is_saved and status.checksum != source.checksum:
+                ranks.add(rank)
+        elif not source.is_saved and not (status.root_url and status.root_url in listed_urls):
+            ranks.add(rank)
+            listed_urls.add(status.root_url)
+    return ranks
 
 
 def _choose_block_bytes(total_bytes: int) -> int:

@@ -33,6 +33,7 @@ class InputContext:
         saved_fingerprint: The checkpoint's result of get_fingerprint. Empty for a new job.
         accepted_changes: The arguments of --allow-change that apply to the checkpoint.
         create_origin_finder: Its result is valid until the state changes.
+        job_ranks: The job's rank for each `rank`, if only some of its ranks take part.
     """
 
     rank: int
@@ -49,6 +50,7 @@ class InputContext:
     saved_fingerprint: Mapping[str, str] = field(default_factory=dict)
     accepted_changes: Collection[str] = ()
     create_origin_finder: Callable[[], FindOrigin] | None = None
+    job_ranks: tuple[int, ...] = ()
 
 
 class BatchSource(Protocol[BatchT]):

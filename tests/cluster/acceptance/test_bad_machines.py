@@ -119,8 +119,9 @@ def test_retry_before_the_first_checkpoint_never_omits_a_shard_that_all_lost(dep
     assert f"{SHARD_COUNT - 1}.jsonl" in status["message"]
 
 
-def test_machine_that_cannot_scan_its_shards_is_replaced(deployment, tmp_path):
-    for path in tmp_path.glob("data-2/*"):
+@pytest.mark.parametrize(("index", "pattern"), [(2, "*"), (0, "17.jsonl")])
+def test_machine_that_lacks_shards_of_a_new_job_is_replaced(deployment, tmp_path, index, pattern):
+    for path in tmp_path.glob(f"data-{index}/{pattern}"):
         path.unlink()
     deployment.hold_at("start")
     deployment.launch(range(WORKERS))
@@ -128,7 +129,7 @@ def test_machine_that_cannot_scan_its_shards_is_replaced(deployment, tmp_path):
     deployment.add_spares()
     deployment.hold_at(None)
     deployment.check_exact_end()
-    assert deployment.list_failures() == [("input", [deployment.names[2]])]
+    assert deployment.list_failures() == [("input", [deployment.names[index]])]
 
 
 def test_rank_moves_when_its_worker_dies_for_the_second_time(deployment):

@@ -1,13 +1,20 @@
 """Datasets that some or all ranks open before worker.steps."""
 
+import shutil
 import threading
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
 from stepmark.data import JsonlDataset, Loader, PackedDataset, file_dataset, index_exchange
 from stepmark.errors import DataError, UsageError
-from tests.unit.data.support import ThreadGroup, create_context, write_jsonl_shards
+from tests.unit.data.support import (
+    ThreadGroup,
+    create_context,
+    simulate_process_restart,
+    write_jsonl_shards,
+)
 
 SHARD_SIZES = {"a": [1, 2, 3, 4, 5, 6, 7, 8], "b": [9, 10]}
 
@@ -50,7 +57,19 @@ def run_ranks(tmp_path, monkeypatch):
         return result
 
     group = ThreadGroup([tmp_path / f"cache-{rank}" for rank in range(8)])
-    return lambda function: group.run_ranks(lambda context: run_rank(function, context))
+    return lambda function, **changes: group.run_ranks(
+        lambda context: run_rank(function, replace(context, **changes))
+    )
+
+
+@pytest.fixture
+def recovery(tmp_path, run_ranks, get_sizes):
+    """Return the context's fields after rank 0 has moved to a spare and a file was added."""
+    [fingerprint] = set(run_ranks(lambda _: JsonlDataset(tmp_path / "a/*.jsonl").get_fingerprint()))
+    (tmp_path / "a/added.jsonl").write_text("1\n")
+    shutil.rmtree(tmp_path / "cache-0")
+    simulate_process_restart()
+    return {"is_recovery": True, "saved_dataset": fingerprint}
 
 
 @pytest.mark.parametrize(
@@ -80,6 +99,41 @@ def test_ranks_may_wait_for_the_first_one_outside_the_exchange(
 
     assert run_ranks(run_rank_0_first) == [SHARD_SIZES["a"]] * 8
     assert set(scan_counts.values()) == {1}
+
+
+@pytest.mark.parametrize("ranks", [[0], range(8)])
+def test_spare_gets_the_jobs_index_whichever_ranks_ask(
+    run_ranks, get_sizes, recovery, scan_counts, ranks
+):
+    results = run_ranks(lambda rank: get_sizes("a") if rank in ranks else None, **recovery)
+    assert results[: len(ranks)] == [SHARD_SIZES["a"]] * len(ranks)
+    assert not scan_counts
+
+
+def test_rank_with_the_jobs_index_does_not_wait_for_the_timeout(
+    run_ranks, get_sizes, recovery, monkeypatch
+):
+    monkeypatch.setattr(index_exchange, "ARRIVAL_TIMEOUT_SECONDS", 60)
+    barrier = threading.Barrier(8, timeout=50)
+
+    def ask_on_rank_1(rank):
+        sizes = rank == 1 and get_sizes("a")
+        barrier.wait()
+        return sizes
+
+    assert run_ranks(ask_on_rank_1, **recovery)[1] == SHARD_SIZES["a"]
+
+
+def test_spare_that_has_used_other_files_after_the_timeout_fails(tmp_path, recovery):
+    def open_alone_and_in_group(context):
+        dataset = JsonlDataset(tmp_path / "a/*.jsonl")
+        dataset.open(replace(create_context(context.cache_directory), **recovery))
+        with pytest.raises(DataError, match=r"added\.jsonl' has 2 bytes on rank 0") as error:
+            dataset.open(replace(context, **recovery))
+        return error.value.is_from_peer
+
+    group = ThreadGroup([tmp_path / f"cache-{rank}" for rank in range(3)])
+    assert group.run_ranks(open_alone_and_in_group) == [False, True, True]
 
 
 def test_ranks_may_catch_the_error_of_a_missing_dataset(run_ranks, get_sizes):
