@@ -67,8 +67,6 @@ class _StreamGroup:
     """Streams that advance together, one round at a time."""
 
     streams: list[Stream]
-    phase_bytes: int = 0
-    """Spreads the due times of the groups over a round."""
     offset: int = 0
 
 
@@ -88,10 +86,7 @@ class ObjectSender:
         self._gating = transfer.gating if is_gated else None
         separate = [s for s in streams if is_gated and not code.is_parity(s.number)]
         self._groups = [_StreamGroup([stream for stream in streams if stream not in separate])]
-        self._groups += (
-            _StreamGroup([stream], index * ROUND_BYTES // len(streams))
-            for index, stream in enumerate(separate, 1)
-        )
+        self._groups += (_StreamGroup([stream]) for stream in separate)
         self._start_time = max(time.monotonic(), self._gating.due_time if self._gating else 0.0)
 
     def send_fragments(self, slow_stream_seconds: float | None) -> bytes:
@@ -125,7 +120,7 @@ class ObjectSender:
         """Return the seconds until the group's next round may be sent, unless a gate opens."""
         if self._gating and self._are_ends_waiting(group, is_open):
             return 0.0
-        return self._get_due_time(group.offset + group.phase_bytes) - time.monotonic()
+        return self._get_due_time(group.offset) - time.monotonic()
 
     def _are_ends_waiting(self, group: _StreamGroup, is_open: bool) -> bool:
         if self._gating and self._gating.uses_every_wait:
