@@ -147,3 +147,30 @@ One program read `batch.step` from an item of a `range`. The 8 refused or failed
 Of those 11 programs, 8 are identical. The XML element, the exceptions and the Arrow tables are refused
 by name. One program also exposed an error in the harness, which took a `range`'s item for the step.
 In three runs, which covered 238 of the 238 programs, 211 were identical and 27 were refused by name.
+
+## With the check in place of saved variables
+
+[Only `state` is saved now](checked-variables.md). Each program's code stayed as it was. Its header lists the
+names with which a new launch must be refused, and `tests/programs/corrections/` has the edit that moves or
+declares them. The corrected program must be identical through all four faults.
+
+| Outcome of the 239 programs | Count | Corrected and identical |
+|---|---|---|
+| Identical | 109 | |
+| Named by the check | 116 | 116 |
+| Refused by name by the loader's check, or for a rebound `state` | 6 | 6 |
+| Refused by key path, for a hook or class that the loop changes. They have no variable to move. | 5 | |
+| Under the stated limit, and silently different | 3 | 3 |
+
+About 30 of the named programs need only a declaration. The limit covers these three, which get no special case:
+
+| Program | Why the check cannot see it |
+|---|---|
+| `variable_running_hash` | A `hashlib` object exposes no data |
+| `variable_duckdb_table_after_loop` | Neither does a DuckDB connection |
+| `torch_default_dtype_set_once_late` | The default dtype is PyTorch's own global |
+
+Release 0.2.0 refused the first and saved the other two. The conversion found three faults in the product: a
+view of a `bytearray` in `state` was named, a class in a lazily imported submodule became a placeholder, and a
+JAX `PyTreeDef` was refused. Some unchanged constants are named because `state` comes to hold a view of them,
+such as the index of a pandas Series.

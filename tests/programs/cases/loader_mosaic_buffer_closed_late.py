@@ -1,7 +1,5 @@
 """A YOLO-style dataset mixes each record with recently read ones, until the loop disables that."""
 
-# refusal_names = ["recent_indexes"]
-
 import random
 
 import torch

@@ -1,7 +1,5 @@
 """Word2vec with sparse gradients. The dataset advances an offset into its table of negatives."""
 
-# refusal_names = ["negative_offset"]
-
 import numpy as np
 import torch
 from project.regression import emit_values
