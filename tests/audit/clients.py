@@ -18,7 +18,15 @@ from tests.audit.job import describe_state
 
 COMMAND = [sys.executable, "-m", "stepmark"]
 COMMAND_TIMEOUT_SECONDS = 100
-STATUS_FIELDS = ("state", "message", "generation", "step", "committed_step", "is_leader")
+STATUS_FIELDS = (
+    "state",
+    "message",
+    "generation",
+    "step",
+    "committed_step",
+    "is_leader",
+    "lost_variables",
+)
 
 
 def describe_placement(record, checkpoint, rank):

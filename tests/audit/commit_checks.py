@@ -38,6 +38,30 @@ def check_commits_durable(scenario, history, model):
 
 
 @register_check
+def check_records_identical(scenario, history, model):
+    """One version has one content on every node, whether it arrived whole or as a patch."""
+    digests = {}
+    for event in select_events(history, "accepted"):
+        if digests.setdefault(event["version"], event["digest"]) != event["digest"]:
+            yield f"another node synced the digest {digests[event['version']]}: {event}"
+
+
+@register_check
+def check_fragments_confirmed(scenario, history, model):
+    """Before a manifest is synced, each holder has read its fragment and then found it present."""
+    read_names, confirmed_names, manifests = set(), set(), {None}
+    for event in select_events(history, "read_back", "present", "accepted"):
+        if event["kind"] == "read_back":
+            read_names.update(event["fragments"])
+        elif event["kind"] == "present":
+            confirmed_names.update(read_names.intersection(event["fragments"]))
+        elif event["manifest"] not in manifests:
+            manifests.add(event["manifest"])
+            if names := set(event["fragments"]) - confirmed_names:
+                yield f"manifest {event['manifest']} names the unconfirmed {sorted(names)}"
+
+
+@register_check
 def check_objects_verified(scenario, history, model):
     """A manifest names no part that was corrupt before its snapshot, nor one of the previous."""
     for event in select_events(history, "commit_after_corruption"):

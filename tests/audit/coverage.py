@@ -35,6 +35,7 @@ def list_features(scenario, history):
         ),
         "trusted network": scenario.is_network_trusted,
         "fixed upload rate": "--upload-mb-per-second" in scenario.options,
+        "gated uploads": scenario.gated_bytes_per_second,
         "no replay check": not scenario.has_replay_check,
         f"local snapshots in {buffer_count or 3} buffers": scenario.has_local_snapshots,
         "delta": any(e["reply"]["is_delta"] for e in select_replies(history, "state")),
@@ -51,6 +52,8 @@ def _list_commit_paths(scenario, history):
     yield from ["local set that had to be used"] * len(list_intact_local_sets(history))
     yield from ["trial restore"] * len(select_logged(history, "trial"))
     yield from ["move"] * len(select_logged(history, "move"))
+    yield from ["quarantine"] * len(select_logged(history, "quarantine"))
+    yield from ("gated commit" for e in select_logged(history, "commit") if e["gated_bytes"])
     for event in select_logged(history, "rewrite"):
         yield f"{event['object_kind']} rewritten"
     yield from ["encrypted reply recorded"] * len(select_events(history, "traffic"))

@@ -111,9 +111,9 @@ def reach_restart_limit(run, rng):
     return target
 
 
-def launch_refused_job(run, reason, arguments=()):
+def launch_refused_job(run, reason, arguments=(), machines=None):
     deployment, start_time = run.deployment, time.monotonic()
-    deployment.start(deployment.machines, extra_arguments=arguments)
+    deployment.start(machines or deployment.machines, extra_arguments=arguments)
     run.collect_exits(deployment.machines, 1)
     run.log.append("refused_launch", start=start_time, reason=reason)
 

@@ -238,7 +238,29 @@ def send_plaintext(history):
     history.append({"kind": "traffic", "has_plaintext": True})
 
 
+def sync_other_record(history):
+    history.append(find_last_event(history, "accepted") | {"digest": "0" * 16})
+
+
+def omit_read_back(history):
+    for event in select_events(history, "read_back"):
+        event["fragments"].pop()
+
+
+def omit_presence_check(history):
+    for event in select_events(history, "present"):
+        event["fragments"].pop(0)
+
+
+def hide_lost_variable(history):
+    history.insert(0, {"kind": "variable_lost", "time": 0, "name": "local_step_count"})
+
+
 EXPECTED_CHECKS = {
+    sync_other_record: "records_identical",
+    omit_read_back: "fragments_confirmed",
+    omit_presence_check: "fragments_confirmed",
+    hide_lost_variable: "lost_variables_reported",
     lose_variable: "variables_restored",
     restore_uncommitted_snapshot: "commits_durable",
     commit_on_minority: "commits_durable",

@@ -8,12 +8,13 @@ import secrets
 import socket
 import time
 from collections import deque
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from stepmark import DataError
 from tests.audit import computation, inputs
 from tests.audit.history import LOG_NAMES, EventLog
 from tests.audit.probes import DIRECTORY_VARIABLE
@@ -76,7 +77,13 @@ def train(worker, prepare=prepare_without_network):
     odd_id_count = parity_counts[1:]
     # The loop uses these through its own variables, so they must be restored in place.
     state["variables"] = [totals, recent_ids, rng, parity_counts]
-    batches = worker.steps(state, loader, unverified_keys=["generations", "variables"])
+    local_step_count = 0
+    batches = worker.steps(
+        state,
+        loader,
+        unverified_keys=["generations", "variables"],
+        process_local=[] if (directory / "undeclared").exists() else ["local_step_count"],
+    )
     log.append("restore", **describe_state(state))
     for batch in batches:
         with _write_early(workload, worker.rank, generation, batch.step, state):
@@ -84,6 +91,8 @@ def train(worker, prepare=prepare_without_network):
         if json.loads((directory / "failing_step").read_text()) == [worker.rank, batch.step]:
             log.append("exception")
             raise RuntimeError("an exception that the audit injects at each attempt")
+        _fail_on_bad_machine(directory / f"bad-{_get_agent_name()}", log)
+        local_step_count += 1  # noqa: SIM113 (the fault lose_variable needs a variable)
         records = inputs.list_records(workload, batch)
         gradient = computation.compute_gradient(state, records)
         _run_requested_fault(directory / f"request-{worker.rank}", log)
@@ -158,3 +167,12 @@ def _run_requested_fault(path, log):
         ctypes.PyDLL(None).sleep(round(seconds))
     else:
         time.sleep(seconds)
+
+
+def _fail_on_bad_machine(path, log):
+    with suppress(FileNotFoundError):
+        mode = path.read_text()
+        log.append("exception")
+        if mode == "crash":
+            os._exit(1)
+        raise (DataError if mode == "input" else RuntimeError)("the audit broke this machine")

@@ -58,6 +58,18 @@ CORRUPT_BASES = replace(
     ),
     options=("--failure-timeout", "2", "--checkpoint-steps", "2"),
 )
+CORRUPT_SOURCES = replace(
+    create_directed_scenario(
+        ["pin"] * 2,
+        "corrupt_gated_source",
+        is_local=False,
+        options=(*OPTIONS[:-1], "12", "--data-fragments", "1"),
+        state_bytes=(6_000_000,) * 3,
+        frozen_fractions=(0.0,) * 3,
+        step_seconds=0.15,
+    ),
+    gated_bytes_per_second=12e6,
+)
 BUGS = {
     "unverified_base": PlantedBug(
         "coordinator/confirmation.py",
@@ -177,7 +189,7 @@ BUGS = {
         "agent/worker_process.py",
         "PYTHONHASHSEED",
         "UNUSED",
-        "processes_alike",
+        "hashes_equal",
         create_directed_scenario([]),
     ),
     "attributes_not_restored": PlantedBug(
@@ -212,6 +224,34 @@ BUGS = {
         "self._must_stop",
         "planned_stops_exact",
         create_directed_scenario(["stop"] * 3, step_seconds=0.3),
+    ),
+    "no_presence_check": PlantedBug(
+        "coordinator/confirmation.py",
+        "if now > self._read_back_deadline:",
+        "return True\n        if False:",
+        "fragments_confirmed",
+        create_directed_scenario([]),
+    ),
+    "changed_source_stored": PlantedBug(
+        "parts/upload.py",
+        "!= stored.digest",
+        "is None",
+        "readable",
+        CORRUPT_SOURCES,
+    ),
+    "allowed_change_never_expires": PlantedBug(
+        "coordinator/launches.py",
+        "() if record.get_launch_checkpoint() else ",
+        "",
+        "unattended",
+        create_directed_scenario(["change_arguments_twice"], is_local=False),
+    ),
+    "lost_variable_not_reported": PlantedBug(
+        "protocol/control.py",
+        "lost_variables=record.lost_variables,",
+        "",
+        "lost_variables_reported",
+        create_directed_scenario(["lose_variable"], options=(*OPTIONS, "--no-trial-restore")),
     ),
     "lower_parity": PlantedBug(
         "coordinator/placement.py",

@@ -1,10 +1,18 @@
-"""Logs what no command shows. A probe calls the original and changes no result."""
+"""Logs what no command shows. A probe calls the original and changes no result.
+
+The exception is the choice of gated uploads, which a job of this size would not make by itself.
+"""
 
 import functools
 import os
+import random
+from contextlib import suppress
 from pathlib import Path
 
+import xxhash
+
 from tests.audit.history import EventLog
+from tests.audit.scenario import read_scenario
 
 DIRECTORY_VARIABLE = "AUDIT_DIRECTORY"
 
@@ -51,6 +59,20 @@ def install_agent_probes():
     from stepmark.agent.node import AgentNode
     from stepmark.agent.transfers import Transfers
     from stepmark.agent.workspaces import RESIDENT_BYTES, BufferWorkspace
+    from stepmark.parts.streams import ObjectSender
+
+    @observe_method(ObjectSender, "_send_round")
+    def corrupt_source_on_request(_result, sender, *_arguments):
+        """The fault corrupt_gated_source. Only the agent knows which buffer has its digest."""
+        if sender._gating:
+            with suppress(FileNotFoundError):
+                Path(os.environ[DIRECTORY_VARIABLE], "corrupt-source").unlink()
+                code = sender._code
+                ranges = code.list_data_ranges(
+                    random.randrange(code.data_count), 0, code.share_size
+                )
+                ranges[-1][random.randrange(len(ranges[-1]))] ^= 1
+                log_probe("path", name="source of a gated upload corrupted")
 
     @observe_method(AgentNode, "_execute")
     def log_actions(_result, node, actions):
@@ -78,10 +100,22 @@ def install_agent_probes():
 def install_coordinator_probes():
     """The event log itself has Unix times, which jump when the clock is set."""
     from stepmark.coordinator.checkpoints import Checkpoints
+    from stepmark.coordinator.confirmation import HolderConfirmation
     from stepmark.coordinator.context import CoordinatorContext
     from stepmark.coordinator.group import RankGroup
     from stepmark.coordinator.local_sets import SetCommit
     from stepmark.coordinator.moves import Moves
+    from stepmark.coordinator.upload_mode import UploadModes
+
+    scenario = read_scenario(Path(os.environ[DIRECTORY_VARIABLE], "scenario.json"))
+    if rate := scenario.gated_bytes_per_second:
+        UploadModes.choose_gated_rate = lambda modes, _model: rate * (modes.step_seconds > 0)
+
+    @observe_method(HolderConfirmation, "_create_round")
+    def log_repeated_round(round_, confirmation, *_arguments):
+        if confirmation._round_count > 2:
+            name = "read-back" if round_._check_data else "presence check"
+            log_probe("path", name=f"{name} repeated")
 
     @observe_method(CoordinatorContext, "log_event")
     def log_event(_result, context, name):
@@ -112,20 +146,49 @@ def install_coordinator_probes():
 
 def install_storage_probes():
     """A node may be killed between a write and its event, so each start logs the record too."""
-    from stepmark.quorum.envelope import decode_envelope
+    from stepmark.quorum.envelope import MAGIC, decode_envelope
     from stepmark.quorum.record import ControlRecord
     from stepmark.storage import control_files
+    from stepmark.storage.credits import GatedReceiver
+    from stepmark.storage.fragment_store import get_fragment_path
+    from stepmark.storage.machine import StorageMachine
+    from stepmark.storage.verifier import FragmentVerifier
+
+    def format_fragment(fragment, node_id):
+        return f"{node_id:x}/{get_fragment_path(Path(), fragment).name}"
+
+    @observe_method(FragmentVerifier, "_verify_batch")
+    def log_confirmation(has_ended, verifier, _request, fragments, check_data, _deadline):
+        inventory, node_id = verifier._machine.inventory, verifier._machine.acceptor.state.node_id
+        names = [format_fragment(f, node_id) for f in fragments if f in inventory]
+        if has_ended and names:
+            log_probe("read_back" if check_data else "present", fragments=names)
+
+    @observe_method(StorageMachine, "_handle_write")
+    def log_patch(_result, machine, write):
+        if not write.encoded_record.startswith(MAGIC):
+            is_applied = machine.acceptor.state.accepted >= write.version
+            log_probe("path", name=f"record patch {'applied' if is_applied else 'refused'}")
+
+    @observe_method(GatedReceiver, "_grant_credit")
+    def log_closed_gate(_result, receiver):
+        if receiver._received_bytes and receiver._gate.get_open_seconds() < 0:
+            log_probe("path", name="credit withheld")
 
     def log_record(state):
         if not state.encoded_record:
             return
         record = decode_envelope(state.encoded_record, ControlRecord)
         newest = record.get_newest_checkpoint()
+        objects = newest.list_objects() if newest else ()
         log_probe(
             "accepted",
             record.version.generation,
             node_id=state.node_id,
             voters=record.voters,
+            version=f"{record.job_id}-{record.version}",
+            digest=xxhash.xxh3_64_hexdigest(state.encoded_record),
+            fragments=[format_fragment(*pair) for o in objects for pair in o.list_fragments()],
             step=newest.step if newest else 0,
             manifest=newest and f"{record.job_id}-g{newest.generation}-a{newest.attempt}",
             is_verified=newest and all(part.reference for part in newest.parts),

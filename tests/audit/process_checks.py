@@ -14,8 +14,10 @@ from tests.audit.timeline import (
     find_start_steps,
     list_disturbances,
     list_final_reads,
+    list_rewinds,
     list_undisturbed_stops,
     overlaps_interval,
+    overlaps_rewind,
     select_logged,
     select_replies,
 )
@@ -191,3 +193,16 @@ def check_refusals_hold(scenario, history, model):
         for event in select_events(history, "apply"):
             if launch["start"] < event["time"] < launch["time"]:
                 yield f"a step ran despite {launch['reason']}: {event}"
+
+
+@register_check
+def check_lost_variables_reported(scenario, history, model):
+    """Once a step has run without a variable's value, every leader's status names the variable."""
+    imports = [rewind for rewind in list_rewinds(history) if rewind["is_new_job"]]
+    for loss in select_events(history, "variable_lost"):
+        for event in select_replies(history, "status"):
+            reply = event["reply"]
+            is_current = event["start"] > loss["time"] and not overlaps_rewind(event, imports)
+            names = [variable["name"] for variable in reply["lost_variables"]]
+            if is_current and reply["is_leader"] and loss["name"] not in names:
+                yield f"{loss['name']} is missing from {event}"

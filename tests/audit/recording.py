@@ -2,7 +2,13 @@
 
 from contextlib import ExitStack, suppress
 
-from tests.audit import guards, operations, timed_faults  # noqa: F401 (they register faults)
+from tests.audit import (  # noqa: F401 (they register faults)
+    gate_faults,
+    guards,
+    launch_faults,
+    operations,
+    timed_faults,
+)
 from tests.audit.damage import DAMAGE_WEIGHTS
 from tests.audit.faults import FAULT_WEIGHTS, LIFECYCLE_WEIGHTS
 from tests.audit.job import create_job_directory

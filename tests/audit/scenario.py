@@ -19,6 +19,7 @@ SETTLING_SECONDS = 2.0
 """A planned stop within this time after another fault may repeat steps."""
 LARGE_STATE_BYTES = (19_000_000, 24_000_000)
 """Above the thresholds of the background copy and of streamed repairs."""
+GATED_STATE_BYTES = 4_000_000
 
 
 class Workload(Struct, frozen=True):
@@ -89,6 +90,8 @@ class Scenario(Struct, frozen=True):
     """They strike around the final checkpoint."""
     uses_tls: bool = False
     is_network_trusted: bool = False
+    gated_bytes_per_second: float = 0.0
+    """If not 0, every upload that can be gated is, with this minimum rate."""
 
     @property
     def has_replay_check(self):
@@ -218,9 +221,13 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
     if not is_local and rng.random() < 0.3:
         fault = rng.choice(["slow_down_machine", "interrupt_move"])
         episodes.insert(rng.randrange(2), Episode(0.02, (fault,)))
+    if "--trial-restore-seconds" not in options and any(
+        "lose_variable" in e.faults for e in episodes
+    ):
+        options.append("--no-trial-restore")  # It would refuse the variable at a random time.
     uses_tls = not is_local and rng.random() < 0.4
     is_trusted = not is_local and not uses_tls and rng.random() < 0.3
-    return Scenario(
+    scenario = Scenario(
         seed,
         workload,
         is_local,
@@ -229,4 +236,24 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
         final_faults,
         uses_tls,
         is_trusted,
+    )
+    can_gate = not is_local and "--upload-mb-per-second" not in options
+    return _enable_gating(scenario, rng) if can_gate and rng.random() < 0.7 else scenario
+
+
+def _enable_gating(scenario, rng):
+    """Each fragment needs more than one credit, and the other ranks wait for a slow one."""
+    workload, episodes = scenario.workload, list(scenario.episodes)
+    workload = replace(
+        workload,
+        state_bytes=tuple(size + GATED_STATE_BYTES for size in workload.state_bytes),
+        step_seconds=0.15,
+        slow_rank=rng.randrange(workload.world_size),
+    )
+    for damage in (None, rng.choice(["corrupt_gated_source", "corrupt_incoming_files"])):
+        episode = Episode(0.05, ("interrupt_gated_upload",), damage)
+        episodes.insert(rng.randrange(1, 3), episode)
+    rate = rng.choice([4e6, 12e6])
+    return replace(
+        scenario, workload=workload, episodes=tuple(episodes), gated_bytes_per_second=rate
     )

@@ -61,6 +61,7 @@ def test_each_planted_bug_matches_the_source():
     source_directory = Path(stepmark.__file__).parent
     for name, bug in BUGS.items():
         assert bug.original in (source_directory / bug.path).read_text(), name
+        assert bug.expected_check in CHECKS, name
 
 
 def test_local_schedule_keeps_promises(local_run):

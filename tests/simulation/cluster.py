@@ -51,6 +51,7 @@ class Settings:
     segment_bytes: int = 16
     has_common_content: bool = False
     has_unsaved_variables: bool = False
+    has_gated_uploads: bool = False
     has_deltas: bool = True
     """False models a state whose blocks all change between checkpoints."""
     options: dict[str, object] = field(default_factory=dict)

@@ -5,6 +5,7 @@ import random
 from stepmark.coordinator.context import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
 from stepmark.protocol.control import CoordinatorReport, JobStatus
+from tests.simulation.gating_model import RandomUploadModes
 from tests.simulation.network import Node
 
 
@@ -15,6 +16,8 @@ class CoordinatorNode(Node):
         priority = host.seed_addresses.index(self.info.address)
         rng = random.Random(self.info.process_id)
         self.machine = CoordinatorMachine(self.info, config, priority, rng)
+        if cluster.settings.has_gated_uploads:
+            self.machine.context.upload_modes = RandomUploadModes(cluster, rng)
         self._is_advance_scheduled = False
         self._committed = self._proposed = None
         self.call_periodically(config.heartbeat_seconds, self._wake)

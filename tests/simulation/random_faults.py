@@ -29,6 +29,8 @@ VARIABLE_SEEDS = range(17_000_000, 18_000_000)
 """With these seeds, the loop changes variables that the operator declares once the job fails."""
 BAD_MACHINE_SEEDS = range(23_000_000, 24_000_000)
 """These seeds add bad machines, store outages and bursts of failures."""
+GATED_SEEDS = range(29_000_000, 30_000_000)
+"""With these seeds, the leader permits gated uploads, and places them by receiver weights."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -87,6 +89,9 @@ def create_faulty_cluster(seed: int) -> Cluster:
         settings = adapt_settings(settings, rng)
     if seed in LATE_DAMAGE_SEEDS:
         settings.options.update(checkpoint_steps=rng.choice((1, 2, 5)), trial_restore_seconds=1.0)
+    if seed in GATED_SEEDS:
+        settings.options["checkpoint_steps"] = rng.choice((1, 2, 5))
+        settings = replace(settings, has_gated_uploads=True, upload_seconds=rng.choice((0.05, 0.4)))
     cluster = Cluster(settings, seed)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])

@@ -23,6 +23,7 @@ from tests.simulation.random_faults import (
     BAD_MACHINE_SEEDS,
     FAULT_KINDS,
     FIRST_TWO_LEVEL_SEED,
+    GATED_SEEDS,
     LATE_DAMAGE_SEEDS,
     MOVING_SEEDS,
     SHARING_SEEDS,
@@ -178,6 +179,12 @@ def test_job_commits_no_damage_that_follows_a_snapshot_under_random_faults():
     assert {result.seed: result.error for result in results if result.error} == {}
     names = {event.name for result in results for event in result.events}
     assert {"buffer_corrupted", "read_fragments_damaged", "stop_in_long_step"} <= names
+
+
+def test_job_with_gated_uploads_keeps_every_promise_under_random_faults():
+    results = [run_seed(seed) for seed in GATED_SEEDS[: SEEDS_PER_TEST // 3]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    assert all(any(event.name == "gating" for event in result.events) for result in results)
 
 
 def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():
