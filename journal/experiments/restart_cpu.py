@@ -31,8 +31,8 @@ def train(worker):
     for batch in worker.steps(state, loader):
         step = batch.step
         marker_path = Path(f"killed-{step}")
-        is_victim = step % KILL_INTERVAL_STEPS == 40 and step % 4 == worker.rank
-        if is_victim and not marker_path.exists():
+        is_target = step % KILL_INTERVAL_STEPS == 40 and step % 4 == worker.rank
+        if is_target and not marker_path.exists():
             marker_path.touch()
             os.kill(os.getpid(), signal.SIGKILL)
         state["weights"] = np.sin(state["weights"] * 3 + worker.all_reduce(state["weights"][0]))

@@ -92,27 +92,28 @@ def classify_exit(run):
     return Outcome("refused" if is_named else "wrongly refused", detail)
 
 
-def find_refusal(program, directory):
-    run = RelaunchedRun(program, directory / "relaunched")
+def complete_run(run):
+    """Return an Outcome only if the job ends before its last step."""
     try:
         run.run_to_end()
     except JobEnded:
         return classify_exit(run)
     finally:
         run.kill()
-    return Outcome("failed", "no resume was refused")
+    return None
+
+
+def find_refusal(program, directory):
+    run = RelaunchedRun(program, directory / "relaunched")
+    return complete_run(run) or Outcome("failed", "no resume was refused")
 
 
 def compare_runs(program, directory):
     interrupted = InterruptedRun(program, directory / "interrupted")
     results = []
     for run in (UninterruptedRun(program, directory / "uninterrupted"), interrupted):
-        try:
-            run.run_to_end()
-        except JobEnded:
-            return classify_exit(run)
-        finally:
-            run.kill()
+        if outcome := complete_run(run):
+            return outcome
         if exceptions := list_exceptions(run):
             return Outcome("failed", f"the {run.directory.name} run raised {exceptions[0]}")
         results.append(read_results(run))

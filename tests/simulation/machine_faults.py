@@ -54,18 +54,18 @@ class MachineFaults:
     def start_crash_burst(self) -> None:
         period, count = self._rng.uniform(5, 10), self._rng.choice((4, 1000))
         self._cluster.log_event("faults", "start_crash_burst", period=period, count=count)
-        self._crash(self._rng.choice(("worker", "agent", "leader")), period, count)
+        self._crash_repeatedly(self._rng.choice(("worker", "agent", "leader")), period, count)
 
-    def _crash(self, victim: str, period: float, count: int) -> None:
+    def _crash_repeatedly(self, target: str, period: float, count: int) -> None:
         cluster = self._cluster
-        nodes = [cluster.find_leader()] if victim == "leader" else cluster.list_nodes("agent")
-        if (node := self._rng.choice(nodes or [None])) and victim == "worker":
+        nodes = [cluster.find_leader()] if target == "leader" else cluster.list_nodes("agent")
+        if (node := self._rng.choice(nodes or [None])) and target == "worker":
             node.kill_worker()
         elif node:
             cluster.crash(node)
             cluster.start(node.host)
         if count > 1:
-            self._call_later(period, self._crash, victim, period, count - 1)
+            self._call_later(period, self._crash_repeatedly, target, period, count - 1)
 
     def _call_later(self, delay: float, callback, *args: object) -> None:
         self._cluster.loop.schedule(delay, None, callback, *args)

@@ -195,8 +195,8 @@ def test_crashes_at_random_that_allow_no_checkpoint_fail_the_job():
     assert "failures without a new checkpoint" in get_status(cluster).message
 
 
-@pytest.mark.parametrize("victim", ["worker", "any worker", "agent", "leader"])
-def test_job_that_crashes_every_12_seconds_makes_progress(victim):
+@pytest.mark.parametrize("target", ["worker", "any worker", "agent", "leader"])
+def test_job_that_crashes_every_12_seconds_makes_progress(target):
     options = {"checkpoint_steps": None, "trial_restore_seconds": None}
     cluster = Cluster(Settings(4, step_count=1000, checkpoint_cost_seconds=0.026, options=options))
     cluster.run_until_step(1)
@@ -207,9 +207,9 @@ def test_job_that_crashes_every_12_seconds_makes_progress(victim):
         status = get_status(cluster)
         assert status.state == "running"
         lost_steps.append(status.step - status.committed_step)
-        node = cluster.find_leader() if victim == "leader" else host.processes["agent"]
-        node = find_agent(cluster, index % 4) if victim == "any worker" else node
-        node.kill_worker() if victim.endswith("worker") else cluster.crash(node)
+        node = cluster.find_leader() if target == "leader" else host.processes["agent"]
+        node = find_agent(cluster, index % 4) if target == "any worker" else node
+        node.kill_worker() if target.endswith("worker") else cluster.crash(node)
         cluster.start(node.host)
     assert max(lost_steps[3:]) <= 6  # Of about 28 between two crashes.
 

@@ -59,7 +59,8 @@ def read_with_direct_io(server, connection, fragment):
 
 
 def patch_storage(changes):
-    from stepmark.storage.fragment_server import FragmentServer, FragmentStore, receive_into
+    from stepmark.storage.fragment_server import FragmentServer, FragmentStore
+    from stepmark.storage.machine import StorageMachine
 
     write = FragmentStore.write
 
@@ -75,8 +76,9 @@ def patch_storage(changes):
     if "direct" in changes:
         FragmentServer._read = read_with_direct_io
     if "fence" not in changes:
-        FragmentServer._receive_unless_fenced = lambda _server, connection, _request, buffer: (
-            receive_into(connection, buffer)
+        check_access = StorageMachine.check_access
+        StorageMachine.check_access = lambda *arguments: (
+            None if sys._getframe(1).f_code.co_name == "check_fence" else check_access(*arguments)
         )
     if "recycle" not in changes:
         FragmentStore.write = write_without_recycling

@@ -72,7 +72,7 @@ class Attribution:
             attempts = self._list_attempts(failed)
             if self._is_reproducible(newest.cause, failed, attempts, rank_machines):
                 return f"{len(attempts)} failures at the same step"
-        # A crash that depends on the clock strikes at another step each time.
+        # A crash that depends on the clock occurs at another step each time.
         bad_machines = self._find_bad_machines() if self._can_swap_ranks() else {}
         count = sum(
             any(failed.machine not in bad_machines for failed in entry.ranks)
@@ -87,13 +87,13 @@ class Attribution:
         for machine, entries in self._find_bad_machines().items():
             seconds = (len(entries) - 1) * QUARANTINE_TIMEOUTS * self._config.failure_timeout
             if (remaining := entries[-1].elapsed_seconds + seconds - self._log.elapsed_seconds) > 0:
-                futile_count = sum(
+                uncommitted_count = sum(
                     entry.cause in RETRIED_CAUSES and entry.committed_step == self._committed_step
                     for entry in entries
                 )
                 quarantines[machine] = Quarantine(
                     remaining,
-                    futile_count >= BLOCKING_FAILURE_COUNT and self._can_swap_ranks(),
+                    uncommitted_count >= BLOCKING_FAILURE_COUNT and self._can_swap_ranks(),
                     next(failed for failed in entries[-1].ranks if failed.machine == machine),
                 )
         return quarantines
@@ -113,7 +113,7 @@ class Attribution:
         return MachineHealth(quarantines, counts, displaced, similar_counts, self._can_swap_ranks())
 
     def _can_swap_ranks(self) -> bool:
-        """Until the dataset is fixed, a machine that lacks a file must not become rank 0."""
+        """A swap cannot fix an input error that precedes the first index."""
         has_input_error = any(entry.cause == "input" for entry in self._retried[-1:])
         is_dataset_fixed = bool(self._committed_step or self.get_input_fingerprint())
         return not self._is_single_host and (is_dataset_fixed or not has_input_error)
@@ -164,14 +164,14 @@ class Attribution:
 
         These are at most half of the machines. Failures that follow a rank count for none.
         """
-        excused = set[int]()
+        excluded_ids = set[int]()
         for failed in self._retried[-1].ranks if self._retried else ():
             repeats = self._list_repeats(failed)
             if len({machine for _, machine in repeats}) > 1:
-                excused.update(id(entry) for entry, _ in repeats)
+                excluded_ids.update(id(entry) for entry, _ in repeats)
         by_machine = defaultdict[str, list[FailureEntry]](list)
         for entry in self._entries:
-            for machine in count_failures([entry]) if id(entry) not in excused else ():
+            for machine in count_failures([entry]) if id(entry) not in excluded_ids else ():
                 by_machine[machine].append(entry)
         counts = [len(by_machine.get(machine, ())) for machine in self._machines.union(by_machine)]
         threshold = 2 * (1 + statistics.median_low(counts or [0]))

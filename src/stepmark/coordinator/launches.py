@@ -11,7 +11,7 @@ from stepmark.quorum.record import ControlRecord
 
 
 def list_launcher_ids(context: CoordinatorContext) -> tuple[int, ...]:
-    """Return the launch_id of every launcher that this coordinator has heard from."""
+    """Return the launch_id of every launcher that has reported to this coordinator."""
     return tuple(sorted({context.info.launch_id, *context.registry.launch_ids}))
 
 

@@ -1,5 +1,6 @@
-"""Validation of constructor arguments."""
+"""Validation of users' arguments."""
 
+from collections.abc import Collection
 from numbers import Integral
 
 from stepmark.errors import UsageError
@@ -15,3 +16,8 @@ def check_integer(name: str, value: object, minimum: int, maximum: int = 2**63 -
     if integer > maximum:
         raise UsageError(f"{name} must be at most {maximum}, got {integer}")
     return integer
+
+
+def check_strings(name: str, value: object) -> None:
+    if isinstance(value, str) or not isinstance(value, Collection) or {*map(type, value)} - {str}:
+        raise UsageError(f"{name} must be a list of strings, got {value!r}")

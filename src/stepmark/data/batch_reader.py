@@ -15,7 +15,7 @@ from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draw
 from stepmark.data.layout import IntArray
 from stepmark.data.prefetch import Prefetcher
 from stepmark.data.source import UNKNOWN_STEP_COUNT
-from stepmark.data.streams import ReadSettings, RecordSource, RecordStream, remove_skipped
+from stepmark.data.streams import Chunk, ReadSettings, RecordSource, RecordStream, remove_skipped
 from stepmark.data.transforms import Transform, transform_chunk
 from stepmark.errors import UsageError
 
@@ -158,7 +158,19 @@ class BatchReader:
                 return
 
     def _read_item(self, stream: RecordStream, step: int, cancelled: threading.Event) -> _Item:
-        schedule, epoch = self._schedule, stream.get_epoch()
+        epoch = stream.get_epoch()
+        if self._watched_names:
+            chunk, drawn_names = self._read_monitored_chunk(stream, step, cancelled)
+        else:
+            chunk, drawn_names = self._read_chunk(stream, cancelled), _NO_NAMES
+        ids, _, records = chunk
+        next_epoch, cursor = stream.get_epoch(), stream.get_cursor()
+        return _Item(epoch, ids, records, next_epoch, cursor, stream.is_exhausted(), drawn_names)
+
+    def _read_monitored_chunk(
+        self, stream: RecordStream, step: int, cancelled: threading.Event
+    ) -> tuple[Chunk, Set[str]]:
+        """Also return the generators whose change is not attributed."""
         call_names = self._changed_names
         if step == 0:  # User code may draw for it, but not at the same time as the job's code.
             call_names = self._watched_names
@@ -168,15 +180,17 @@ class BatchReader:
             record_draws(self._watched_names - call_names, counts_import=True) as drawn_names,
             self._create_monitor(call_names, step, cancelled) as monitor,
         ):
-            chunk = stream.read_chunk(schedule.settings.batch_size)
-            if schedule.settings.skip_malformed:
-                chunk = remove_skipped(chunk)
-            if (transform := schedule.transform) is not None:
-                chunk = transform_chunk(transform, chunk, schedule.transform_seed, cancelled)
-        drawn_names |= monitor.unattributed_names
-        ids, _, records = chunk
-        next_epoch, cursor = stream.get_epoch(), stream.get_cursor()
-        return _Item(epoch, ids, records, next_epoch, cursor, stream.is_exhausted(), drawn_names)
+            chunk = self._read_chunk(stream, cancelled)
+        return chunk, drawn_names | monitor.unattributed_names
+
+    def _read_chunk(self, stream: RecordStream, cancelled: threading.Event) -> Chunk:
+        schedule = self._schedule
+        chunk = stream.read_chunk(schedule.settings.batch_size)
+        if schedule.settings.skip_malformed:
+            chunk = remove_skipped(chunk)
+        if (transform := schedule.transform) is not None:
+            chunk = transform_chunk(transform, chunk, schedule.transform_seed, cancelled)
+        return chunk
 
     def _create_monitor(
         self, names: Set[str], step: int, cancelled: threading.Event

@@ -34,13 +34,15 @@ class IndexExchange:
         self._executor = ThreadPoolExecutor(1, "stepmark-index")
         self._unfinished: list[Future[None]] = []
         self.is_open = True
+        self.is_in_background = False
+        """The job's thread continues during the pending rounds, so their waits do not block it."""
 
     def open_dataset(self, cache_name: str, open_dataset: OpenDataset) -> None:
         """Call open_dataset with a context of the ranks that pass the same `cache_name`."""
         if not self.is_open or self._owner != (os.getpid(), threading.get_ident()):
             self._open_alone(open_dataset, lambda *_: None)
             return
-        joined = threading.Event()
+        joined, self.is_in_background = threading.Event(), False
         future = self._executor.submit(self._open_in_group, cache_name, open_dataset, joined)
 
         def report_until_joined(label: str, done: int, total: int) -> None:
@@ -50,14 +52,18 @@ class IndexExchange:
 
         # A rank may be waiting for this one elsewhere, such as in torch.distributed.
         if not self._wait_for_peers(cache_name, joined):
+            self.is_in_background = True
+            self._context.report_progress("Opening a dataset without the other ranks", 0, 1)
             with suppress(CancelledError):
                 self._open_alone(open_dataset, report_until_joined)
                 self._unfinished.append(future)
                 return
+        self.is_in_background = False
         future.result()
 
     def serve_peers(self) -> None:
         """Return once every rank has called it. Call it before each collective while `is_open`."""
+        self.is_in_background = False
         while self._unfinished:
             with suppress(DataError):  # This rank has its index, and the others raise the error.
                 self._unfinished.pop(0).result()

@@ -202,7 +202,7 @@ class EpochSource(RecordSource):
             return derive_key(layout.record_count)
         return derive_key(
             self.settings.seed,
-            min(self.window_blocks, len(layout.block_starts) - 1),
+            min(self.window_blocks, layout.block_count),
             layout.has_rank_windows,
             layout.interleaves_runs,
             xxhash.xxh3_64_intdigest(layout.block_starts.tobytes()),

@@ -75,7 +75,7 @@ class Session:
             assignment.rank,
             assignment.world_size,
             assignment.peer_addresses,
-            self.page.set_waiting_for,
+            self._report_wait,
             waiter=self.create_waiter(),
         )
         self.cleanup.callback(self._group.close)
@@ -146,6 +146,10 @@ class Session:
             self._progress_message_time = time.monotonic()
             self.link.send(ProgressMessage(f"{label} {done}/{total}"))
 
+    def _report_wait(self, peer_rank: int) -> None:
+        if not self.index_exchange.is_in_background:
+            self.page.set_waiting_for(peer_rank)
+
     def run_collective(
         self, call: Callable[[ExchangeGroup, int, int], tuple[ResultT, int]], extra_control: int = 0
     ) -> tuple[ResultT, int]:
@@ -171,7 +175,7 @@ class Session:
             self.wait_until(lambda _: False)
             raise
         finally:
-            self.page.set_waiting_for(NOT_WAITING)
+            self._report_wait(NOT_WAITING)
         self.timer.add_collective(time.perf_counter() - start_time)
         self.machine.observe_control(control)
         return result, control

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar, overload
 
+from stepmark.data.arguments import check_strings
 from stepmark.data.contexts import set_index_exchange
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
@@ -98,8 +99,8 @@ class Worker:
             raise UsageError("worker.steps() was called twice; use Loader(epochs=N) for epochs")
         if not isinstance(state, dict | list):
             raise UsageError(f"state must be a dict or a list, got {type(state).__name__}")
-        _check_strings("unverified_keys", unverified_keys)
-        _check_strings("process_local", process_local)
+        check_strings("unverified_keys", unverified_keys)
+        check_strings("process_local", process_local)
         source = RangeSource(loader) if isinstance(loader, range) else loader
         if not hasattr(source, "fetch_batch"):
             raise UsageError(
@@ -193,11 +194,6 @@ class Worker:
         result, _ = session.run_collective(call)
         session.hashers.add_collective(sent, result)
         return result
-
-
-def _check_strings(parameter: str, value: object) -> None:
-    if isinstance(value, str) or not isinstance(value, Collection) or {*map(type, value)} - {str}:
-        raise UsageError(f"{parameter} must be a list of strings, got {value!r}")
 
 
 def get_session(worker: Worker) -> Session:

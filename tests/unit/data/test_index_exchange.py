@@ -124,6 +124,21 @@ def test_rank_with_the_jobs_index_does_not_wait_for_the_timeout(
     assert run_ranks(ask_on_rank_1, **recovery)[1] == SHARD_SIZES["a"]
 
 
+def test_pending_round_blocks_the_rank_only_at_its_next_collective(tmp_path, monkeypatch):
+    """Otherwise a rank that works while the others wait for it would look like a failed link."""
+    monkeypatch.setattr(index_exchange, "ARRIVAL_TIMEOUT_SECONDS", 0)
+    peers_arrived = threading.Event()
+    exchange = index_exchange.IndexExchange(
+        replace(create_context(tmp_path), all_gather=lambda value: peers_arrived.wait(60) * [value])
+    )
+    exchange.open_dataset("name", lambda _: None)
+    peers_arrived.set()
+    assert exchange.is_in_background
+    exchange.serve_peers()
+    assert not exchange.is_in_background
+    exchange.close()
+
+
 def test_spare_that_has_used_other_files_after_the_timeout_fails(tmp_path, recovery):
     def open_alone_and_in_group(context):
         dataset = JsonlDataset(tmp_path / "a/*.jsonl")

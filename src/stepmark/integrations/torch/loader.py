@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 from torchdata.stateful_dataloader import StatefulDataLoader
 
-from stepmark.data.arguments import check_integer
+from stepmark.data.arguments import check_integer, check_strings
 from stepmark.data.batch import Batch
 from stepmark.data.source import InputContext
 from stepmark.errors import UsageError
@@ -51,8 +51,7 @@ class TorchLoader:
             )
         if not loader.in_order:
             raise UsageError("a loader with in_order=False cannot resume; pass in_order=True")
-        if isinstance(process_local, str) or not all(type(name) is str for name in process_local):
-            raise UsageError(f"process_local must be a list of strings, got {process_local!r}")
+        check_strings("process_local", process_local)
         self._loader = loader
         self._is_endless = endless
         self._process_local = tuple(process_local)

@@ -23,10 +23,14 @@ from torch.utils.data import Dataset, Sampler
 
 from stepmark.data.source import FindOrigin
 from stepmark.state.codec.generators import list_global_generators
-from stepmark.state.codec.instances import get_fields, get_package
+from stepmark.state.codec.instances import get_package
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class
-from stepmark.state.variables.scopes import read_class_attributes, read_locals
+from stepmark.state.variables.scopes import (
+    read_class_attributes,
+    read_instance_attributes,
+    read_locals,
+)
 from stepmark.worker.user_code import SCRIPT_MODULE_NAME, is_job_module
 
 Digests = dict[str, int]
@@ -253,8 +257,7 @@ class VariableReader:
 
 
 def _read_instance(instance: object) -> dict[str, Any]:
-    fields = get_fields(instance) | {"__class__": type(instance)}
-    return _omit_seek_variables(fields, get_package(type(instance)))
+    return _omit_seek_variables(read_instance_attributes(instance), get_package(type(instance)))
 
 
 def _omit_seek_variables(values: dict[str, Any], package: str) -> dict[str, Any]:

@@ -159,7 +159,7 @@ class Builder:
         if node.packed:
             keys, items = unpack_entries(self.get_object(node.packed), items)
         if edit := self.edits.get(index):
-            keys, items = edit.apply(kind, keys, items)
+            keys, items = edit.apply_to_entries(kind, keys, items)
             detail = None if kind in containers.SET_KINDS else detail
         if self._classes is None:
             if kind == "instance" and keys[-1:] == [instances.DELETED_FIELD]:

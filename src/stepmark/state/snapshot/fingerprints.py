@@ -66,7 +66,7 @@ class FingerprintReader:
         """Return None if a change cannot be ruled out."""
         origins = []  # They show a change of identity, as when two equal buffers are swapped.
 
-        def identify(item: Any) -> object:
+        def identify_object(item: Any) -> object:
             if id(item) in self._exempt_ids:
                 return "exempt"
             if id(item) in self._state_ids or (uses_origins and id(item) in self._function_ids):
@@ -76,7 +76,7 @@ class FingerprintReader:
             return _get_file_position(item) if type(item) in _FILE_TYPES else None
 
         self._digester.has_unreadable_iterator = False
-        digest = self._digester.compute_digest(value, identify)
+        digest = self._digester.compute_digest(value, identify_object)
         digest ^= hash(tuple(origins)) if uses_origins else 0
         return None if self._digester.has_unreadable_iterator else digest
 

@@ -175,6 +175,11 @@ def decode_structure(buffer: memoryview) -> Structure | StructureV1:
     return structure
 
 
+def get_node_index(value: Value) -> int:
+    """Return -1 for an inline scalar."""
+    return value[0] if type(value) is tuple else -1
+
+
 def list_child_indexes(node: Node) -> list[int]:
     if isinstance(node, Composite):
         values = [*node.keys, *node.items, node.detail]

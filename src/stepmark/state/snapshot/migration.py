@@ -17,8 +17,9 @@ from stepmark.state.snapshot.format import (
     Value,
 )
 from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.outlines import PARENT_KINDS
 from stepmark.state.snapshot.paths import ATTRIBUTES, index_paths, list_children
-from stepmark.state.snapshot.settings import PARENT_KINDS, Conflict
+from stepmark.state.snapshot.settings import Conflict
 
 
 def migrate_structure(old: Structure | StructureV1, initial_objects: dict[str, Any]) -> Structure:

@@ -27,8 +27,8 @@ from stepmark.state.snapshot.format import (
     Value,
 )
 from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.outlines import encode_outline
 from stepmark.state.snapshot.paths import ATTRIBUTES, SUBMODULES, index_paths, join_attribute_path
-from stepmark.state.snapshot.settings import encode_outline
 from stepmark.state.torch.callables import list_hooks
 
 _WRAPPER_FLAG = "_wrapped_by_lr_sched"

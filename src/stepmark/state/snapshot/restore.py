@@ -18,6 +18,7 @@ from stepmark.state.snapshot.format import (
     Structure,
     Value,
     decode_structure,
+    get_node_index,
     list_child_indexes,
     list_reachable,
 )
@@ -28,10 +29,11 @@ from stepmark.state.snapshot.origins import (
     create_missing_target_error,
     requires_target,
 )
+from stepmark.state.snapshot.outlines import Outliner
 from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import index_paths, join_attribute_path
 from stepmark.state.snapshot.saved_variables import SavedVariables
-from stepmark.state.snapshot.settings import Conflict, Edit, Merge, Outliner
+from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.schedulers import resolve_conflicts
 from stepmark.state.variables.declarations import Declarations
 
@@ -60,7 +62,7 @@ class Restore:
             self._builder = builder = Builder(structure, origins.classes)
             saved_variables.locate_objects(structure, state, origins)
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
-            if self._targets.get(root := _get_index(structure.state)) is not state:
+            if self._targets.get(root := get_node_index(structure.state)) is not state:
                 kind = structure.nodes[root].kind
                 raise MismatchError(f"state is a {type(state).__name__}, the snapshot a {kind}")
             owners = origins.target.graph.owners
@@ -93,7 +95,7 @@ class Restore:
         return merge.conflicts
 
     def _read_bytes(self, value: Value) -> bytes:
-        node: Any = self.structure.nodes[_get_index(value)]
+        node: Any = self.structure.nodes[get_node_index(value)]
         if type(node) is Array:
             start = self.structure.regions[node.region][0] + node.offset
             return bytes(self._buffer[start : start + node.shape[0]])
@@ -111,7 +113,7 @@ class Restore:
             itertools.takewhile(lambda t: nodes[t.owner].kind != "object", structure.attributes)
         )
         end_index = 1 + max(
-            [_get_index(structure.global_generators), *(t.values[0] for t in tables)]
+            [get_node_index(structure.global_generators), *(t.values[0] for t in tables)]
         )
         inner_paths, copied_indexes = _list_inner_nodes(structure, tables)
         regions = {index: node.region for index, node in enumerate(nodes) if type(node) is Array}
@@ -199,16 +201,12 @@ def read_state(buffer: memoryview, builder_class: type[Builder] = Builder) -> ob
     with _report_corruption():
         structure = migrate_structure(decode_structure(buffer), {})
         # Later nodes belong to the cursor and the global generators, which may need torch.
-        node_count = _get_index(structure.state) + 1
+        node_count = get_node_index(structure.state) + 1
         builder = builder_class(structure, None)
         del structure.nodes[node_count:], structure.attributes[:]
         indexes = range(node_count)
         builder.build_nodes(indexes, _locate_regions(structure, buffer, indexes), {}, 1)
         return builder.get_object(structure.state)
-
-
-def _get_index(value: Value) -> int:
-    return value[0] if type(value) is tuple else -1
 
 
 def _locate_regions(

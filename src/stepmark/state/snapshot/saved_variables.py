@@ -11,7 +11,15 @@ from stepmark.state.codec.containers import CONTAINERS
 from stepmark.state.codec.instances import get_fields, is_immutable, set_field
 from stepmark.state.codec.packing import MIN_ITEM_COUNT
 from stepmark.state.memory.ranges import get_layout
-from stepmark.state.snapshot.format import Array, Change, Node, Structure, Value, list_reachable
+from stepmark.state.snapshot.format import (
+    Array,
+    Change,
+    Node,
+    Structure,
+    Value,
+    get_node_index,
+    list_reachable,
+)
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS
 from stepmark.state.snapshot.migration import has_initial_scalar
 from stepmark.state.snapshot.origins import Origins
@@ -71,7 +79,7 @@ class SavedVariables:
             if (value := self._find_object(path, is_constant)) is not _NOT_FOUND:
                 origins.objects[structure.origins[index]] = value
             elif structure.nodes[index].kind not in IMMUTABLE_KINDS and (
-                index <= _get_index(structure.state) or index in linked
+                index <= get_node_index(structure.state) or index in linked
             ):
                 missing_paths.append(path)
         for change in changes:
@@ -138,12 +146,12 @@ class SavedVariables:
             return False
         if name in self._variables:
             return origin in origins.objects and origins.objects[origin] is self._variables[name]
-        root: Any = structure.nodes[_get_index(structure.state)]
+        root: Any = structure.nodes[get_node_index(structure.state)]
         return (name, change.value) in zip(root.keys, root.items, strict=False)
 
     def _match_keys(self, structure: Structure, paths: list[str]) -> None:
         """A new key stands for the variable of that name that has the shortest path."""
-        root: Any = structure.nodes[_get_index(structure.state)]
+        root: Any = structure.nodes[get_node_index(structure.state)]
         keys = self._state.keys() - set(root.keys) if isinstance(self._state, dict) else set()
         locations = [location for path in paths for location in _list_locations(path)]
         for prefix, key, _ in sorted(locations, key=lambda location: location.prefix.count(".")):
@@ -152,7 +160,7 @@ class SavedVariables:
 
     def _keep_new_scalars(self, structure: Structure) -> None:
         """A variable that no step has changed yet may have moved too."""
-        root: Any = structure.nodes[_get_index(structure.state)]
+        root: Any = structure.nodes[get_node_index(structure.state)]
         # Release 0.2.0 recorded no initial scalars of a larger dict.
         if isinstance(self._state, dict) and len(self._state) < MIN_ITEM_COUNT:
             for key, value in self._state.items():
@@ -220,7 +228,7 @@ def _list_changes(structure: Structure) -> list[Change]:
 def _list_linked_indexes(structure: Structure) -> set[int]:
     """No change refers to a changed object behind a fixed link, such as `rng.bit_generator`."""
     roots = (v for c in structure.changes for v in (c.key, c.value) if type(v) is tuple)
-    indexes = range(_get_index(structure.global_generators) + 1, len(structure.nodes))
+    indexes = range(get_node_index(structure.global_generators) + 1, len(structure.nodes))
     saved = {i for i in indexes if structure.nodes[i].kind not in ("reference", "unsaved")}
     return saved - list_reachable(structure.nodes, roots)
 
@@ -288,7 +296,3 @@ def _is_view_of_state(view: Node, structure: Structure, origins: Origins) -> boo
             if is_refilled and node.offset + low <= start and end <= node.offset + high:
                 return True
     return False
-
-
-def _get_index(value: Any) -> int:
-    return int(value[0])

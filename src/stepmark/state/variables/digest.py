@@ -67,13 +67,16 @@ class Digester:
 
     @suspend_garbage_collection()
     def compute_digest(
-        self, root: object, identify: Identify | None = None, known_ids: Set[int] | None = None
+        self,
+        root: object,
+        identify_object: Identify | None = None,
+        known_ids: Set[int] | None = None,
     ) -> int:
         """Traverse breadth first. The objects of one level and class are read without a loop.
 
         Args:
-            identify: May return scalars that stand for an object, which is then not traversed.
-            known_ids: If given, the only containers and plain instances that `identify` knows.
+            identify_object: May return scalars that replace an object and all that it refers to.
+            known_ids: If given, the only containers and plain instances that it knows.
         """
         hasher, level = xxhash.xxh3_64(), [root]
         indexes: dict[int, int] = {}
@@ -90,7 +93,7 @@ class Digester:
                 first_indexes = list(map(indexes.setdefault, map(id, values), new_indexes))
                 visited += values
                 values = list(compress(values, map(operator.eq, first_indexes, new_indexes)))
-                token, children = self._split_values(cls, values, identify, known_ids)
+                token, children = self._split_values(cls, values, identify_object, known_ids)
                 tokens.append((first_indexes, token))
                 level += children
             # From version 3 on, the encoding depends on reference counts and on interning.
@@ -98,14 +101,18 @@ class Digester:
         return hasher.intdigest()
 
     def _split_values(
-        self, cls: type, values: list[Any], identify: Identify | None, known_ids: Set[int] | None
+        self,
+        cls: type,
+        values: list[Any],
+        identify_object: Identify | None,
+        known_ids: Set[int] | None,
     ) -> Parts:
         """Containers are read in one call, during which no other thread can change them."""
         is_plain = cls in _CONTAINER_TYPES or self._is_plain_class(cls)
         identified: dict[int, object] = {}
         is_unknown = is_plain and known_ids is not None and known_ids.isdisjoint(map(id, values))
-        if identify and not is_unknown:
-            identified = {i: t for i, t in enumerate(map(identify, values)) if t is not None}
+        if identify_object and not is_unknown:
+            identified = {i: t for i, t in enumerate(map(identify_object, values)) if t is not None}
             values = [value for index, value in enumerate(values) if index not in identified]
         token: object = cls.__name__
         if not values:

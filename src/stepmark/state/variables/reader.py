@@ -44,12 +44,14 @@ class VariableReader:
         self._has_state_data = False
         digest = self.compute_digest(value)
         if self._has_state_data:
-            return digest, self._compute_digest(value, self._identify)
+            return digest, self._compute_digest(value, self._identify_object)
         return (digest,)
 
-    def _compute_digest(self, value: object, identify: Callable[[Any], object]) -> int | None:
+    def _compute_digest(
+        self, value: object, identify_object: Callable[[Any], object]
+    ) -> int | None:
         self.digester.has_unreadable_iterator, self.state_objects.lost_alias_count = False, 0
-        digest = self.digester.compute_digest(value, identify, self._known_ids)
+        digest = self.digester.compute_digest(value, identify_object, self._known_ids)
         digest ^= self.state_objects.lost_alias_count
         return None if self.digester.has_unreadable_iterator else digest
 
@@ -58,7 +60,7 @@ class VariableReader:
         """Instances become scopes before the first digest."""
         return self._exempt_ids.union(self._scopes.list_ids(), self.state_objects.list_ids())
 
-    def _identify(self, value: object) -> object:
+    def _identify_object(self, value: object) -> object:
         if id(value) in self._exempt_ids:
             return self._exempt_indexes.setdefault(id(value), len(self._exempt_indexes))
         if id(value) in self._local_cell_ids:
@@ -70,7 +72,7 @@ class VariableReader:
         return self._scopes.get_prefix(value)
 
     def _identify_with_data(self, value: object) -> object:
-        if (token := self._identify(value)) is None:
-            token = self.state_objects.identify(value)
+        if (token := self._identify_object(value)) is None:
+            token = self.state_objects.identify_object(value)
             self._has_state_data |= token is not None
         return token

@@ -95,7 +95,7 @@ class Scopes:
                 for base in cls.__mro__
             )
         ):
-            self._add_scope(variable.value, variable.name, _read_instance)
+            self._add_scope(variable.value, variable.name, read_instance_attributes)
 
     def list_ids(self) -> list[int]:
         return list(self._scopes)
@@ -161,5 +161,5 @@ class Scopes:
             yield Variable(key, self._names[key], value)
 
 
-def _read_instance(instance: object) -> dict[str, Any]:
+def read_instance_attributes(instance: object) -> dict[str, Any]:
     return get_fields(instance) | {"__class__": type(instance)}

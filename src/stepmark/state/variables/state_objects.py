@@ -19,8 +19,8 @@ class StateObjects:
     """A restore refills the state's initial objects, so a variable may refer to those.
 
     Attributes:
-        lost_alias_count: Counts the other objects of the state that `identify` has met. A restore
-            creates them anew, which separates them from the variable.
+        lost_alias_count: Counts the other objects of the state that `identify_object` has met.
+            A restore creates them anew, which separates them from the variable.
     """
 
     def __init__(self, graph: Graph, origins: Origins) -> None:
@@ -69,7 +69,7 @@ class StateObjects:
         origin = self._origins.find_path(value)
         return origin if origin == "" or id(value) in self._owner_ids else None
 
-    def identify(self, value: Any) -> object:
+    def identify_object(self, value: Any) -> object:
         """Return what stands for `value` in a digest, or None if its contents count."""
         if id(value) in self._ids:
             if (origin := self._origins.find_path(value)) is not None:
