@@ -7,7 +7,7 @@ import types
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from stepmark.errors import MismatchError
@@ -81,6 +81,7 @@ def test_new_value_of_another_type_or_length_is_applied(old, new):
 
 @settings(max_examples=150, derandomize=True, deadline=None, database=None)
 @given(VALUES, VALUES, st.sampled_from([0, 1100]))
+@example([None, []], {1: [None]}, 0)
 def test_any_plain_value_that_no_step_changed_is_replaced(old, new, padding_count):
     def describe_value(value):
         if type(value) is dict:

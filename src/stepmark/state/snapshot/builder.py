@@ -84,6 +84,8 @@ class Builder:
         self._classes = classes
         self._arrays: dict[int, Any] = {}
         self.edits: dict[int, Edit] = {}
+        self.kept_indexes: set[int] = set()
+        """Nodes whose targets are not refilled, because they are part of a new value."""
 
     def get_object(self, value: Any) -> Any:
         if type(value) is tuple:
@@ -110,7 +112,9 @@ class Builder:
         self._arrays |= restorer.arrays
         for index in indexes:
             node, target = self._structure.nodes[index], targets.get(index)
-            if isinstance(node, Array):
+            if index in self.kept_indexes:
+                built = target
+            elif isinstance(node, Array):
                 built = self._finish_array(node, self._arrays[index], target)
             elif isinstance(node, Composite) and node.kind == "cycle":
                 built = self._allocate_ancestor(node.detail, targets)

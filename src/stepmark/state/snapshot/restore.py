@@ -92,6 +92,11 @@ class Restore:
                     for value in merge.merge_root(path, *values, target.graph.attributes_start):
                         merge.edits.setdefault(table.values[0], Edit()).replaced[position] = value
         self._builder.edits = merge.edits
+        self._builder.kept_indexes = {
+            index
+            for index, path in merge.replaced_paths.items()
+            if index in self._targets and structure.origins[index].startswith(path)
+        }
         return merge.conflicts
 
     def _read_bytes(self, value: Value) -> bytes:

@@ -76,10 +76,12 @@ class Merge:
 
     Attributes:
         edits: By the index of a saved node.
+        replaced_paths: By the index of a saved node, the path of a replaced value that contains it.
     """
 
     def __init__(self, graph: Graph, saved: Outliner) -> None:
         self.edits: dict[int, Edit] = {}
+        self.replaced_paths: dict[int, str] = {}
         self.conflicts: list[Conflict] = []
         self._graph, self._saved = graph, saved
 
@@ -104,7 +106,14 @@ class Merge:
                 return [edit]
             self.edits[self._saved.indexes[id(saved)]] = edit
             return []
-        return [live] if self._is_replaced(path, (base, new, saved), live) else []
+        if not self._is_replaced(path, (base, new, saved), live):
+            return []
+        pending = [saved]
+        for outline in pending:
+            if (index := self._saved.indexes.get(id(outline))) is not None:
+                self.replaced_paths[index] = path
+                pending += outline.items
+        return [live]
 
     def _is_replaced(self, path: str, outlines: Any, live: Any) -> bool:
         base, new, saved = map(convert_to_hashable, outlines)
