@@ -79,8 +79,27 @@ Only some ranks may call `get_shard_sizes()`, so it cannot be a plain collective
 | Before the first step, a round precedes each collective, in which ranks may announce a dataset | Chosen: one small `all_gather` for each collective before the loop |
 
 A rank that waits elsewhere, as in `torch.distributed.barrier`, never comes to that round. So the round
-runs in a thread, and after 30 s the caller scans alone. Ranks that do not announce a dataset only
-relay, so a cold machine whose rank is the only caller scans again.
+runs in a thread, and after 30 s the caller scans alone. A second reading found three faults:
+
+| Fault | Fix |
+|---|---|
+| A spare whose rank was the only caller scanned again, and counted a file that was added during the run | In a recovery, the ranks that only relay send their cache file |
+| After the timeout, that spare's sizes differed from the job's, and nothing noticed | `worker.steps` compares its file list with the job's, and raises `DataError` |
+| A call on rank 0 before `torch.distributed.barrier` cost 30 s in every recovery | With the job's index in the cache it costs 1.0 s, measured. A launch and an evaluation dataset still wait 30 s |
+
+## Machines with different files
+
+Only one rank listed the files, so a new job omitted each shard that this rank's machine lacked.
+
+| Option | Result |
+|---|---|
+| Every rank lists | Not built: 10,240 requests to S3 for 512 ranks and 20,000 files |
+| Take the most common list | Not built: the only complete machine would be the one to be replaced |
+| Every rank lists local files, one rank lists each URL, and the longest list is the reference | Chosen: 0.25 s for 20,000 local files, and about 30 bytes from each rank. No further request to S3 |
+
+A recovery that has the job's index lists nothing. On a shared file system, a launch now makes one `lstat`
+for each rank and file; that cost is not measured. Spares are not compared, and neither are ranks that
+reach different stores through one URL.
 
 ## Wrapped datasets
 
