@@ -9,6 +9,7 @@ from stepmark.coordinator.confirmation import HolderConfirmation
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.sharing import SharingPlanner, collect_shares, matches_shares
+from stepmark.coordinator.upload_mode import MAX_GATED_SECONDS
 from stepmark.errors import MismatchError
 from stepmark.protocol.agent import AgentReport, Snapshot, Upload
 from stepmark.protocol.fingerprint import describe_differences
@@ -36,7 +37,7 @@ class CheckpointAttempt:
         self.is_local = False
         """Unless the job requested the snapshot, the attempt ends once every rank has sealed it."""
         self.sharing = SharingPlanner()
-        self.gated_bytes_per_second = self._read_back_wait_seconds = 0.0
+        self.gated_bytes_per_second = self.read_back_wait_seconds = 0.0
         self._context = context
         self._generation = generation
         self._timeout = timeout
@@ -44,8 +45,10 @@ class CheckpointAttempt:
         self._progress_time = 0.0
 
     def enable_gating(self, bytes_per_second: float, read_back_wait_seconds: float) -> None:
+        """An upload that is ahead of its schedule may pause until the schedule ends."""
+        self._timeout += MAX_GATED_SECONDS
         self.gated_bytes_per_second = bytes_per_second
-        self._read_back_wait_seconds = read_back_wait_seconds
+        self.read_back_wait_seconds = read_back_wait_seconds
 
     def advance(
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
@@ -168,7 +171,7 @@ class CheckpointAttempt:
             self._generation,
             self.number,
             self._list_objects(),
-            self._read_back_wait_seconds,
+            self.read_back_wait_seconds,
         )
         if not self._context.config.accept_lost_output:
             confirmation.checks_output = True

@@ -97,6 +97,8 @@ class Checkpoints(Committer):
             timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
             attempt = self._open_attempt(timeout * 2 ** min(self._abort_count, 6))
             self._plan_gating(attempt, record)
+        if hold:
+            attempt.read_back_wait_seconds = 0.0
         if self._is_reference_overdue(now, reports, hold):
             self.waive_references()
         permit = self.permit

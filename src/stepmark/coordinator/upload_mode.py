@@ -71,9 +71,11 @@ class UploadModes:
         self, reports: Sequence[AgentReport], is_gated: bool, latency_seconds: float
     ) -> None:
         """reports are those of the ranks, from just before the commit."""
-        if times := {r.info.machine: r.step_times for r in reports if r.step_times}:
-            self.step_seconds = statistics.median(entry.step_seconds for entry in times.values())
-            idle_seconds = {machine: entry.idle_seconds for machine, entry in times.items()}
+        if times := [(r.info.machine, r.step_times) for r in reports if r.step_times]:
+            self.step_seconds = statistics.median(entry.step_seconds for _, entry in times)
+            idle_seconds: dict[str, float] = {}
+            for machine, entry in times:  # A gate is open only while all of its ranks wait.
+                idle_seconds[machine] = min(entry.idle_seconds, idle_seconds.get(machine, math.inf))
             self._idle_seconds = statistics.median(idle_seconds.values())
             self.receiver_weights = compute_receiver_weights(idle_seconds)
         uploads = [report.upload for report in reports if report.upload]
@@ -103,11 +105,14 @@ class UploadModes:
             return 0.0
         rate = max(idle_rate, self._rank_bytes / max_seconds)
         paced = _estimate_costs(self._samples[False])
-        gated = EXPECTED_DELAY_SHARE * paced[0], self._rank_bytes / rate + fixed_seconds
+        latency_seconds = self._rank_bytes / rate + fixed_seconds
+        gated = EXPECTED_DELAY_SHARE * paced[0], latency_seconds
         if self._samples[True]:
             gated = _estimate_costs(self._samples[True])
-        is_better = model.compute_lost_fraction(*gated) < model.compute_lost_fraction(*paced)
-        is_probe = self._commit_count % PROBE_PERIOD == 0
+        paced_fraction = model.compute_lost_fraction(*paced)
+        is_better = model.compute_lost_fraction(*gated) < paced_fraction
+        may_gain = is_better or model.compute_lost_fraction(0.0, latency_seconds) < paced_fraction
+        is_probe = may_gain and self._commit_count % PROBE_PERIOD == 0
         return rate if is_better != is_probe else 0.0
 
 

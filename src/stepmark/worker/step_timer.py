@@ -3,6 +3,7 @@
 import threading
 import time
 
+from stepmark.protocol.process import read_stat_fields
 from stepmark.protocol.progress import StepTotals
 
 
@@ -13,6 +14,7 @@ class StepTimer:
         self.totals = StepTotals()
         self.last_step_seconds = 0.0
         self.thread_id = threading.get_ident()
+        self._native_thread_id = threading.get_native_id()
         self._cpu_clock = time.pthread_getcpuclockid(self.thread_id)
         self._idle_seconds = self._idle_end_time = 0.0
         self._lock = threading.Lock()
@@ -56,6 +58,14 @@ class StepTimer:
     def read_cpu_seconds(self) -> float:
         """Return the CPU time of the job's thread."""
         return time.clock_gettime(self._cpu_clock)
+
+    def is_blocked_since(self, cpu_seconds: float) -> bool:
+        """Whether the job's thread has neither run since that reading nor waits for a core."""
+        return (
+            self.read_cpu_seconds() == cpu_seconds
+            and read_stat_fields(self._native_thread_id)[0] != b"R"
+            and self.read_cpu_seconds() == cpu_seconds
+        )
 
     def begin_background_collective(self) -> None:
         with self._lock:

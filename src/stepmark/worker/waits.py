@@ -55,7 +55,7 @@ class GatingWaiter(Waiter):
         has_event = False
         while not has_event:
             earlier_cpu_seconds, cpu_seconds = cpu_seconds, self._timer.read_cpu_seconds()
-            is_idle = is_job_thread or cpu_seconds == earlier_cpu_seconds
+            is_idle = is_job_thread or self._timer.is_blocked_since(earlier_cpu_seconds)
             if is_idle:
                 self._gate.close_between(guard_start, guard_end)
             else:

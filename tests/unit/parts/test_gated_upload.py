@@ -5,17 +5,21 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
 from stepmark.errors import CorruptionError
+from stepmark.parts import streams
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import allocate_buffer, download_object
 from stepmark.parts.transfer import Gating, Transfer, TransferError
 from stepmark.protocol.gate import Gate, create_gate
 from stepmark.quorum.acceptor import AcceptorState
 from tests.cluster.harness import wait_until
-from tests.unit.storage.fragment_cluster import GENERATION, JOB_ID, FragmentCluster
+from tests.tls_files import create_tls_files
+from tests.unit.storage.fragment_cluster import CREDENTIALS, GENERATION, JOB_ID, FragmentCluster
 
 FRAGMENT_BYTES = 3 << 20
 DATA = random.Random(0).randbytes(3 * FRAGMENT_BYTES)
@@ -24,8 +28,8 @@ DATA = random.Random(0).randbytes(3 * FRAGMENT_BYTES)
 class GatedUpload:
     """3 data and 2 parity fragments, on nodes 1 to 5 in that order."""
 
-    def __init__(self, directory):
-        self.storage, self.gate = FragmentCluster(directory, 5), Gate(create_gate(1))
+    def __init__(self, directory, credentials=CREDENTIALS):
+        self.storage, self.gate = FragmentCluster(directory, 5, credentials), Gate(create_gate(1))
         self.gates = [self.gate, *(server.gate for server in self.storage.servers.values())]
         self.transfer = Transfer(JOB_ID, 1e9, Gating(self.gate, time.monotonic() + 1e6))
         self.buffer = bytearray(DATA)
@@ -72,6 +76,18 @@ def test_closed_receiver_stops_only_its_own_streams(upload, closed_index, fragme
     assert upload.transfer.gated_bytes > 0
 
 
+@pytest.mark.parametrize("has_tls", [True, False], ids=["tls", "trusted_network"])
+def test_credits_pause_and_resume_a_stream_in_other_transports(tmp_path, has_tls):
+    tls = create_tls_files(tmp_path / "tls") if has_tls else None
+    credentials = replace(CREDENTIALS, tls=tls, is_network_trusted=not has_tls)
+    with closing(GatedUpload(tmp_path, credentials)) as upload:
+        upload.start([1])
+        upload.wait_for_fragments(4)
+        upload.gates[1].open()
+        upload.check_result()
+        assert upload.transfer.gated_bytes > 0
+
+
 def test_pause_beyond_the_failure_timeout_is_no_slow_disk(upload):
     upload.start([0], failure_timeout=3.0)
     time.sleep(3.5)
@@ -92,6 +108,23 @@ def test_ranks_that_never_wait_upload_at_the_minimum_rate(upload):
     upload.start(range(6))
     upload.check_result()
     assert upload.transfer.gated_bytes == 0
+
+
+@pytest.mark.parametrize("bytes_per_second", [1e5, 1e6, 1e7])
+def test_upload_behind_closed_gates_keeps_its_schedule(upload, monkeypatch, bytes_per_second):
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+
+    class SimulatedPoller(streams.GatePoller):
+        def wait_for_event(self, timeout_seconds):
+            clock.now += max(1e-6, timeout_seconds)
+            return []
+
+    monkeypatch.setattr(streams, "time", clock)
+    monkeypatch.setattr(streams, "GatePoller", SimulatedPoller)
+    upload.transfer.gating.due_time, upload.transfer.bytes_per_second = 0.0, bytes_per_second
+    upload.start(range(6))
+    upload.check_result()
+    assert 0.8 < clock.now * bytes_per_second / upload.transfer.total_bytes <= 1
 
 
 def test_hold_ends_the_gating_of_a_running_upload(upload):

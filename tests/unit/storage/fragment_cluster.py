@@ -32,7 +32,7 @@ def compute_digest(view):
 
 
 class Server:
-    def __init__(self, directory, node_id):
+    def __init__(self, directory, node_id, credentials=CREDENTIALS):
         name = f"storage-{node_id}"
         self.listener = create_listener("127.0.0.1", 0)
         self.holder = Holder(node_id, name, self.listener.getsockname())
@@ -53,11 +53,12 @@ class Server:
             data_dir=str(self.store.data_dir),
             run_dir=str(directory),
             coordinators=(),
-            credentials=CREDENTIALS,
+            credentials=credentials,
             job=JobConfig(),
             gate=self.gate.descriptors,
         )
         server = FragmentServer(config, self.store, self.machine, threading.Lock(), print)
+        self.verifier = server.verifier
         server.start(self.listener)
 
     def close(self):
@@ -66,8 +67,9 @@ class Server:
 
 
 class FragmentCluster:
-    def __init__(self, directory, node_count):
-        self.servers = {node: Server(directory, node) for node in range(1, node_count + 1)}
+    def __init__(self, directory, node_count, credentials=CREDENTIALS):
+        self._credentials = credentials
+        self.servers = {n: Server(directory, n, credentials) for n in range(1, node_count + 1)}
         self.holders = [server.holder for server in self.servers.values()]
         self._attempts = itertools.count(1)
         self._sources = []
@@ -75,7 +77,7 @@ class FragmentCluster:
     def upload(self, view, holders, parity_count, generation=GENERATION, transfer=None, **settings):
         settings = {"failure_timeout": TIMEOUT_SECONDS, "data_fragments": 24} | settings
         view = view if isinstance(view, BlockView) else BlockView(memoryview(view))
-        return Uploader(CREDENTIALS, JobConfig(**settings)).upload(
+        return Uploader(self._credentials, JobConfig(**settings)).upload(
             view,
             ObjectKey(generation, next(self._attempts), 0, "part"),
             compute_digest(view),
@@ -84,7 +86,7 @@ class FragmentCluster:
         )
 
     def create_source(self, unreachable=()):
-        source = RemoteFragmentSource(CREDENTIALS, TIMEOUT_SECONDS)
+        source = RemoteFragmentSource(self._credentials, TIMEOUT_SECONDS)
         source.job_id = JOB_ID
         source.update_holders(
             Holder(h.node_id, h.name, None if h.node_id in unreachable else h.address)
