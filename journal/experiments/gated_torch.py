@@ -58,12 +58,12 @@ def print_choices(kind, first_core, core_count, thread_count):
     with run_job(
         int(first_core),
         int(core_count),
-        "--checkpoint-steps=24",
+        "--checkpoint-steps=14",
         kind=kind,
         thread_count=int(thread_count),
-        product_counts=[count * int(thread_count) for count in (60, 80, 160)],
+        product_counts=[count * int(thread_count) for count in (120, 160, 320)],
         table_bytes=100 << 20,
-        step_count=24 * 6,
+        step_count=14 * 4 + 12,
         observes_gate=True,
     ) as machines:
         for path in machines.root.glob("*/events.jsonl"):

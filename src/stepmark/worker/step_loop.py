@@ -111,6 +111,7 @@ class StepLoop(Generic[BatchT]):
             self._end_step()
             end_time = time.perf_counter()
             session.cost.add_collective(session.timer.end_step(overlaps_checkpoint))
+            session.set_activity("stepping")  # The gate's lease depends on this step's duration.
             session.page.set_totals(session.timer.totals)
             session.cost.add_step(end_time - start_time, overlaps_checkpoint)
             if not machine.is_at_end():
@@ -191,7 +192,6 @@ class StepLoop(Generic[BatchT]):
         if session.config.job.trace_state:
             self._trace_state()
         self._execute(session.machine.end_step())
-        session.set_activity("stepping")
 
     def _trace_state(self) -> None:
         session = self._session

@@ -2,6 +2,7 @@
 
 import os
 import signal
+from functools import partial
 
 import numpy as np
 import xxhash
@@ -10,6 +11,8 @@ from jobs import CONTROL, append_line, create_counting_loader
 from stepmark.protocol.worker import ProgressMessage
 from stepmark.worker import waits
 from stepmark.worker.worker import get_session
+
+LONG_STEP_SECONDS = 1e7
 
 
 def wait_for_test(worker):
@@ -26,10 +29,20 @@ def wait_for_test(worker):
         session.wait_until(lambda directive: directive.permit and directive.permit.hold)
 
 
+def end_long_step(timer, *arguments):
+    del timer.end_step
+    seconds = timer.end_step(*arguments)
+    timer.last_step_seconds = LONG_STEP_SECONDS
+    return seconds
+
+
 def control_step(worker, step):
     session = get_session(worker)
     if step == 0 and worker.rank == 1:
         waits.SILENCE_MILLISECONDS = waits.LEASE_SECONDS = 10**6
+        session.timer.end_step = partial(end_long_step, session.timer)
+    if step == 1 and worker.rank == 1:  # The lease already covers the duration of step 0.
+        assert session.gate.get_open_seconds() < -LONG_STEP_SECONDS
     if step == 2:
         session.wait_until(session.machine.has_unused_permit)
         session.link.send(ProgressMessage())  # The agent then samples the step times.
