@@ -35,8 +35,8 @@ measure pacing, and the last is held. One run each.
 
 ## The waiter's cost
 
-Median milliseconds of three alternating runs, on one core for each rank. No difference exceeds the
-variation between runs, which is 10% or more.
+Median milliseconds of three alternating runs, on one core for each rank. The middle runs differ by
+less than the variation between runs, which is 10% or more.
 
 | Operation | `ece3c42` | With gates |
 |---|---|---|
@@ -44,6 +44,7 @@ variation between runs, which is 10% or more.
 | DDP step without work | 9.7, 7.8, 11.7 | 11.4, 8.9, 9.0 |
 | DDP step with uneven work | 275, 249, 253 | 276, 250, 243 |
 | FSDP2 step without work | 44.7, 38.2, 40.1 | 47.3, 40.1, 39.2 |
+| FSDP2 step with uneven work | 269, 280, 286 | 341, 284, 270 |
 
 ## A step of 3 minutes
 
