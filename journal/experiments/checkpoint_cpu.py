@@ -40,7 +40,7 @@ from tests.unit.storage import fragment_cluster
 from tests.unit.storage.fragment_cluster import CREDENTIALS, GENERATION, JOB_ID
 
 PART_BYTES = 400_000_000
-NODE_COUNT = 10
+STORAGE_COUNT = 10
 REPEAT_COUNT = 3
 SO_MAX_PACING_RATE = 47
 
@@ -57,11 +57,11 @@ def pace_connections(bytes_per_second):
 
 def replace_encoder():
     """Call the ISA-L that pyeclib's wheel has loaded, without pyeclib's copies."""
-    count = NODE_COUNT - 2
+    count = STORAGE_COUNT - 2
     _create_driver(count, 2)
     library, parity = ctypes.CDLL("libisal-pyeclib.so.2"), np.zeros((2, ROUND_BYTES), "u1")
-    matrix, tables = map(ctypes.create_string_buffer, (NODE_COUNT * count, 64 * count))
-    library.gf_gen_cauchy1_matrix(matrix, NODE_COUNT, count)
+    matrix, tables = map(ctypes.create_string_buffer, (STORAGE_COUNT * count, 64 * count))
+    library.gf_gen_cauchy1_matrix(matrix, STORAGE_COUNT, count)
     library.ec_init_tables(count, 2, ctypes.byref(matrix, count * count), tables)
 
     def list_addresses(rows):
@@ -76,7 +76,7 @@ def replace_encoder():
 
 
 def serve_fragments(directory, pipe):
-    storage = fragment_cluster.FragmentCluster(Path(directory), NODE_COUNT)
+    storage = fragment_cluster.FragmentCluster(Path(directory), STORAGE_COUNT)
     stores = [server.store for server in storage.servers.values()]
     pipe.send(storage.holders)
     with ThreadPoolExecutor(READ_THREAD_COUNT) as readers:

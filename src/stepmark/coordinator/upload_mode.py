@@ -13,8 +13,8 @@ from stepmark.coordinator.receivers import compute_receiver_weights
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import StepTotals
 
-IDLE_BYTES_PER_SECOND = 100e6
-"""What a small machine sends, beside what it receives, in a second in which its rank waits."""
+IDLE_BYTES_PER_SECOND = 55e6
+"""The minimum rate for each second that the median rank waits. Most ranks stay well ahead of it."""
 MAX_GATED_SECONDS = 60.0
 MINIMUM_GATED_SHARE = 0.5
 """If the waits cannot take this share of the bytes, gating is not tried."""
@@ -131,6 +131,6 @@ def _create_sample(cycle: StepTotals, rank_count: int, latency_seconds: float) -
 
 
 def _estimate_costs(samples: Sequence[_Sample]) -> tuple[float, float]:
-    """Return the delay and the commit latency."""
-    work_delay, step_delay, latency = map(statistics.fmean, zip(*samples, strict=True))
+    """Return the delay and the commit latency. One slow machine can add many seconds to a sample."""
+    work_delay, step_delay, latency = map(statistics.median, zip(*samples, strict=True))
     return max(0.0, work_delay, step_delay * (len(samples) >= MINIMUM_SAMPLE_COUNT)), latency
