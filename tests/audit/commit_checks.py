@@ -110,11 +110,11 @@ def _may_be_unverified(scenario, history, manifest, seconds):
     """seconds is the time since the manifest's boundary."""
     kinds = {
         event["kind"]
-        for event in select_events(history, "hold", "exception")
-        if event["generation"] == manifest["generation"]
+        for event in select_events(history, "hold", "exception", "crash")
+        if event["generation"] == manifest["generation"] and event["time"] < manifest["time"]
     }
     timeout = STOP_TIMEOUT_FACTOR * scenario.failure_timeout
-    return "hold" in kinds and ("exception" in kinds or seconds >= timeout)
+    return "hold" in kinds and ("exception" in kinds or "crash" in kinds or seconds >= timeout)
 
 
 def list_intact_local_sets(history):

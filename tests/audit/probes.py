@@ -56,6 +56,7 @@ def observe_method(owner, name):
 
 def install_agent_probes():
     from stepmark.agent.actions import CancelTransfer, StartRestore, StartUpload
+    from stepmark.agent.machine import AgentMachine
     from stepmark.agent.node import AgentNode
     from stepmark.agent.transfers import Transfers
     from stepmark.agent.workspaces import RESIDENT_BYTES, BufferWorkspace
@@ -86,6 +87,11 @@ def install_agent_probes():
             elif isinstance(action, StartRestore) and action.download and not directive.assignment:
                 time = "before the election" if directive.is_last else "before the assignment"
                 log_probe("path", name=f"download started {time}")
+
+    @observe_method(AgentMachine, "handle_worker_exit")
+    def log_crash(_result, machine, *_arguments):
+        if (failure := machine._failure) and failure.cause == "exit":
+            log_probe("crash", failure.generation)
 
     @observe_method(Transfers, "rewrite")
     def log_rewrite(result, *_arguments):

@@ -177,6 +177,19 @@ def test_loss_is_recorded_before_a_local_snapshot_can_outlive_its_leader():
     assert {variable.is_declared for variable in cluster.checker.newest.lost_variables} == {True}
 
 
+def test_status_names_lost_variables_during_an_election():
+    cluster = start_cluster(has_unsaved_variables=True, step_count=100)
+    cluster.run_until_step(5)
+    find_agent(cluster, 0).kill_worker()
+    cluster.run_until(lambda: cluster.find_leader() and list_lost_names(cluster))
+    leader = cluster.find_leader()
+    cluster.run_until(lambda: leader.get_status().lost_variables)
+    expected = leader.get_status().lost_variables
+    find_agent(cluster, 0).kill_worker()
+    cluster.run_until(lambda: leader.get_status().message == "electing a leader")
+    assert leader.get_status().lost_variables == expected
+
+
 @pytest.mark.parametrize("has_unsaved_variables", [False, True])
 def test_slow_rank_stays_if_its_move_would_lose_a_variable(has_unsaved_variables):
     cluster = start_cluster(

@@ -167,6 +167,7 @@ class CoordinatorMachine:
             counters=counters | context.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
         )
+        status = status.add_variables(record) if record else status
         if self.leader is None or not status.is_leader:
             return status
         if include_nodes:

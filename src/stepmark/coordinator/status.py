@@ -30,7 +30,7 @@ def add_leader_status(
     for report in group.reports if group else ():  # Without a spare, it may have kept a rank.
         quarantines.pop(report.info.machine, None)
     return replace(
-        status.add_variables(leader.record),
+        status,
         state=state,
         message=message,
         is_leader=True,

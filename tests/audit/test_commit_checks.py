@@ -1,0 +1,27 @@
+"""The failures that permit an unverified manifest."""
+
+import pytest
+
+from tests.audit.commit_checks import check_manifests_verified
+from tests.audit.scenario import Scenario, create_workload
+
+
+@pytest.mark.parametrize(
+    ("event_times", "violation_count"),
+    [
+        ({"hold": 9, "crash": 10.5}, 0),
+        ({"hold": 9, "exception": 10.5}, 0),
+        ({"hold": 9, "crash": 12, "exception": 12}, 1),
+        ({"hold": 9}, 1),
+        ({"crash": 10.5}, 1),
+    ],
+)
+def test_only_an_earlier_failure_in_a_stop_permits_it(event_times, violation_count):
+    scenario = Scenario(1, create_workload(1, world_size=3), True, (), ())
+    events = [
+        {"kind": "apply", "step": 4, "time": 10},
+        {"kind": "accepted", "step": 5, "manifest": "g1-a1", "is_verified": False, "time": 11},
+        *({"kind": kind, "time": time} for kind, time in event_times.items()),
+    ]
+    history = [event | {"generation": 1} for event in events]
+    assert len(list(check_manifests_verified(scenario, history, None))) == violation_count
