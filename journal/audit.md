@@ -76,7 +76,12 @@ around the final checkpoint.
 | A manifest has its next step's digests, unless it is final, or that step of a stop failed or timed out | `manifests_verified` |
 | A failure that loses no memory resumes from the newest local snapshots; a corrupt one is never committed | `local_sets_used`; `restores_whole`, `unattended` |
 | The trial restore happens once, repeats its steps and is no failure | `trial_once` |
-| Variables outside `state` are restored | `variables_restored` |
+| Objects of `state` are restored in place, so variables that refer to them are right | `variables_restored` |
+| One version of the record has one content, whether sent whole or as a patch | `records_identical` |
+| Each holder reads its fragment back, and then finds it present, before the manifest is synced (1) | `fragments_confirmed` |
+| A recovery names a lost variable for good, and a new launch refuses it | `lost_variables_reported`, `refusals_hold` |
+| `--allow-change` expires at its launch's first commit | `refusals_hold`, `unattended` |
+| A machine on which every step fails does not fail the job | `unattended` |
 | A mix keeps its weights and repeats a dataset only once exhausted; packing loses and repeats no token | `exactly_once` |
 | A moved rank runs on another machine | `moves_complete` |
 | Traffic is encrypted by default, and a client cannot turn that off | `traffic_encrypted`, `refusals_hold` |
@@ -353,3 +358,53 @@ before its first fault, and was discarded.
 
 Commit 1489468 passed 57 schedules from seed 45,000 on, with no violation. 200 were planned. The run was ended to
 free the machine, so up to 32 schedules that were in progress have no verdict, and the 57 lean to the short ones.
+
+## Results of the fifth audit
+
+It covers the changes since 0.2.0. Seven in ten of the schedules that can gate their uploads now do, which a probe forces.
+`gate_faults.py` kills and pauses nodes while a credit is withheld, and flips bits in the sender's buffer and in partly
+received files. `launch_faults.py` changes the arguments twice in one launch, loses a variable, and fails every step on one
+machine. All figures are measured, with 6 to 10 runnable threads for each core.
+
+| Source | Seeds | Count | Violations |
+|---|---|---|---|
+| `9ef280d`, with the earlier recorder | 60,000 to 60,025 | 26 schedules | 0 |
+| `9cbeba7` | From 61,000, the first with each new fault, gating or PyTorch | 36 schedules | 4, in the next table |
+| With the fix of `status` | Those four again | 4 schedules | 1, in the next table |
+| `9ef280d`, simulator | 430 from offset 810,000 in each of the seven ranges | 3,010 | 0 |
+| `9ef280d`, simulator with gated uploads | 400 from 29,810,000 | 400 | 0 |
+
+No schedule lost committed data, restored a wrong state or gave wrong bytes.
+
+| Violation | Seeds | Cause and state |
+|---|---|---|
+| `status` omitted the lost variables during each election. | 61077, 61100, 61118 | A bug: only a running leader added them. Fixed, with a simulator scenario that fails before it. |
+| A stop's manifest was unverified. | 61059 | Every worker was killed in the step after the snapshot, which `docs/api.md` permits. The check knew only exceptions. It now needs an exception or an agent's report of a crash, before the manifest. |
+| A `checkpoint` command printed a traceback. | 61059, second run | It preceded the next launch's first generation, and its refusal quoted the failed job's traceback. The check now tells that from a traceback of the command. |
+
+The 36 schedules checked 14,325 steps, 992 restores, 396 commits and 27,598 status replies. 28 had five launchers, and 13 PyTorch.
+
+| Promise | Evidence in the 36 |
+|---|---|
+| 1, 5: durable and verified | 12,839 synced records; 17,257 read-backs; 4,258 presence checks; 41 repeated presence rounds; 51 aborts |
+| 2: exactly once, bit for bit | Every step, 1,299 reads of output, 1,146 of saved state and 12 exports equal the model |
+| 3, 4: newest checkpoint, fencing | 992 restores, 39 commits on demand, 8 rollbacks and 4 resumes from an archive |
+| Gates change no result | 92 gated commits; 35 kills and pauses after a withheld credit; 10 corrupted sources; 12 corruptions of incoming files |
+| Patches change no record | 10,292 applied and 17 refused; 5 old disk images and 8 wipes |
+| Launches | 1 expired `--allow-change` refused, and 1 in a directed schedule; 6 lost variables, and 4 launches refused for one |
+| Bad machines and moves | 6 machines that failed every step; 16 quarantines; 6 moves |
+
+No read-back expired on real processes; only the simulator covers that. Nor does a schedule end with a variable undeclared.
+
+All 27 planted bugs are detected, four of them new. `random_hash_seed` was reported as missed, because it expected a check that
+had been renamed. A test now compares those names too.
+
+The bound of `test_3000_checkpoints` hides no leak. Over 9,000 commits the coordinator has 444 to 548 objects. Without the output
+segments, whose count is logarithmic, it has 388 to 420, with no trend.
+
+Seen by reading, and not reproduced:
+
+- A repeated presence check may take twice as long as the expired one, a pause of the leader included. So after two pauses in a row,
+  a commit can rest on a check that is much older than one failure timeout.
+- With closed gates, an upload sends nothing for 512 KiB times its streams divided by its rate. Below about 0.25 MB/s that exceeds
+  the leader's progress timeout. The attempt is then aborted, and repeated without gating.

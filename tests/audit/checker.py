@@ -248,7 +248,9 @@ def check_readable(scenario, history, model):
             continue
         is_local_read = scenario.is_local and event["kind"] in READS
         must_succeed = event in final_reads or is_local_read or event["kind"] == "rollback"
-        if must_succeed or "Traceback" in error or "CorruptionError" in error:
+        # A refusal may quote the traceback of the job, but the command must print none of its own.
+        has_crashed = "Traceback" in error.partition("error: the job is not running: failed")[0]
+        if must_succeed or has_crashed or "CorruptionError" in error:
             yield f"a request failed: {event}"
 
 
