@@ -131,6 +131,6 @@ def _create_sample(cycle: StepTotals, rank_count: int, latency_seconds: float) -
 
 
 def _estimate_costs(samples: Sequence[_Sample]) -> tuple[float, float]:
-    """Return the delay and the commit latency. One slow machine can add many seconds to a sample."""
+    """Return the delay and the commit latency. A slow machine can add seconds to one sample."""
     work_delay, step_delay, latency = map(statistics.median, zip(*samples, strict=True))
     return max(0.0, work_delay, step_delay * (len(samples) >= MINIMUM_SAMPLE_COUNT)), latency
