@@ -17,6 +17,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [encryption.md](encryption.md) | Encryption by default |
 | [coding.md](coding.md) | Code width; colocated against dedicated storage |
 | [upload-pacing.md](upload-pacing.md) | Pacing, priority and core isolation on real machines |
+| [gated-uploads.md](gated-uploads.md) | Uploading while ranks wait, and why C has not fallen yet |
 | [gated-torch.md](gated-torch.md) | Gated uploads under DDP and FSDP2 |
 | [slow-machines.md](slow-machines.md) | Keeping fragments off the slowest machines |
 | [roles-by-speed.md](roles-by-speed.md) | Moving slow ranks, and storing on spares |

@@ -408,3 +408,7 @@ Seen by reading, and not reproduced:
   a commit can rest on a check that is much older than one failure timeout.
 - With closed gates, an upload sends nothing for 512 KiB times its streams divided by its rate. Below about 0.25 MB/s that exceeds
   the leader's progress timeout. The attempt is then aborted, and repeated without gating.
+
+A second reader checked the changes to `manifests_verified` and `readable` against `docs/api.md`. Both accept
+only what it states: an unverified manifest after a failed step that follows a stop, and a refusal that quotes
+the job's error.

@@ -376,3 +376,37 @@ figures under Datasets.
 ## Report
 
 For 3,000 commits and 13 failures, the HTML report has 54 kB.
+
+## 50 workers, shortly before release 0.2.0
+
+One run of commit 1468024, with 50 workers on 51 AMD EPYC VMs that have 2 cores and 8 GiB each. Their
+traffic is encrypted, and passes through user-space tunnels on the same cores. Each machine runs
+[`stepmark node`](../docs/benchmark.md#many-machines) with `--steps 215 --hash-rounds 3600 --near-end`.
+To get samples, there is a paced upload every 14 steps, and one local snapshot between two of them.
+The output was correct.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Pause of a worker for a snapshot, median | 13 ms | |
+| C, 8 samples | 1.9 ± 0.7 s | |
+| c, 12 samples | 0.15 ± 0.22 s | 0.05 s |
+| L | 14.6 s | |
+| Step time over the median machine's work | 1.27 to 1.36 | |
+| Peak memory of a worker's machine | 1.8 GB | 2.0 GB |
+
+| Share of failures that lose a machine | Projected lost time | Target with 2% spares |
+|---|---|---|
+| All | 2.1% | |
+| A quarter | 1.5% | 1.25% |
+| None | 0.9% | |
+
+Each fault occurred once. Its whole cost includes the repeated steps, which are more at the automatic
+intervals. After a worker's or an agent's death, R includes the commit of the local snapshots.
+
+| Fault | R, s | Whole cost, s |
+|---|---|---|
+| A worker is killed | 6.6 | 14.7 |
+| An agent is killed | 8.5 | 19.0 |
+| A worker is paused for 40 s | 5.0 | 22.3 |
+| The leader is killed | 2.2 | 12.2 |
+| Everything is killed and started again | 9.0 | 35.2 |

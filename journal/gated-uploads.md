@@ -1,0 +1,79 @@
+# Uploading while ranks wait
+
+**State: built and correct, but it has not yet lowered the lost time on real machines.** The mean rank's
+delay fell from 1.4 s to 0.3 s. C did not follow, because the few slowest ranks must still send during their steps.
+
+## Problem
+
+At 512 ranks the median rank waits for 0.7 s of a 2.47 s step, and a paced upload costs C = 2.0 s. A prototype
+with bare sockets on 128 machines, which moved bytes only while both ends waited, cut C from 3.3 s to 0.6 s.
+[The rules](../docs/internals/protocol.md#gated-uploads) follow that prototype.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a rank tells its machine | Messages through the agent: two hops for every wait | A shared page with an interval, and an edge-triggered `eventfd` |
+| When a rank counts as waiting | Inside any collective: a large one is itself traffic, and DDP's run beside the backward pass | After 10 ms without data, if the job's thread is blocked |
+| Flow control | Not reading the socket: the sender cannot tell that from a slow disk. Credits without an end: one from the last step is spent while the receiver computes. | Credits that expire. The receiver always reads, so the send timeout and the slow-stream rule are unchanged. |
+| One closed gate among ten streams | A window of shared stripes: 5 MB of memory for each round, and a step needs 9 rounds | Independent data streams. The parity pass computes their digests, so the holders still detect a changed buffer. |
+| The deadline | A burst, which cost the prototype 1.5 s | A minimum rate, so that pacing is the case of gates that never open |
+| Local snapshots during an upload | Not built. With c = 0.05 s and p = 1/4 they are 38 s apart, so the ban costs nothing at L = 35 s. At the measured L = 58 s it does. | |
+| `stepmark run` | Gates between its nodes, which share all cores | No gates |
+
+## Measured
+
+Two-core AMD EPYC VMs whose traffic passes through tunnels on the same cores, with 400 MB for each rank and steps
+of about 2.1 s. `experiments/many_machines/run_stepmark.py` ran each job, `report_cycles.py` printed the samples, and
+`experiments/gated_variants` forced the rates of runs 1 to 4. Each run had other machines. Times are in seconds.
+
+| Run | Ranks | Variant | Minimum MB/s | C of each checkpoint | Mean rank's delay | Gated bytes | L |
+|---|---|---|---|---|---|---|---|
+| 1 | 64 | Early bursts; the faster three quarters receive equally | 17 | About 1.7 on average | About 0.3 | | About 38 |
+| 2 | 64 | The same | 10 | About 3 on average | About 0.2 | | About 56 |
+| 3, first | 64 | No bursts; all receive equally | 16 | 7.4 | 0.66 | 76% | 41 |
+| 3 | 64 | Receivers weighted by idle time | 16 | 3.8, 2.1, 3.3 | 0.27-0.51 | 92-98% | 43-45 |
+| 4, first | 64 | All receive equally; guard at the 60% quantile | 16 | 2.8 | 0.35 | 89% | 40 |
+| 4 | 64 | Weighted; the same guard | 16 | -0.1, 3.2, -0.5, 2.6 | -0.06 to 0.34 | 94-99% | 43 |
+| 5 | 96 | Paced, chosen by the leader | | 1.8, 2.7, 1.0 | 1.31-1.45 | | 19-21 |
+| 5 | 96 | Gated, chosen by the leader; slow ranks use every wait | About 11 | -1.3, 1.5, -12.1, 4.6 | 0.14-0.36 | 99-100% | 41-59 |
+
+The leader's log of runs 1 and 2 was not collected, so their figures come from the mean step time at each offset from
+a snapshot. In run 5 one machine became 1.5 times slower from step 192 until its rank moved, which spoils the last two
+gated samples. Each has only about five quiet steps as its baseline. Against the 69 quiet steps before that, the first
+two give **C = 1.6 ± 0.6 s**, a mean rank's delay of 0.29 ± 0.12 s and 0.19 ± 0.21 s in the exchange (two standard
+errors, which ignore drift). The leader then returned to pacing, which these figures support. It compared means in
+that run, and now compares medians. The output was correct after a killed worker and a killed machine.
+
+On 12 one-core VMs the leader never gated. C was 8.5 to 10.4 s in 6 checkpoints, against 8.7 to 10.6 s in 5 of
+`ece3c42` on 12 other VMs at the same time. L was 14 to 17 s against 16 to 19 s.
+
+## Where C goes
+
+| Run | Rank | Its quiet wait | Its added work in each step of an upload | Slowest in busy steps | In quiet steps |
+|---|---|---|---|---|---|
+| 3 | 8 | 0.14 s | 0.25 s | 82% | 47% |
+| 4 | 10 | 0.11 s | 0.07 s | 51% | 45% |
+| 5 | 7 | 0.18 s | 0.10 s | 34% | 16% |
+| 5 | 6 | 0.37 s | 0.21 s | 20% | 6% |
+
+Run 3 is the case of one machine that is nearly always the slowest, with no spare to move to. A rank that falls
+behind the minimum rate sends during its step. That makes it slower, so it waits less and stays behind. These ranks
+also set L. The floor for a rank that never waits is the 0.3 to 0.6 s that sending 450 MB costs a running step.
+
+## Wrong guesses
+
+- **One waiting end is better than none.** Bytes that were due within a step were sent at once if either end waited.
+  Nine waiting senders then hit a computing receiver together, which delayed its step by 0.3 s and made it the slowest.
+- **Leaving out the slowest quarter is enough.** The next ranks had no time for a third more fragments. With weights
+  by idle time, the gated share rose from 76-89% to 92-99%.
+- **A lower minimum rate is cheaper.** The cost of a busy step stayed at 0.06 to 0.15 s, and there were more of them.
+- **Spreading the late streams over a round is smoother.** It halved the minimum rate by mistake, and
+  [earlier runs](upload-pacing.md) found small sends dearer, so it was removed.
+
+## Not tried yet
+
+- No minimum rate for a rank that waits at all, with a deadline of two minutes, to break the feedback.
+- A slow rank sends its 400 MB once, without parity or a local fragment, to a spare that encodes it.
+- Moving a rank because of its upload's cost. The planner sees only quiet and busy steps together.
+- 512 ranks, where the waits are longer and the slowest machine keeps changing.
