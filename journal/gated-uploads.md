@@ -48,6 +48,10 @@ that run, and now compares medians. The output was correct after a killed worker
 On 12 one-core VMs the leader never gated. C was 8.5 to 10.4 s in 6 checkpoints, against 8.7 to 10.6 s in 5 of
 `ece3c42` on 12 other VMs at the same time. L was 14 to 17 s against 16 to 19 s.
 
+On one idle 32-core machine, three alternating runs of `stepmark bench --workers 2 --spares 0 --storage-nodes 3
+--state-mb 200 --hash-rounds 600 --checkpoint-steps 12` projected 0.94 to 0.99% lost time for `ece3c42`, and 0.91 to
+1.02% for `b90b434`, whose default state has 300 arrays.
+
 ## Where C goes
 
 | Run | Rank | Its quiet wait | Its added work in each step of an upload | Slowest in busy steps | In quiet steps |
