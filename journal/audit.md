@@ -412,3 +412,18 @@ Seen by reading, and not reproduced:
 A second reader checked the changes to `manifests_verified` and `readable` against `docs/api.md`. Both accept
 only what it states: an unverified manifest after a failed step that follows a stop, and a refusal that quotes
 the job's error.
+
+## After the last fixes
+
+Commit `05c79a1` passed 30 of 30 schedules, seeds 62,000 to 62,029: 13,743 steps, 820 restores and 374 commits, 47 of them gated.
+None of them lost a variable or failed every step on one machine. It also passed 820 of 820 simulator seeds: 160 from
+29,930,000, and 110 from offset 930,000 in each of the other six ranges. No check was changed, and no seed was repeated.
+
+The audit never compares the state after a changed initial value. A review of `4463f57` found two wrong results there, with no
+error. Both were reproduced in one process on `05c79a1`. That fix does work: 113 of 3,000 random replacements fail before it, and 0 after.
+
+- `4463f57` compares key paths with `startswith`. If the key `best` gets a new value, and a step had made it an alias of
+  `best_scores` with the initial contents of `best`, then `best_scores` is not restored.
+- The key path of an `Enum` key holds a node index, as in 0.2.0. If changed code adds a container before such a dict, its arrays
+  are restored into other arrays, and variables that refer to them are wrong: 12 and 10 where 3 and 30 were expected.
+  Naming the key by its member changes the stored origins, so it needs a migration.
