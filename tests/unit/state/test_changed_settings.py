@@ -97,6 +97,15 @@ def test_any_plain_value_that_no_step_changed_is_replaced(old, new, padding_coun
     assert describe_value(resumed[:2]) == expected
 
 
+def test_key_with_the_prefix_of_a_replaced_key_is_restored():
+    state, resumed = {"best": [1], "best_scores": [0]}, {"best": None, "best_scores": [0]}
+    origins = Origins(state, "old")
+    state["best_scores"][0] = 1
+    state["best"] = state["best_scores"]
+    restore_state(resumed, take_snapshot(state, origins=origins), 1, Origins(resumed, "new"))
+    assert resumed == {"best": None, "best_scores": [1]}
+
+
 def test_key_that_changed_code_adds_keeps_its_initial_value():
     def train(worker, keys):
         state = {key: np.zeros(1) for key in keys}

@@ -34,6 +34,11 @@ def join_attribute_path(owner_path: str, name: str) -> str:
     return join_path(owner_path + ATTRIBUTES, name)
 
 
+def is_subpath(path: str, parent: str) -> bool:
+    """Whether `path` equals `parent` or is the key path of one of its descendants."""
+    return f"{path}/".startswith(tuple(parent + separator for separator in "/[<"))
+
+
 def list_children(
     nodes: list[Node], node: Node, path: str, *, include_inline: bool = True
 ) -> Iterator[tuple[str, Value]]:

@@ -31,7 +31,7 @@ from stepmark.state.snapshot.origins import (
 )
 from stepmark.state.snapshot.outlines import Outliner
 from stepmark.state.snapshot.owners import Owner
-from stepmark.state.snapshot.paths import index_paths, join_attribute_path
+from stepmark.state.snapshot.paths import index_paths, is_subpath, join_attribute_path
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.schedulers import resolve_conflicts
@@ -95,7 +95,7 @@ class Restore:
         self._builder.kept_indexes = {
             index
             for index, path in merge.replaced_paths.items()
-            if index in self._targets and structure.origins[index].startswith(path)
+            if index in self._targets and is_subpath(structure.origins[index], path)
         }
         return merge.conflicts
 
