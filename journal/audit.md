@@ -426,4 +426,7 @@ error. Both were reproduced in one process on `05c79a1`. That fix does work: 113
   `best_scores` with the initial contents of `best`, then `best_scores` is not restored.
 - The key path of an `Enum` key holds a node index, as in 0.2.0. If changed code adds a container before such a dict, its arrays
   are restored into other arrays, and variables that refer to them are wrong: 12 and 10 where 3 and 30 were expected.
-  Naming the key by its member changes the stored origins, so it needs a migration.
+
+Both are fixed. Paths are compared by whole segments. Naming a key by its member would need a migration of the stored origins,
+so a restore instead detects shifted indexes, gives those items new objects, and names the variables that refer to the initial ones.
+A module under such a key is then refused. It misses a shift that leaves every saved origin valid, if the keys are not enumeration members.

@@ -77,6 +77,7 @@ class LoopState:
             self._saved_digests = structure.derived_digests
         self.lost_names = [n for n in structure.changed_names if not self.declarations.covers(n)]
         self.lost_names += self._check.list_separated_names(graph, structure)
+        self.lost_names += self._check.list_referring_names(graph, restore.separated_objects)
         self.lost_names += restore.lost_names
         return restore.cursor
 

@@ -23,6 +23,7 @@ from stepmark.state.snapshot.format import (
     list_reachable,
 )
 from stepmark.state.snapshot.migration import apply_new_settings, migrate_structure
+from stepmark.state.snapshot.numbered_keys import remove_shifted_origins
 from stepmark.state.snapshot.origins import (
     Origins,
     Target,
@@ -43,6 +44,7 @@ class Restore:
 
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.
+        separated_objects: Initial objects that the state now holds new ones for.
     """
 
     @suspend_garbage_collection()
@@ -61,6 +63,7 @@ class Restore:
             )
             self._builder = builder = Builder(structure, origins.classes)
             saved_variables.locate_objects(structure, state, origins)
+            self.separated_objects = remove_shifted_origins(structure, origins)
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
             if self._targets.get(root := get_node_index(structure.state)) is not state:
                 kind = structure.nodes[root].kind
