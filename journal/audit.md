@@ -430,3 +430,10 @@ error. Both were reproduced in one process on `05c79a1`. That fix does work: 113
 Both are fixed. Paths are compared by whole segments. Naming a key by its member would need a migration of the stored origins,
 so a restore instead detects shifted indexes, gives those items new objects, and names the variables that refer to the initial ones.
 A module under such a key is then refused. It misses a shift that leaves every saved origin valid, if the keys are not enumeration members.
+
+## A status request during a launch
+
+`test_stored_mix_stays_exact_...[packed-interrupted]` failed once under load, and passed 42 repetitions. Its traceback was not kept.
+File times show that the test ended 0.2 s after the launcher replaced `launch.json`, before any worker ran. `Job.open_directory` read
+that file twice, so it could combine the ended launch's token file and addresses with the new launch's live process. A test that
+forces this order failed with `FileNotFoundError`. The file is now read once. That this was the observed failure is inferred.

@@ -76,12 +76,13 @@ class Job:
     @classmethod
     def open_directory(cls, run_dir: Path) -> "Job":
         info = read_launch_info(run_dir, LAUNCH_TIMEOUT_SECONDS)
-        if info.is_local and not is_running_on_this_host(run_dir):
+        if info.is_local and not is_running_on_this_host(run_dir, info):
             return cls((), Credentials(""), run_dir)
         return cls(info.coordinators, info.load_credentials(), run_dir if info.is_local else None)
 
     def is_running(self) -> bool:
-        return self.local_dir is None or is_running_on_this_host(self.local_dir)
+        run_dir = self.local_dir
+        return run_dir is None or is_running_on_this_host(run_dir, read_launch_info(run_dir))
 
     def close(self) -> None:
         self._client.close()

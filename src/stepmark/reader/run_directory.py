@@ -80,8 +80,7 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
         raise UsageError(f"{run_dir} is not a run directory: it has no {LAUNCH_NAME}") from None
 
 
-def is_running_on_this_host(run_dir: Path) -> bool:
-    info = read_launch_info(run_dir)
+def is_running_on_this_host(run_dir: Path, info: LaunchInfo) -> bool:
     return read_start_ticks(info.pid) == info.start_ticks and not find_remote_holder(run_dir)
 
 

@@ -1,0 +1,29 @@
+"""A command opens a run directory while a new launch replaces its launch file."""
+
+from contextlib import closing
+
+import msgspec
+
+from stepmark.reader import job as job_module
+from stepmark.reader.run_directory import (
+    LAUNCH_NAME,
+    LaunchInfo,
+    read_launch_info,
+    write_launch_info,
+)
+from stepmark.transport.handshake import Credentials
+
+
+def test_ended_launch_is_not_combined_with_the_process_of_a_new_one(tmp_path, monkeypatch):
+    ended = LaunchInfo(0, "0", (), True, str(tmp_path / "deleted-token"), "default", None)
+    (tmp_path / LAUNCH_NAME).write_bytes(msgspec.json.encode(ended))
+
+    def read_before_launch(*arguments):
+        info = read_launch_info(*arguments)
+        write_launch_info(tmp_path, (), True, tmp_path / "token", Credentials("x" * 16))
+        return info
+
+    monkeypatch.setattr(job_module, "read_launch_info", read_before_launch)
+    with closing(job_module.Job.open_directory(tmp_path)) as job:
+        assert job.local_dir == tmp_path
+        assert job.is_running()
