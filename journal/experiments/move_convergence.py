@@ -9,8 +9,13 @@ import sys
 from types import SimpleNamespace
 
 from stepmark.agent.step_window import StepWindow
-from stepmark.coordinator.moves import INITIAL_BATCHES
-from stepmark.coordinator.speeds import add_moves, evaluate_moves, measure_ranks, plan_moves
+from stepmark.coordinator.scheduling.moves import INITIAL_BATCHES
+from stepmark.coordinator.scheduling.speeds import (
+    add_moves,
+    evaluate_moves,
+    measure_ranks,
+    plan_moves,
+)
 from stepmark.protocol.progress import Progress, StepTotals
 from stepmark.quorum.speeds import Speeds
 

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from stepmark.coordinator.sharing import SharingPlanner
+from stepmark.coordinator.checkpoint.sharing import SharingPlanner
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.coding import choose_data_count
 from stepmark.parts.extents import ExtentList, find_remainder

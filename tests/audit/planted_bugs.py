@@ -72,7 +72,7 @@ CORRUPT_SOURCES = replace(
 )
 BUGS = {
     "unverified_base": PlantedBug(
-        "coordinator/confirmation.py",
+        "coordinator/checkpoint/confirmation.py",
         "dict.fromkeys(objects)",
         "o for o in objects if o.key[:2] == self._id",
         "objects_verified",
@@ -86,7 +86,7 @@ BUGS = {
         CORRUPT_BASES,
     ),
     "unverified_share": PlantedBug(
-        "coordinator/confirmation.py",
+        "coordinator/checkpoint/confirmation.py",
         "dict.fromkeys(objects)",
         "o for o in objects if o.key.kind != 'share'",
         "objects_verified",
@@ -128,7 +128,7 @@ BUGS = {
         KILLS,
     ),
     "local_set_ignored": PlantedBug(
-        "coordinator/local_sets.py",
+        "coordinator/checkpoint/local_sets.py",
         "if complete and can_store:",
         "if False:",
         "local_sets_used",
@@ -142,14 +142,14 @@ BUGS = {
         create_directed_scenario(["pin"] * 4, "corrupt_snapshot_buffers", options=LOCAL_SNAPSHOTS),
     ),
     "commit_before_next_step": PlantedBug(
-        "coordinator/attempt.py",
+        "coordinator/checkpoint/attempt.py",
         "if has_next_step and not",
         "if False and not",
         "manifests_verified",
         create_directed_scenario([], step_seconds=0.5),
     ),
     "trial_repeated": PlantedBug(
-        "coordinator/trial.py",
+        "coordinator/scheduling/trial.py",
         " and record.trial_step is None",
         "",
         "trial_once",
@@ -226,7 +226,7 @@ BUGS = {
         create_directed_scenario(["stop"] * 3, step_seconds=0.3),
     ),
     "no_presence_check": PlantedBug(
-        "coordinator/confirmation.py",
+        "coordinator/checkpoint/confirmation.py",
         "if now > self._read_back_deadline:",
         "return True\n        if False:",
         "fragments_confirmed",
@@ -240,7 +240,7 @@ BUGS = {
         CORRUPT_SOURCES,
     ),
     "allowed_change_never_expires": PlantedBug(
-        "coordinator/launches.py",
+        "coordinator/scheduling/launches.py",
         "() if record.get_launch_checkpoint() else ",
         "",
         "unattended",
@@ -254,7 +254,7 @@ BUGS = {
         create_directed_scenario(["lose_variable"], options=(*OPTIONS, "--no-trial-restore")),
     ),
     "lower_parity": PlantedBug(
-        "coordinator/placement.py",
+        "coordinator/checkpoint/placement.py",
         "Placement(holders, self.parity_count,",
         "Placement(holders, 1,",
         "parity_kept",

@@ -105,13 +105,13 @@ def install_agent_probes():
 
 def install_coordinator_probes():
     """The event log itself has Unix times, which jump when the clock is set."""
-    from stepmark.coordinator.checkpoints import Checkpoints
-    from stepmark.coordinator.confirmation import HolderConfirmation
+    from stepmark.coordinator.checkpoint.checkpoints import Checkpoints
+    from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
+    from stepmark.coordinator.checkpoint.local_sets import SetCommit
+    from stepmark.coordinator.checkpoint.upload_mode import UploadModes
     from stepmark.coordinator.context import CoordinatorContext
     from stepmark.coordinator.group import RankGroup
-    from stepmark.coordinator.local_sets import SetCommit
-    from stepmark.coordinator.moves import Moves
-    from stepmark.coordinator.upload_mode import UploadModes
+    from stepmark.coordinator.scheduling.moves import Moves
 
     scenario = read_scenario(Path(os.environ[DIRECTORY_VARIABLE], "scenario.json"))
     if rate := scenario.gated_bytes_per_second:

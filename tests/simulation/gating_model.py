@@ -2,8 +2,8 @@
 
 import random
 
-from stepmark.coordinator.receivers import compute_receiver_weights
-from stepmark.coordinator.upload_mode import UploadModes
+from stepmark.coordinator.checkpoint.receivers import compute_receiver_weights
+from stepmark.coordinator.checkpoint.upload_mode import UploadModes
 
 
 class RandomUploadModes(UploadModes):

@@ -6,13 +6,14 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from stepmark.coordinator import attempt as attempts
-from stepmark.coordinator import formation, local_sets
-from stepmark.coordinator.attempt import CheckpointAttempt
-from stepmark.coordinator.checkpoints import Checkpoints
-from stepmark.coordinator.confirmation import HolderConfirmation
-from stepmark.coordinator.confirmation_round import ConfirmationRound
+from stepmark.coordinator.checkpoint import attempt as attempts
+from stepmark.coordinator.checkpoint import local_sets
+from stepmark.coordinator.checkpoint.attempt import CheckpointAttempt
+from stepmark.coordinator.checkpoint.checkpoints import Checkpoints
+from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.confirmation_round import ConfirmationRound
 from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.scheduling import formation
 from stepmark.protocol.agent import PreparedPart
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.electorate import Electorate
@@ -133,11 +134,13 @@ def plant_unread_fragments() -> AbstractContextManager:
 
 
 def plant_lasting_read_back() -> AbstractContextManager:
-    return patch("stepmark.coordinator.confirmation.READ_BACK_AGE_TIMEOUTS", float("inf"))
+    return patch(
+        "stepmark.coordinator.checkpoint.confirmation.READ_BACK_AGE_TIMEOUTS", float("inf")
+    )
 
 
 def plant_lasting_presence() -> AbstractContextManager:
-    return patch("stepmark.coordinator.confirmation.PRESENCE_AGE_TIMEOUTS", float("inf"))
+    return patch("stepmark.coordinator.checkpoint.confirmation.PRESENCE_AGE_TIMEOUTS", float("inf"))
 
 
 def plant_unchecked_presence() -> AbstractContextManager:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from stepmark.coordinator.upload_mode import UploadModes
+from stepmark.coordinator.checkpoint.upload_mode import UploadModes
 from stepmark.protocol.control import Command
 from tests.simulation.late_damage import call_during_upload
 from tests.simulation.scenario_steps import start_cluster

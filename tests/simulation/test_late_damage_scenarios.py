@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from stepmark.coordinator.trial import TrialPhase
+from stepmark.coordinator.scheduling.trial import TrialPhase
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import ConfirmFragments
 from tests.simulation.cluster import Cluster, Settings

@@ -2,7 +2,7 @@
 
 import pytest
 
-from stepmark.coordinator.local_sets import SetPhase
+from stepmark.coordinator.checkpoint.local_sets import SetPhase
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.control import Command
 from tests.simulation import job

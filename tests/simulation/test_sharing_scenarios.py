@@ -1,6 +1,6 @@
 """Ranks that have common content divide its upload."""
 
-from stepmark.coordinator import sharing
+from stepmark.coordinator.checkpoint import sharing
 from stepmark.protocol.agent import AgentReport
 from tests.simulation.cluster import Cluster, Settings
 from tests.simulation.planted_bugs import plant_equal_unit_ids

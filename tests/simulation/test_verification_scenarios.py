@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from stepmark.coordinator.trial import TRIAL_STEPS, TrialPhase
+from stepmark.coordinator.scheduling.trial import TRIAL_STEPS, TrialPhase
 from stepmark.protocol.agent import Snapshot
 from stepmark.protocol.control import Command
 from tests.simulation import worker_model

@@ -17,7 +17,7 @@ def disable_background_priority():
 
 
 def disable_slow_machine_avoidance():
-    from stepmark.coordinator import checkpoints
+    from stepmark.coordinator.checkpoint import checkpoints
 
     replace_attribute(checkpoints, "choose_slow_machines", lambda *_: frozenset())
 
@@ -35,8 +35,8 @@ def disable_deduplication():
 
 
 def disable_preload():
-    from stepmark.coordinator.formation import GroupFormation
     from stepmark.coordinator.group import RankGroup
+    from stepmark.coordinator.scheduling.formation import GroupFormation
 
     list_restores = RankGroup.list_restores
     replace_attribute(RankGroup, "list_restores", lambda self, now, _: list_restores(self, now, []))

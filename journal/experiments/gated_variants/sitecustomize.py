@@ -9,8 +9,8 @@ import os
 import sys
 
 if "stepmark.launch.node_main" in sys.orig_argv and "coordinator" in sys.orig_argv[-1]:
-    from stepmark.coordinator import spares
-    from stepmark.coordinator.upload_mode import UploadModes
+    from stepmark.coordinator.checkpoint.upload_mode import UploadModes
+    from stepmark.coordinator.scheduling import spares
 
     rates = itertools.cycle(os.environ["GATED_MB_PER_SECOND"].split(","))
     UploadModes.choose_gated_rate = lambda *_: 1e6 * float(next(rates))

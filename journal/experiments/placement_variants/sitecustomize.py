@@ -8,7 +8,7 @@ import sys
 
 
 def patch_coordinator():
-    from stepmark.coordinator import checkpoints
+    from stepmark.coordinator.checkpoint import checkpoints
 
     choose_slow_machines, counter = checkpoints.choose_slow_machines, itertools.count()
     chosen = frozenset()

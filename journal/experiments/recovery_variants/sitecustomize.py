@@ -25,8 +25,8 @@ def log_calls(owner, name, phase):
 
 
 def patch_coordinator(changes):
-    from stepmark.coordinator.formation import GroupFormation
     from stepmark.coordinator.leader import Leader
+    from stepmark.coordinator.scheduling.formation import GroupFormation
 
     send_directives = Leader._send_directives
     if "cancel" not in changes:

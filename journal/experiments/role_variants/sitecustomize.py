@@ -9,7 +9,8 @@ import sys
 
 
 def patch_coordinator():
-    from stepmark.coordinator import moves, storage_view
+    from stepmark.coordinator import storage_view
+    from stepmark.coordinator.scheduling import moves
 
     plan_moves, plan_spare_storage = moves.plan_moves, storage_view.plan_spare_storage
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from stepmark.bench.cost import Cycle
 from stepmark.bench.run_log import Period
-from stepmark.coordinator.intervals import MAX_CHECKPOINT_SECONDS
+from stepmark.coordinator.checkpoint.intervals import MAX_CHECKPOINT_SECONDS
 
 Report = dict[str, Any]
 WARM_UP_STEPS = 3

@@ -4,7 +4,7 @@ import random
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.placement import choose_parity_count
+from stepmark.coordinator.checkpoint.placement import choose_parity_count
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import join_names

@@ -3,9 +3,9 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from stepmark.coordinator.intervals import CheckpointCosts
+from stepmark.coordinator.checkpoint.intervals import CheckpointCosts
+from stepmark.coordinator.checkpoint.upload_mode import UploadModes
 from stepmark.coordinator.registry import Registry
-from stepmark.coordinator.upload_mode import UploadModes
 from stepmark.protocol.actions import Send
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo

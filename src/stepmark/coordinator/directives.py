@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.placement import StorageMap
 from stepmark.protocol.agent import (
     AgentDirective,
     AgentReport,

@@ -3,12 +3,12 @@
 import math
 from collections.abc import Callable, Collection
 
-from stepmark.coordinator.assignment import find_refusal
-from stepmark.coordinator.checkpoints import Checkpoints
+from stepmark.coordinator.checkpoint.checkpoints import Checkpoints
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.failures import FailureDetector, FailureDiagnosis, FailureHistory
-from stepmark.coordinator.stopped_agents import StoppedAgents
-from stepmark.coordinator.trial import TrialPhase, TrialRestore
+from stepmark.coordinator.recovery.failures import FailureDetector, FailureDiagnosis, FailureHistory
+from stepmark.coordinator.recovery.stopped_agents import StoppedAgents
+from stepmark.coordinator.scheduling.assignment import find_refusal
+from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
 from stepmark.protocol.agent import AgentReport, Assignment
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord

@@ -6,30 +6,33 @@ from typing import Literal
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from stepmark.coordinator.committer import Committer
+from stepmark.coordinator.checkpoint.committer import Committer
+from stepmark.coordinator.checkpoint.local_sets import SetCommit
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
-from stepmark.coordinator.failure_recorder import FailureRecorder
-from stepmark.coordinator.failures import FailureHistory
-from stepmark.coordinator.formation import GroupFormation
 from stepmark.coordinator.group import RankGroup
-from stepmark.coordinator.launches import (
+from stepmark.coordinator.membership import Membership, update_node_names
+from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
+from stepmark.coordinator.recovery.failures import FailureHistory
+from stepmark.coordinator.recovery.lost_variables import (
+    are_variables_recorded,
+    record_lost_variables,
+)
+from stepmark.coordinator.scheduling.formation import GroupFormation
+from stepmark.coordinator.scheduling.launches import (
     is_launch_recorded,
     list_launcher_ids,
     start_launch,
     update_launch,
 )
-from stepmark.coordinator.local_sets import SetCommit
-from stepmark.coordinator.lost_variables import are_variables_recorded, record_lost_variables
-from stepmark.coordinator.membership import Membership, update_node_names
-from stepmark.coordinator.moves import Moves
-from stepmark.coordinator.operations import Operations
-from stepmark.coordinator.placement import StorageMap
-from stepmark.coordinator.rewrites import Rewrites
-from stepmark.coordinator.spares import list_spares
+from stepmark.coordinator.scheduling.moves import Moves
+from stepmark.coordinator.scheduling.spares import list_spares
+from stepmark.coordinator.scheduling.trial import TrialPhase, withdraw_refused_trial
 from stepmark.coordinator.storage_view import StorageView
 from stepmark.coordinator.time_profile import ProfileLog
-from stepmark.coordinator.trial import TrialPhase, withdraw_refused_trial
 from stepmark.errors import StepmarkError
 from stepmark.protocol.lost_variables import describe_inexact_result
 from stepmark.quorum.messages import FragmentsConfirmed

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.campaign import Campaign
 from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
-from stepmark.coordinator.failure_recorder import FailureRecorder
-from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.leader import Leader, LeaderDecision
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
+from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
 from stepmark.protocol.agent import AgentReport

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.placement import choose_parity_count
+from stepmark.coordinator.checkpoint.placement import choose_parity_count
 from stepmark.coordinator.registry import MAX_WITNESSES
 from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.quorum.electorate import Electorate

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.placement import count_domains
+from stepmark.coordinator.checkpoint.placement import count_domains
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.protocol.control import Command

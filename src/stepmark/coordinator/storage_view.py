@@ -1,9 +1,9 @@
 """Keeps a generation's StorageMap current, and rebuilds it only when its inputs change."""
 
+from stepmark.coordinator.checkpoint.placement import SpareStorage, StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
-from stepmark.coordinator.placement import SpareStorage, StorageMap
-from stepmark.coordinator.spares import plan_spare_storage
+from stepmark.coordinator.scheduling.spares import plan_spare_storage
 from stepmark.quorum.record import ControlRecord
 
 

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from stepmark.agent.actions import StartUpload
 from stepmark.agent.part_upload import PartUpload
-from stepmark.coordinator import sharing
-from stepmark.coordinator.sharing import SharingPlanner, collect_shares, matches_shares
+from stepmark.coordinator.checkpoint import sharing
+from stepmark.coordinator.checkpoint.sharing import SharingPlanner, collect_shares, matches_shares
 from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BLOCK_BYTES, BlockView, combine_digests
 from stepmark.parts.download import allocate_buffer, download_part, get_buffer_size

@@ -10,10 +10,10 @@ import numpy as np
 
 from stepmark.agent.step_window import WINDOW_SAMPLES
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.failures import FailureHistory
-from stepmark.coordinator.moves import Moves
-from stepmark.coordinator.speeds import add_moves
-from stepmark.coordinator.trial import TrialPhase
+from stepmark.coordinator.recovery.failures import FailureHistory
+from stepmark.coordinator.scheduling.moves import Moves
+from stepmark.coordinator.scheduling.speeds import add_moves
+from stepmark.coordinator.scheduling.trial import TrialPhase
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.progress import StepTimes
 from stepmark.quorum.speeds import Speeds

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from stepmark.coordinator.intervals import CheckpointCosts, choose_intervals
+from stepmark.coordinator.checkpoint.intervals import CheckpointCosts, choose_intervals
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.record import Checkpoint, ControlRecord, Version

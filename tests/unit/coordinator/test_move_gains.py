@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.expected_maximum import compute_expected_maximum
-from stepmark.coordinator.speeds import measure_ranks, plan_moves
+from stepmark.coordinator.scheduling.expected_maximum import compute_expected_maximum
+from stepmark.coordinator.scheduling.speeds import measure_ranks, plan_moves
 from stepmark.quorum.speeds import Speeds
 from tests.unit.coordinator import move_replay
 from tests.unit.coordinator.move_replay import (

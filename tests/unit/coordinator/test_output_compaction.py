@@ -3,7 +3,7 @@ import math
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.coordinator.compaction import (
+from stepmark.coordinator.checkpoint.compaction import (
     MAX_MERGED_BYTES,
     MERGE_COUNT,
     apply_merge,

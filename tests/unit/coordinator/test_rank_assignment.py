@@ -3,7 +3,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from stepmark.agent.machine import AgentMachine
-from stepmark.coordinator.assignment import assign_ranks
+from stepmark.coordinator.scheduling.assignment import assign_ranks
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import Progress

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from stepmark.coordinator.placement import StorageMap
-from stepmark.coordinator.receivers import MAX_WEIGHT_RATIO, compute_receiver_weights
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.receivers import MAX_WEIGHT_RATIO, compute_receiver_weights
 
 
 def create_storage(machines, weights):

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.coordinator.placement import StorageMap
-from stepmark.coordinator.slow_machines import choose_slow_machines
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.slow_machines import choose_slow_machines
 from stepmark.worker.cost import CostEstimator
 
 

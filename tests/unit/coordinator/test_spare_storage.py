@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import pytest
 
 from stepmark.agent.pacing import UploadPacer
+from stepmark.coordinator.checkpoint.intervals import Intervals
+from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.intervals import Intervals
-from stepmark.coordinator.placement import StorageMap
 from stepmark.coordinator.registry import Registry
-from stepmark.coordinator.spares import plan_spare_storage
+from stepmark.coordinator.scheduling.spares import plan_spare_storage
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import (

@@ -5,7 +5,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from stepmark.coordinator.upload_mode import PROBE_PERIOD, SAMPLE_COUNT, LossModel, UploadModes
+from stepmark.coordinator.checkpoint.upload_mode import (
+    PROBE_PERIOD,
+    SAMPLE_COUNT,
+    LossModel,
+    UploadModes,
+)
 from stepmark.protocol.progress import StepTimes, StepTotals
 
 MAIN_MODEL = LossModel(0.05, 10800.0, None)

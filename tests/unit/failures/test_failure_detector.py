@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from stepmark.coordinator.assignment import assign_ranks
-from stepmark.coordinator.failures import FailureDetector, FailureHistory
+from stepmark.coordinator.recovery.failures import FailureDetector, FailureHistory
+from stepmark.coordinator.scheduling.assignment import assign_ranks
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Failure
 from stepmark.protocol.config import JobConfig

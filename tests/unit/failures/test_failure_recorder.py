@@ -6,11 +6,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from stepmark.coordinator.assignment import MachineHealth, assign_ranks
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.failure_recorder import FailureRecorder
-from stepmark.coordinator.failures import FailureDiagnosis
+from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
+from stepmark.coordinator.recovery.failures import FailureDiagnosis
 from stepmark.coordinator.registry import Registry
+from stepmark.coordinator.scheduling.assignment import MachineHealth, assign_ranks
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import Checkpoint, ControlRecord, Version

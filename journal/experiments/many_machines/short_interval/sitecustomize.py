@@ -3,6 +3,6 @@
 import sys
 
 if "stepmark.launch.node_main" in sys.orig_argv and "coordinator" in sys.orig_argv[-1]:
-    from stepmark.coordinator import spares
+    from stepmark.coordinator.scheduling import spares
 
     spares.UPLOAD_INTERVAL_FRACTION = 1.0

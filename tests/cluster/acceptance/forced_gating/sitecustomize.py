@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 if "stepmark.launch.node_main" in sys.orig_argv:
-    from stepmark.coordinator.upload_mode import UploadModes
+    from stepmark.coordinator.checkpoint.upload_mode import UploadModes
     from stepmark.parts.transfer import Transfer
 
     def report_gated_bytes(transfer, *arguments, check_cancelled=Transfer.check_cancelled):

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from stepmark.coordinator.receivers import WeightedRing
+from stepmark.coordinator.checkpoint.receivers import WeightedRing
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.text import get_natural_order
 from stepmark.quorum.messages import StorageReport

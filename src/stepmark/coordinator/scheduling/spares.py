@@ -2,10 +2,10 @@
 
 from collections.abc import Collection, Iterable
 
+from stepmark.coordinator.checkpoint.placement import SpareStorage
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
-from stepmark.coordinator.placement import SpareStorage
-from stepmark.coordinator.speeds import estimate_slowness
+from stepmark.coordinator.scheduling.speeds import estimate_slowness
 from stepmark.quorum.record import ControlRecord, StoredObject
 
 LARGE_JOB_RANKS = 64

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.attribution import Attribution, is_single_host
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.failures import FailureDiagnosis
+from stepmark.coordinator.recovery.attribution import Attribution, is_single_host
+from stepmark.coordinator.recovery.failures import FailureDiagnosis
 from stepmark.quorum.failure_log import FailedRank, FailureEntry, FailureLog
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord

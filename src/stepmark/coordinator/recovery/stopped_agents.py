@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.failures import choose_stall_timeout
+from stepmark.coordinator.recovery.failures import choose_stall_timeout
 from stepmark.protocol.agent import AgentReport, Assignment
 
 

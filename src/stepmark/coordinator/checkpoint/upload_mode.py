@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from stepmark.coordinator.receivers import compute_receiver_weights
+from stepmark.coordinator.checkpoint.receivers import compute_receiver_weights
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import StepTotals
 

@@ -4,20 +4,20 @@ A batch of moves is committed with a held checkpoint, so any leader of the next 
 carries it out and measures its result.
 """
 
-from stepmark.coordinator.assignment import DOWNLOAD_BYTES_PER_SECOND
-from stepmark.coordinator.attribution import count_failures
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.failures import FailureHistory
 from stepmark.coordinator.group import RankGroup
-from stepmark.coordinator.spares import list_busy_machines
-from stepmark.coordinator.speeds import (
+from stepmark.coordinator.recovery.attribution import count_failures
+from stepmark.coordinator.recovery.failures import FailureHistory
+from stepmark.coordinator.scheduling.assignment import DOWNLOAD_BYTES_PER_SECOND
+from stepmark.coordinator.scheduling.spares import list_busy_machines
+from stepmark.coordinator.scheduling.speeds import (
     add_moves,
     discount_seconds,
     evaluate_moves,
     measure_ranks,
     plan_moves,
 )
-from stepmark.coordinator.trial import TrialPhase
+from stepmark.coordinator.scheduling.trial import TrialPhase
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.speeds import Move, Speeds

@@ -15,10 +15,10 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.attempt import CheckpointAttempt
-from stepmark.coordinator.committer import Committer
+from stepmark.coordinator.checkpoint.attempt import CheckpointAttempt
+from stepmark.coordinator.checkpoint.committer import Committer
+from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.placement import StorageMap
 from stepmark.protocol.agent import AgentReport, LocalSnapshot, Permit
 from stepmark.quorum.record import ControlRecord
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.expected_maximum import compute_expected_maximum
+from stepmark.coordinator.scheduling.expected_maximum import compute_expected_maximum
 from stepmark.protocol.agent import AgentReport
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.speeds import Move, Speeds

@@ -10,10 +10,10 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.compaction import apply_merge, find_segments_to_merge
-from stepmark.coordinator.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.compaction import apply_merge, find_segments_to_merge
+from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.placement import StorageMap
 from stepmark.errors import StepmarkError
 from stepmark.protocol.agent import Holder, Rewrite
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject

@@ -9,7 +9,7 @@ Ranks that had nothing in common last time start at once. Their samples decide t
 
 from collections.abc import Sequence
 
-from stepmark.coordinator.common_content import find_common_contents, find_similar_ranks
+from stepmark.coordinator.checkpoint.common_content import find_common_contents, find_similar_ranks
 from stepmark.parts.blocks import BLOCK_BYTES, combine_digests
 from stepmark.protocol.agent import ContentPlan, PreparedPart, SharingPlan, Upload
 from stepmark.quorum.record import Share, SharedContent

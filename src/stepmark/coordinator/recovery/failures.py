@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from stepmark.coordinator.assignment import Link
+from stepmark.coordinator.scheduling.assignment import Link
 from stepmark.protocol.agent import AgentReport, Failure
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.progress import NOT_WAITING

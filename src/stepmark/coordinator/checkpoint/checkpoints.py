@@ -6,20 +6,20 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.attempt import CheckpointAttempt
-from stepmark.coordinator.committer import Committer
-from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.intervals import (
+from stepmark.coordinator.checkpoint.attempt import CheckpointAttempt
+from stepmark.coordinator.checkpoint.committer import Committer
+from stepmark.coordinator.checkpoint.intervals import (
     CheckpointCosts,
     Intervals,
     choose_intervals,
     estimate_machine_loss_share,
     estimate_seconds_between_failures,
 )
-from stepmark.coordinator.placement import StorageMap
-from stepmark.coordinator.slow_machines import choose_slow_machines
-from stepmark.coordinator.speeds import measure_ranks
-from stepmark.coordinator.upload_mode import LossModel
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.slow_machines import choose_slow_machines
+from stepmark.coordinator.checkpoint.upload_mode import LossModel
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.scheduling.speeds import measure_ranks
 from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
 from stepmark.quorum.record import ControlRecord
 

@@ -5,11 +5,11 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.sharing import SharingPlanner, collect_shares, matches_shares
+from stepmark.coordinator.checkpoint.upload_mode import MAX_GATED_SECONDS
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.placement import StorageMap
-from stepmark.coordinator.sharing import SharingPlanner, collect_shares, matches_shares
-from stepmark.coordinator.upload_mode import MAX_GATED_SECONDS
 from stepmark.errors import MismatchError
 from stepmark.protocol.agent import AgentReport, Snapshot, Upload
 from stepmark.protocol.fingerprint import describe_differences

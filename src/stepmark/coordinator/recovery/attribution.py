@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.assignment import MachineHealth
+from stepmark.coordinator.scheduling.assignment import MachineHealth
 from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.failure_log import FailedRank, FailureEntry, FailureLog

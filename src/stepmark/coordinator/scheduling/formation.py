@@ -4,19 +4,19 @@ from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
-from stepmark.coordinator.assignment import (
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.recovery.attribution import Quarantine, is_single_host
+from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
+from stepmark.coordinator.recovery.failures import FailureHistory
+from stepmark.coordinator.scheduling.assignment import (
     apply_moves,
     assign_ranks,
     choose_environment,
     find_refusal,
 )
-from stepmark.coordinator.attribution import Quarantine, is_single_host
-from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.failure_recorder import FailureRecorder
-from stepmark.coordinator.failures import FailureHistory
-from stepmark.coordinator.launches import is_recovery, list_accepted_changes
-from stepmark.coordinator.spares import get_slowness, list_busy_machines
-from stepmark.coordinator.trial import is_trial_resume
+from stepmark.coordinator.scheduling.launches import is_recovery, list_accepted_changes
+from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
+from stepmark.coordinator.scheduling.trial import is_trial_resume
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment

@@ -4,9 +4,9 @@ import abc
 import enum
 from collections.abc import Callable
 
-from stepmark.coordinator.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
+from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.coordinator.placement import StorageMap
 from stepmark.protocol.agent import AgentReport, Permit
 from stepmark.quorum.record import ControlRecord
 

@@ -7,7 +7,7 @@ clock, so a pause or a late reply only adds to it. See journal/verified-commits.
 
 from collections.abc import Iterable, Mapping
 
-from stepmark.coordinator.confirmation_round import ConfirmationRound
+from stepmark.coordinator.checkpoint.confirmation_round import ConfirmationRound
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject

@@ -1,0 +1,1 @@
+"""When checkpoints are taken, where their fragments go, and how they are committed."""

@@ -1,0 +1,1 @@
+"""Detection, attribution and recording of failures."""
