@@ -197,6 +197,8 @@ class ControlRecord(Struct, frozen=True):
     failure_log: FailureLog = field(default_factory=FailureLog)
     input_step: int = -1
     """The checkpoints from this step on are known to have input_fingerprint."""
+    timeline: bytes = b""
+    """For reports. It is encoded, so no content of it can make the record unreadable."""
 
     def __post_init__(self) -> None:
         """Infer input_step for format versions 1 and 2. The input is fixed within a generation."""
