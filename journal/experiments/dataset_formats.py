@@ -19,7 +19,7 @@ from isal import igzip
 
 import stepmark
 from stepmark.data import InputContext
-from stepmark.data.compression import zstd
+from stepmark.data.files.compression import zstd
 
 BATCH_SIZE = 64
 RANK_COUNT = 4

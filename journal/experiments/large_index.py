@@ -46,7 +46,7 @@ def write_shard(path, suffix):
     """Records have 1 kB of text, except those of "parquet", which have 11 numbers."""
     import pyarrow.parquet
 
-    from stepmark.data.compression import igzip, zstd
+    from stepmark.data.files.compression import igzip, zstd
 
     rng = np.random.default_rng(0)
     words = rng.integers(97, 123, (2000, 8), np.uint8)

@@ -26,7 +26,7 @@ from stepmark.data import (
     NpyDataset,
     ParquetDataset,
 )
-from stepmark.data.permutation import compute_permutation, create_record_generators
+from stepmark.data.order.permutation import compute_permutation, create_record_generators
 from tests.s3_server import run_s3_server
 from tests.unit.data.support import create_context, encode_jsonl, simulate_process_restart
 

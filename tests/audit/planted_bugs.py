@@ -165,14 +165,14 @@ BUGS = {
         KILLS,
     ),
     "token_offset_not_restored": PlantedBug(
-        "data/packing.py",
+        "data/order/packing.py",
         'cursor.get("token", 0)',
         "0",
         "exactly_once",
         create_directed_scenario(["kill_worker"] * 2, options=UNCHECKED, composition="packed"),
     ),
     "mix_position_not_restored": PlantedBug(
-        "data/mixing.py",
+        "data/order/mixing.py",
         "offset=int(counts[context.rank])",
         "offset=0",
         "exactly_once",

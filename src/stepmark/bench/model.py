@@ -11,7 +11,7 @@ from stepmark.bench import workload
 from stepmark.bench.spec import JobSpec
 from stepmark.data.generated import compute_layout
 from stepmark.data.layout import IntArray
-from stepmark.data.order import EpochOrder, compute_rank_range
+from stepmark.data.order.record_order import EpochOrder, compute_rank_range
 
 
 def _compute_ids(spec: JobSpec, world_size: int) -> list[list[IntArray]]:

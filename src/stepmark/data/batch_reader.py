@@ -13,9 +13,15 @@ from stepmark.data.batch import Batch
 from stepmark.data.cursor import Cursor
 from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draws
 from stepmark.data.layout import IntArray
+from stepmark.data.order.streams import (
+    Chunk,
+    ReadSettings,
+    RecordSource,
+    RecordStream,
+    remove_skipped,
+)
 from stepmark.data.prefetch import Prefetcher
 from stepmark.data.source import UNKNOWN_STEP_COUNT
-from stepmark.data.streams import Chunk, ReadSettings, RecordSource, RecordStream, remove_skipped
 from stepmark.data.transforms import Transform, transform_chunk
 from stepmark.errors import UsageError
 

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from stepmark.data.streams import Position, ReadSettings, RecordSource
+from stepmark.data.order.streams import Position, ReadSettings, RecordSource
 from stepmark.errors import MismatchError
 
 ORDER_CHANGE = "order"

@@ -13,8 +13,8 @@ from stepmark.data.batch_reader import BatchReader, Schedule
 from stepmark.data.compositions import AnyDataset, PackedDataset, check_dataset
 from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor
 from stepmark.data.opening import check_packing_options, open_source
+from stepmark.data.order.streams import Position, ReadSettings
 from stepmark.data.source import InputContext
-from stepmark.data.streams import Position, ReadSettings
 from stepmark.data.transforms import Transform
 from stepmark.errors import MismatchError, UsageError
 

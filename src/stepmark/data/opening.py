@@ -3,12 +3,12 @@
 from dataclasses import replace
 
 from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
-from stepmark.data.file_dataset import FileDataset
-from stepmark.data.mixing import MixedSource
-from stepmark.data.packing import PackedSource
-from stepmark.data.permutation import derive_key
-from stepmark.data.sampler_version import used_versions
-from stepmark.data.streams import EpochSource, ReadSettings, RecordSource
+from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.order.mixing import MixedSource
+from stepmark.data.order.packing import PackedSource
+from stepmark.data.order.permutation import derive_key
+from stepmark.data.order.sampler_version import used_versions
+from stepmark.data.order.streams import EpochSource, ReadSettings, RecordSource
 from stepmark.data.wrappers import open_user_dataset
 from stepmark.errors import DataError, UsageError
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol, TypeVar
 
-from stepmark.data.sampler_version import get_sampler_version
+from stepmark.data.order.sampler_version import get_sampler_version
 
 BatchT = TypeVar("BatchT", covariant=True)
 

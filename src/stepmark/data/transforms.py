@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 
 from stepmark.data.global_draws import call_user_code
-from stepmark.data.permutation import create_record_generators
-from stepmark.data.streams import Chunk
+from stepmark.data.order.permutation import create_record_generators
+from stepmark.data.order.streams import Chunk
 from stepmark.errors import DataError
 
 Transform = Callable[[Any, np.random.Generator], Any]

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from stepmark.data.contexts import WrapperScope, wrapper_scope
-from stepmark.data.file_dataset import FileDataset
+from stepmark.data.formats.file_dataset import FileDataset
 from stepmark.data.generated import Dataset, compute_layout
+from stepmark.data.index.contexts import WrapperScope, wrapper_scope
 from stepmark.data.layout import Layout, compute_starts, divide_up
 from stepmark.data.source import InputContext
 

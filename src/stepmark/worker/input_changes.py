@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Collection
 
-from stepmark.data.index import load_changes
+from stepmark.data.index.shard_index import load_changes
 from stepmark.data.loader import Loader
 from stepmark.errors import MismatchError
 from stepmark.protocol.fingerprint import describe_differences

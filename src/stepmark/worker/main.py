@@ -16,7 +16,7 @@ from contextlib import contextmanager
 
 import msgspec
 
-from stepmark.data.sampler_version import select_sampler_version
+from stepmark.data.order.sampler_version import select_sampler_version
 from stepmark.errors import DataError, StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Failure

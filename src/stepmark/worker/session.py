@@ -10,7 +10,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
-from stepmark.data.index_exchange import IndexExchange
+from stepmark.data.index.index_exchange import IndexExchange
 from stepmark.data.source import UNKNOWN_STEP_COUNT, InputContext
 from stepmark.errors import ForkError, Rollback
 from stepmark.exchange.errors import ExchangeError

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from typing import Any, TypeVar, overload
 
 from stepmark.data.arguments import check_strings
-from stepmark.data.contexts import set_index_exchange
+from stepmark.data.index.contexts import set_index_exchange
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError

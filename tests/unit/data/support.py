@@ -26,10 +26,10 @@ from stepmark.data import (
     NpyDataset,
     ParquetDataset,
     TarDataset,
-    indexing,
 )
-from stepmark.data.compression import zstd
-from stepmark.data.shard_files import ShardFiles
+from stepmark.data.files.compression import zstd
+from stepmark.data.files.shard_files import ShardFiles
+from stepmark.data.index import indexing
 
 
 def create_context(cache_directory, rank=0, world_size=1):

@@ -9,8 +9,10 @@ import polars
 import pyarrow as pa
 import pytest
 
-from stepmark.data import ArrowDataset, JsonlDataset, TarDataset, block_readers, indexing
-from stepmark.data.compression import zstd
+from stepmark.data import ArrowDataset, JsonlDataset, TarDataset
+from stepmark.data.files.compression import zstd
+from stepmark.data.formats import block_readers
+from stepmark.data.index import indexing
 from stepmark.errors import DataError
 from tests.unit.data.support import open_loader, read_batches, read_values, write_dataset
 

@@ -10,9 +10,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from stepmark.data import JsonlDataset, Loader, ParquetDataset, indexing
-from stepmark.data.compression import zstd
-from stepmark.data.thrift import find_list_offsets
+from stepmark.data import JsonlDataset, Loader, ParquetDataset
+from stepmark.data.files.compression import zstd
+from stepmark.data.formats.thrift import find_list_offsets
+from stepmark.data.index import indexing
 from stepmark.errors import DataError
 from tests.unit.data.support import (
     create_context,
@@ -50,7 +51,7 @@ def test_index_of_9_million_row_groups_is_small(tmp_path, monkeypatch):
         return msgspec.structs.replace(results[0], file=reader.file)
 
     monkeypatch.setattr(ParquetDataset, "scan_shard", scan_one_link)
-    monkeypatch.setattr("stepmark.data.scanning.save_shard", lambda path, shard: None)
+    monkeypatch.setattr("stepmark.data.index.scanning.save_shard", lambda path, shard: None)
     loader = open_loader(ParquetDataset(tmp_path / "*.parquet"), tmp_path, 256, max_steps=1)
     [index_path] = tmp_path.glob("*.index")
     assert index_path.stat().st_size < 40e6
@@ -62,7 +63,7 @@ def test_index_of_9_million_row_groups_is_small(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("columns", [None, ["messages", "id"]])
 def test_row_groups_of_all_writers_are_joined(tmp_path, compact_index, monkeypatch, columns):
-    monkeypatch.setattr("stepmark.data.parquet._MAX_GAP_BYTES", 0)
+    monkeypatch.setattr("stepmark.data.formats.parquet._MAX_GAP_BYTES", 0)
     writers = [*PARTITION_WRITERS, write_with_datasets]
     for index, write in enumerate(writers):
         write(pa.Table.from_pylist(ROWS), tmp_path / f"{index}.parquet")
@@ -105,7 +106,7 @@ def test_block_count_follows_the_decompressed_size(
     tmp_path, compact_index, monkeypatch, suffix, compress
 ):
     monkeypatch.setattr(indexing, "MAX_BLOCK_COUNT", 64)
-    monkeypatch.setattr("stepmark.data.compression._SAMPLE_BYTES", 50_000)
+    monkeypatch.setattr("stepmark.data.files.compression._SAMPLE_BYTES", 50_000)
     values = np.random.default_rng(0).integers(10**9, size=20_000).tolist()
     content = compress(b"".join(b'"%0200d"\n' % value for value in values))
     assert len(content) > 50_000

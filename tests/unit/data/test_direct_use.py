@@ -6,7 +6,9 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from stepmark.data import JsonlDataset, Loader, PackedDataset, block_readers, indexing
+from stepmark.data import JsonlDataset, Loader, PackedDataset
+from stepmark.data.formats import block_readers
+from stepmark.data.index import indexing
 from stepmark.errors import UsageError
 from tests.unit.data.support import FORMATS, ThreadGroup, open_loader, read_values, write_dataset
 

@@ -7,7 +7,7 @@ import fsspec
 import pytest
 
 from stepmark.data import JsonlDataset, Loader
-from stepmark.data.shard_files import ShardFiles
+from stepmark.data.files.shard_files import ShardFiles
 from stepmark.errors import DataError
 from tests.unit.data.support import ThreadGroup, create_context, write_jsonl_shards
 

@@ -5,7 +5,8 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
-from stepmark.data import BinaryDataset, Loader, NpyDataset, ParquetDataset, indexing
+from stepmark.data import BinaryDataset, Loader, NpyDataset, ParquetDataset
+from stepmark.data.index import indexing
 from stepmark.errors import DataError, UsageError
 from tests.unit.data.support import (
     FORMATS,

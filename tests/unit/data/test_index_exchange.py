@@ -7,7 +7,9 @@ from dataclasses import replace
 
 import pytest
 
-from stepmark.data import JsonlDataset, Loader, PackedDataset, file_dataset, index_exchange
+from stepmark.data import JsonlDataset, Loader, PackedDataset
+from stepmark.data.formats import file_dataset
+from stepmark.data.index import index_exchange
 from stepmark.errors import DataError, UsageError
 from tests.unit.data.support import (
     ThreadGroup,

@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from stepmark.data import JsonlDataset, Loader
-from stepmark.data.index import load_changes
+from stepmark.data.index.shard_index import load_changes
 from stepmark.errors import DataError, MismatchError, UsageError
 from tests.unit.data.support import (
     ThreadGroup,

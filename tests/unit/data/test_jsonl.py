@@ -13,7 +13,9 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from stepmark.data import JsonlDataset, indexing, jsonl
+from stepmark.data import JsonlDataset
+from stepmark.data.formats import jsonl
+from stepmark.data.index import indexing
 from stepmark.errors import DataError
 from tests.unit.data.support import encode_jsonl, open_loader, read_batches, read_records
 

@@ -9,8 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.data import Loader, MixedDataset, PackedDataset, opening, sampler_version
-from stepmark.data.mix_schedule import AccumulatorSchedule, TableSchedule
+from stepmark.data import Loader, MixedDataset, PackedDataset, opening
+from stepmark.data.order import sampler_version
+from stepmark.data.order.mix_schedule import AccumulatorSchedule, TableSchedule
 from stepmark.errors import MismatchError
 from tests.unit.data.support import create_context, read_batches
 from tests.unit.data.test_compositions import create_documents, create_numbers

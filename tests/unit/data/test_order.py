@@ -10,7 +10,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from stepmark.data import GeneratedDataset, Loader
-from stepmark.data.permutation import compute_permutation, derive_key
+from stepmark.data.order.permutation import compute_permutation, derive_key
 from tests.unit.data.support import create_context, open_loader, read_batches
 
 shard_size_lists = st.lists(

@@ -14,8 +14,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from stepmark.data import ParquetDataset, parquet
-from stepmark.data.shard_files import ShardFiles
+from stepmark.data import ParquetDataset
+from stepmark.data.files.shard_files import ShardFiles
+from stepmark.data.formats import parquet
 from stepmark.errors import DataError
 from tests.unit.data.support import (
     open_loader,

@@ -10,8 +10,11 @@ import numpy as np
 import pyarrow
 import pytest
 
-from stepmark.data import JsonlDataset, Loader, file_reader, indexing, jsonl
-from stepmark.data.shard_files import ShardFiles
+from stepmark.data import JsonlDataset, Loader
+from stepmark.data.files import file_reader
+from stepmark.data.files.shard_files import ShardFiles
+from stepmark.data.formats import jsonl
+from stepmark.data.index import indexing
 from tests.unit.data.support import (
     FORMATS,
     ThreadGroup,

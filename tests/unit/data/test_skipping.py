@@ -24,7 +24,7 @@ def write_jsonl(path, malformed_ids=()):
 
 @pytest.fixture
 def datasets(tmp_path, monkeypatch):
-    monkeypatch.setattr("stepmark.data.indexing.MIN_BLOCK_BYTES", 20)
+    monkeypatch.setattr("stepmark.data.index.indexing.MIN_BLOCK_BYTES", 20)
     return write_jsonl(tmp_path / "clean"), write_jsonl(tmp_path / "damaged", MALFORMED_IDS)
 
 

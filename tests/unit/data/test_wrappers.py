@@ -7,14 +7,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from stepmark.data import (
-    BinaryDataset,
-    GeneratedDataset,
-    Loader,
-    block_readers,
-    indexing,
-    wrappers,
-)
+from stepmark.data import BinaryDataset, GeneratedDataset, Loader, wrappers
+from stepmark.data.formats import block_readers
+from stepmark.data.index import indexing
 from tests.unit.data.support import (
     FORMATS,
     create_context,
@@ -74,7 +69,7 @@ def test_rank_7_of_512_reads_each_block_once(tmp_path, monkeypatch, skipped_coun
         return msgspec.structs.replace(results[0], file=reader.file)
 
     monkeypatch.setattr(BinaryDataset, "scan_shard", scan_one_link)
-    monkeypatch.setattr("stepmark.data.scanning.save_shard", lambda path, shard: None)
+    monkeypatch.setattr("stepmark.data.index.scanning.save_shard", lambda path, shard: None)
     monkeypatch.setattr(block_readers, "CACHE_BYTES", 0)  # Two windows, as for larger blocks.
     inner = BinaryDataset(tmp_path / "*.bin", 768)
     inner.open(create_context(tmp_path))

@@ -8,9 +8,9 @@ from typing import IO
 
 import xxhash
 
-from stepmark.data.compression import SeekableStream, is_compressed, open_stream
-from stepmark.data.file_reader import FileReader
-from stepmark.data.index import Block
+from stepmark.data.files.compression import SeekableStream, is_compressed, open_stream
+from stepmark.data.files.file_reader import FileReader
+from stepmark.data.index.shard_index import Block
 
 _MAX_PAGE_COUNT = 2
 # Of the concurrent scans, only the holder of this lock keeps more than _MAX_PAGE_COUNT pages.

@@ -7,16 +7,16 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike
 
-from stepmark.data.block_readers import RandomAccessReader, WindowReader
-from stepmark.data.compression import estimate_expansion
-from stepmark.data.contexts import open_outside_steps, wrapper_scope
-from stepmark.data.file_reader import FileReader, LoadedBlock
-from stepmark.data.file_systems import create_shard_files
-from stepmark.data.index import BLOCK_DTYPE, BlockRule, Shard
-from stepmark.data.indexing import Indexer, get_cache_name
+from stepmark.data.files.compression import estimate_expansion
+from stepmark.data.files.file_reader import FileReader, LoadedBlock
+from stepmark.data.files.file_systems import create_shard_files
+from stepmark.data.files.shard_files import DirectoryMatcher, Paths, Ranges
+from stepmark.data.formats.block_readers import RandomAccessReader, WindowReader
+from stepmark.data.index.contexts import open_outside_steps, wrapper_scope
+from stepmark.data.index.indexing import Indexer, get_cache_name
+from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
 from stepmark.data.layout import IntArray, Layout
-from stepmark.data.sampler_version import get_sampler_version
-from stepmark.data.shard_files import DirectoryMatcher, Paths, Ranges
+from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 

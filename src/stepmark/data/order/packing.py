@@ -21,10 +21,10 @@ from msgspec.structs import replace
 from stepmark.data.compositions import PackedDataset
 from stepmark.data.global_draws import call_user_code
 from stepmark.data.layout import divide_up
-from stepmark.data.mixing import MixedSource
-from stepmark.data.permutation import derive_key
-from stepmark.data.records import list_records
-from stepmark.data.streams import Chunk, Position, RecordSource, RecordStream
+from stepmark.data.order.mixing import MixedSource
+from stepmark.data.order.permutation import derive_key
+from stepmark.data.order.records import list_records
+from stepmark.data.order.streams import Chunk, Position, RecordSource, RecordStream
 from stepmark.errors import DataError, MismatchError, UsageError
 
 _READ_DOCUMENTS = 64

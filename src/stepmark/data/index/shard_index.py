@@ -11,8 +11,8 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from stepmark.data.files.shard_files import ShardFile
 from stepmark.data.layout import IntArray, compute_starts, divide_up
-from stepmark.data.shard_files import ShardFile
 
 BLOCK_DTYPE = np.dtype(
     [("offset", "<u8"), ("length", "<u4"), ("record_count", "<u4"), ("digest", "<u8")]

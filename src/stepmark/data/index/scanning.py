@@ -11,9 +11,9 @@ from pathlib import Path
 import msgspec
 import xxhash
 
-from stepmark.data.file_reader import FileReader
-from stepmark.data.index import BlockRule, Shard, load_shard, save_shard
-from stepmark.data.shard_files import ShardFile, ShardFiles
+from stepmark.data.files.file_reader import FileReader
+from stepmark.data.files.shard_files import ShardFile, ShardFiles
+from stepmark.data.index.shard_index import BlockRule, Shard, load_shard, save_shard
 
 _SCAN_MEMORY_BYTES = 288 * 2**20
 _MAX_FILE_MEMORY_BYTES = 48 * 2**20  # The pages, requests and temporary arrays of one scan.

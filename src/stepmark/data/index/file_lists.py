@@ -6,8 +6,8 @@ from collections.abc import Callable
 import msgspec
 import xxhash
 
-from stepmark.data.gathering import gather_results
-from stepmark.data.shard_files import ShardFile
+from stepmark.data.files.shard_files import ShardFile
+from stepmark.data.index.gathering import gather_results
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 

@@ -10,16 +10,16 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from stepmark.data.arguments import check_integer
-from stepmark.data.compression import create_stream, report_stream_errors
-from stepmark.data.file_reader import FileReader, LoadedBlock
-from stepmark.data.index import Block, Shard, ShardIndex
+from stepmark.data.files.compression import create_stream, report_stream_errors
+from stepmark.data.files.file_reader import FileReader, LoadedBlock
+from stepmark.data.files.shard_files import ShardFile, ShardFiles
+from stepmark.data.index.shard_index import Block, Shard, ShardIndex
 from stepmark.data.layout import IntArray, Layout, Segment, group_offsets
-from stepmark.data.shard_files import ShardFile, ShardFiles
 from stepmark.data.skipping import create_malformed_error
 from stepmark.errors import UsageError
 
 if TYPE_CHECKING:
-    from stepmark.data.file_dataset import FileDataset
+    from stepmark.data.formats.file_dataset import FileDataset
 
 CACHE_BYTES = 256 * 2**20
 _CACHED_STREAM_COUNT = 4

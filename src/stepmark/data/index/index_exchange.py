@@ -12,8 +12,8 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 
-from stepmark.data.index import ShardIndex, load_index, save_index
-from stepmark.data.indexing import is_saved_index
+from stepmark.data.index.indexing import is_saved_index
+from stepmark.data.index.shard_index import ShardIndex, load_index, save_index
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 

@@ -8,10 +8,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from stepmark.data.layout import IntArray, compute_starts, divide_up
-from stepmark.data.mix_schedule import AccumulatorSchedule, TableSchedule
-from stepmark.data.permutation import derive_key
-from stepmark.data.records import interleave_records
-from stepmark.data.streams import (
+from stepmark.data.order.mix_schedule import AccumulatorSchedule, TableSchedule
+from stepmark.data.order.permutation import derive_key
+from stepmark.data.order.records import interleave_records
+from stepmark.data.order.streams import (
     Chunk,
     EpochReader,
     EpochSource,

@@ -11,12 +11,12 @@ from numpy.lib import format as npy_format
 from numpy.typing import DTypeLike, NDArray
 
 from stepmark.data.arguments import check_integer
-from stepmark.data.file_dataset import FileDataset
-from stepmark.data.file_reader import FileReader, LoadedBlock
-from stepmark.data.index import BlockRule, Shard, pack_blocks
+from stepmark.data.files.file_reader import FileReader, LoadedBlock
+from stepmark.data.files.scan_stream import ScanStream
+from stepmark.data.files.shard_files import Paths
+from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.index.shard_index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
-from stepmark.data.scan_stream import ScanStream
-from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError, UsageError
 
 MAX_RECORD_BYTES = 2**30

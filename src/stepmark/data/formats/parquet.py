@@ -17,13 +17,12 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stepmark.data import tables
-from stepmark.data.directories import match_parquet_directory
-from stepmark.data.file_dataset import FileDataset
-from stepmark.data.file_reader import FileReader, LoadedBlock
-from stepmark.data.index import BLOCK_DTYPE, BlockRule, Shard, describe_block, pack_blocks
-from stepmark.data.layout import IntArray, Layout
-from stepmark.data.parquet_footer import (
+from stepmark.data.files.directories import match_parquet_directory
+from stepmark.data.files.file_reader import FileReader, LoadedBlock
+from stepmark.data.files.shard_files import Paths, Ranges
+from stepmark.data.formats import tables
+from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.formats.parquet_footer import (
     CHUNK_FORMAT,
     Chunk,
     FooterTemplate,
@@ -35,8 +34,15 @@ from stepmark.data.parquet_footer import (
     parse_footer,
     read_footer,
 )
-from stepmark.data.partitions import choose_partition_types, parse_partition
-from stepmark.data.shard_files import Paths, Ranges
+from stepmark.data.formats.partitions import choose_partition_types, parse_partition
+from stepmark.data.index.shard_index import (
+    BLOCK_DTYPE,
+    BlockRule,
+    Shard,
+    describe_block,
+    pack_blocks,
+)
+from stepmark.data.layout import IntArray, Layout
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 

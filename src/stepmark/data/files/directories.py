@@ -5,7 +5,7 @@ import threading
 
 import msgspec
 
-from stepmark.data.shard_files import ShardFile, ShardFiles
+from stepmark.data.files.shard_files import ShardFile, ShardFiles
 from stepmark.errors import DataError
 
 _STATE_NAME = "state.json"

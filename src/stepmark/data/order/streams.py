@@ -12,8 +12,8 @@ import numpy as np
 import xxhash
 
 from stepmark.data.layout import IntArray, Layout, divide_up
-from stepmark.data.order import EpochOrder, compute_rank_range
-from stepmark.data.permutation import derive_key
+from stepmark.data.order.permutation import derive_key
+from stepmark.data.order.record_order import EpochOrder, compute_rank_range
 from stepmark.data.skipping import is_skippable, remove_malformed
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError

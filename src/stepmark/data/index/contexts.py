@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from stepmark.data.generated import Dataset
-from stepmark.data.index_exchange import IndexExchange, OpenDataset
+from stepmark.data.index.index_exchange import IndexExchange, OpenDataset
 from stepmark.data.layout import Layout
 from stepmark.data.source import InputContext
 

@@ -13,7 +13,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from stepmark.data.layout import IntArray, divide_up
-from stepmark.data.permutation import compute_permutation, derive_key
+from stepmark.data.order.permutation import compute_permutation, derive_key
 
 # These constants determine the record order. Changing one requires a new sampler version.
 _PERIOD = 252_000  # Has many divisors, so that common weights are exact.

@@ -9,7 +9,7 @@ from typing import IO, Any, cast
 
 from isal import igzip, isal_zlib
 
-from stepmark.data.file_reader import FileReader
+from stepmark.data.files.file_reader import FileReader
 from stepmark.errors import DataError
 
 if sys.version_info >= (3, 14):

@@ -8,15 +8,15 @@ from typing import Any
 
 import msgspec
 
-from stepmark.data import tables
-from stepmark.data.compression import SeekableStream
-from stepmark.data.directories import match_saved_directory
-from stepmark.data.file_dataset import FileDataset
-from stepmark.data.file_reader import FileReader, LoadedBlock
-from stepmark.data.index import Block, BlockRule, Shard, describe_block, pack_blocks
+from stepmark.data.files.compression import SeekableStream
+from stepmark.data.files.directories import match_saved_directory
+from stepmark.data.files.file_reader import FileReader, LoadedBlock
+from stepmark.data.files.scan_stream import ScanStream
+from stepmark.data.files.shard_files import Paths, Ranges
+from stepmark.data.formats import tables
+from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.index.shard_index import Block, BlockRule, Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray
-from stepmark.data.scan_stream import ScanStream
-from stepmark.data.shard_files import Paths, Ranges
 from stepmark.errors import DataError
 
 _FILE_MAGIC = b"ARROW1"

@@ -15,10 +15,12 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stepmark.data.file_lists import compare_file_lists
-from stepmark.data.file_reader import FileReader
-from stepmark.data.gathering import gather_results
-from stepmark.data.index import (
+from stepmark.data.files.file_reader import FileReader
+from stepmark.data.files.shard_files import ShardFile, ShardFiles
+from stepmark.data.index.file_lists import compare_file_lists
+from stepmark.data.index.gathering import gather_results
+from stepmark.data.index.scanning import Scanner, assign_files
+from stepmark.data.index.shard_index import (
     BlockRule,
     IndexData,
     Shard,
@@ -28,8 +30,6 @@ from stepmark.data.index import (
     save_index,
 )
 from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
-from stepmark.data.scanning import Scanner, assign_files
-from stepmark.data.shard_files import ShardFile, ShardFiles
 from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
 

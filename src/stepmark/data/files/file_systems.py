@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from stepmark.data.shard_files import (
+from stepmark.data.files.shard_files import (
     DirectoryMatcher,
     InputT,
     Paths,

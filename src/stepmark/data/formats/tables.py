@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 import xxhash
 
+from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.layout import IntArray, compute_starts, group_offsets
-from stepmark.data.shard_files import ShardFiles
 from stepmark.errors import DataError, UsageError
 
 MAX_BLOCK_BYTES = 2**31

@@ -11,13 +11,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from stepmark.data.compression import is_compressed, open_stream
-from stepmark.data.file_dataset import FileDataset
-from stepmark.data.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
-from stepmark.data.index import BlockRule, Shard, pack_blocks
+from stepmark.data.files.compression import is_compressed, open_stream
+from stepmark.data.files.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
+from stepmark.data.files.scan_stream import ScanStream, open_scan_stream
+from stepmark.data.files.shard_files import Paths
+from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.index.shard_index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
-from stepmark.data.scan_stream import ScanStream, open_scan_stream
-from stepmark.data.shard_files import Paths
 from stepmark.errors import DataError
 
 TarRecord = dict[str, str | bytes]

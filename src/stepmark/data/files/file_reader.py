@@ -7,8 +7,8 @@ from typing import Any
 
 import xxhash
 
-from stepmark.data.index import Block, Shard
-from stepmark.data.shard_files import Ranges, ShardFile, ShardFiles
+from stepmark.data.files.shard_files import Ranges, ShardFile, ShardFiles
+from stepmark.data.index.shard_index import Block, Shard
 from stepmark.errors import DataError
 
 SCAN_CHUNK_BYTES = 4 * 2**20

@@ -3,7 +3,7 @@
 import numpy as np
 
 from stepmark.data.layout import IntArray, Layout, Segment, compute_starts, divide_up
-from stepmark.data.permutation import compute_permutation, derive_key
+from stepmark.data.order.permutation import compute_permutation, derive_key
 
 
 def compute_rank_range(record_count: int, rank: int, world_size: int) -> range:

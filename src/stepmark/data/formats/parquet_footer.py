@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from stepmark.data.file_reader import FileReader
-from stepmark.data.tables import load_schema
-from stepmark.data.thrift import find_list_offsets
+from stepmark.data.files.file_reader import FileReader
+from stepmark.data.formats.tables import load_schema
+from stepmark.data.formats.thrift import find_list_offsets
 from stepmark.errors import DataError
 
 Chunk = tuple[int, int, int, int]  # A column chunk's offset, length, value count and codec.

@@ -1,0 +1,1 @@
+"""The shard index, and the collective that builds it."""

@@ -1,0 +1,1 @@
+"""The order of the records, and each rank's stream of them."""
