@@ -77,7 +77,10 @@ def is_permanent(error: Exception) -> bool:
 
 
 def call_with_retries(
-    function: Callable[[], ResultT], description: str, cancelled: threading.Event | None = None
+    function: Callable[[], ResultT],
+    description: str,
+    cancelled: threading.Event | None = None,
+    max_retries: float = math.inf,
 ) -> ResultT:
     """Raise a permanent error as it is, and ConnectionError after the last retry."""
     import tenacity  # Only processes that use a remote file system pay for the import.
@@ -93,7 +96,7 @@ def call_with_retries(
         return min(delay, OUTAGE_DELAY_SECONDS) if is_outage else delay
 
     def should_stop(state: tenacity.RetryCallState) -> bool:
-        is_last = state.attempt_number > len(RETRY_DELAYS_SECONDS)
+        is_last = state.attempt_number > min(max_retries, len(RETRY_DELAYS_SECONDS))
         return cancelled.is_set() or (is_last and not store_monitor.should_wait(get_error(state)))
 
     def raise_connection_error(state: tenacity.RetryCallState) -> NoReturn:

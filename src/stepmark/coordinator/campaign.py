@@ -9,7 +9,7 @@ from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import join_names
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
-from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority, has_quorum
+from stepmark.quorum.record import NO_VERSION, ArchiveState, ControlRecord, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_wiped_members
 
 BARE_MAJORITY_ADVICE = (
@@ -160,16 +160,18 @@ class Campaign:
                 for index, stored in enumerate(archived.iterate_objects())
             }
         )
+        (checkpoint,), outcome = archived.checkpoints, archived.outcome
         return replace(
             record,
             world_size=archived.world_size,
-            checkpoints=tuple(replace(c, generation=0, attempt=0) for c in archived.checkpoints),
+            checkpoints=(replace(checkpoint, generation=0, attempt=0, is_milestone=False),),
             outputs=archived.outputs,
             environment=archived.environment,
             input_fingerprint=archived.input_fingerprint,
             input_step=archived.input_step,
             archive_url=self._config.archive_url,
-            outcome=archived.outcome,
+            archive=ArchiveState(origin=(archived.job_id, archived.version, checkpoint.step)),
+            outcome=outcome if outcome and outcome.blocking else None,
             lost_variables=archived.lost_variables,
         )
 

@@ -12,7 +12,7 @@ from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord, Outcome, truncate_output
+from stepmark.quorum.record import ControlRecord, Outcome
 
 EDIT_ACTIONS = ("pin", "unpin", "rollback")
 
@@ -103,7 +103,11 @@ class Operations:
             index = steps.index(edit.step)
             if edit.action != "rollback":
                 checkpoints = list(record.checkpoints)
-                checkpoints[index] = replace(checkpoints[index], pinned=edit.action == "pin")
+                pinned = edit.action == "pin"
+                is_milestone = pinned and checkpoints[index].is_milestone
+                checkpoints[index] = replace(
+                    checkpoints[index], pinned=pinned, is_milestone=is_milestone
+                )
                 record = replace(record, checkpoints=tuple(checkpoints))
             elif record.outcome and steps[-1] == edit.newest_step:
                 record = _roll_back(record, index, record.outcome)
@@ -118,14 +122,10 @@ class Operations:
 
 def _roll_back(record: ControlRecord, index: int, outcome: Outcome) -> ControlRecord:
     target = record.checkpoints[index]
-    outputs = {
-        rank: truncate_output(segments, target.parts[rank].output_size)
-        for rank, segments in record.outputs.items()
-    }
+    rollbacks = (*record.archive.rollbacks, (record.version.sequence, target.step))
     return replace(
-        record,
-        checkpoints=record.checkpoints[: index + 1],
-        outputs=outputs,
+        record.truncate_history(target.step),
+        archive=replace(record.archive, step=None, rollbacks=rollbacks),
         finished=False,
         running_generation=0,
         outcome=Outcome("stopped", f"rolled back to step {target.step}", False, outcome.launch_ids),

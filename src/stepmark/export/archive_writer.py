@@ -6,14 +6,15 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from stepmark.errors import CorruptionError
+from stepmark.errors import CorruptionError, UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
-from stepmark.parts.archive import OBJECT_DIRECTORY, RECORD_NAME, get_object_name
+from stepmark.parts.archive import OBJECT_DIRECTORY, RECORD_NAME, get_object_name, parse_copy_id
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView, combine_digests
 from stepmark.parts.download import matches_digest
 from stepmark.parts.extents import find_remainder, locate_shares
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
+from stepmark.protocol.archive import create_archive_record
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     ControlRecord,
@@ -31,21 +32,15 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
     """An earlier archive at url stays usable until the new record replaces its record."""
     with reader.hold_lease():
         directory = open_destination(url, overwrite)
+        if overwrite and any(parse_copy_id(name).epoch for name in directory.list_sizes()):
+            raise UsageError(f"a job has written {url} with --archive; choose another destination")
         copies = reader.map_ranks(_RankArchiver(reader, directory).copy_rank, reader.list_ranks())
     source, parts = reader.record, tuple(part for part, _ in copies)
     shared = tuple(tuple(map(_flatten_share, content)) for content in reader.checkpoint.shared)
-    record = ControlRecord(
-        job_id=source.job_id,
-        version=source.version,
-        world_size=source.world_size,
-        voters=(),
-        checkpoints=(replace(reader.checkpoint, parts=parts, shared=shared),),
-        outputs={rank: segments for rank, (_, segments) in enumerate(copies) if segments},
-        environment=source.environment,
-        input_fingerprint=source.input_fingerprint,
-        input_step=source.input_step,
-        outcome=source.outcome if source.outcome and source.outcome.blocking else None,
-        lost_variables=source.lost_variables,
+    record = create_archive_record(
+        source,
+        replace(reader.checkpoint, parts=parts, shared=shared),
+        {rank: segments for rank, (_, segments) in enumerate(copies) if segments},
     )
     directory.write(RECORD_NAME, encode_envelope(record))
     if overwrite:

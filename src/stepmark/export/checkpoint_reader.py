@@ -27,7 +27,9 @@ class CheckpointReader:
         self.record = view.record
         self.checkpoint = view.find_checkpoint(step)
         self._job = job
-        if not all(stored.holders for stored in view.record.iterate_objects()):
+        if view.record.archive_url and not all(
+            stored.holders for stored in view.record.iterate_objects()
+        ):
             raise UsageError(f"the job has not finished importing {view.record.archive_url}")
 
     def list_ranks(self, rank: int | None = None) -> Sequence[int]:

@@ -1,55 +1,155 @@
 """An archive: a copy of a job off the cluster, in a directory or under an fsspec URL.
 
-`record` is the control record with no holders, and is written last. Each object that it names
-is one file under objects/, named by its digest.
+Its record is a control record with no holders, and is written last. Each object that it names is
+one file under objects/. `stepmark archive` writes `record` and `objects/DIGEST`. A job that
+archives itself adds the CopyId to each name, and readers use the record with the highest one.
 """
 
+import re
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
-from stepmark.parts.download import matches_digest
-from stepmark.parts.external_directory import open_external_directory
+from stepmark.parts.blocks import BlockView, combine_digests
+from stepmark.parts.download import allocate_buffer
+from stepmark.parts.external_directory import ExternalDirectory, open_external_directory
+from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 
 RECORD_NAME = "record"
 OBJECT_DIRECTORY = "objects"
+MAX_LISTING_ATTEMPTS = 5
+_NAME_PATTERN = re.compile(r"(\w+)\.(\d+)-(\d+)-(\d+)-(\d+)(-\d+)?", re.ASCII)
+
+
+class CopyId(NamedTuple):
+    """One attempt of a job to archive a checkpoint. A later attempt has a higher one."""
+
+    epoch: int
+    """It grows when a job that was created from the archive continues it."""
+    job_id: int
+    generation: int
+    number: int
+
+    def format_suffix(self) -> str:
+        return "." + "-".join(map(str, self)) if self.epoch else ""
+
+
+COMMAND_COPY = CopyId(0, 0, 0, 0)
+"""Of the files that `stepmark archive` writes."""
+
+
+def parse_copy_id(name: str) -> CopyId:
+    match = _NAME_PATTERN.fullmatch(name)
+    return CopyId(*map(int, match.groups()[1:5])) if match else COMMAND_COPY
+
+
+def list_copy_ids(names: Iterable[str], stem: str) -> list[CopyId]:
+    """Return the ids of the files that are named stem and a suffix, in ascending order."""
+    ids = {name: parse_copy_id(name) for name in names}
+    return sorted(copy for name, copy in ids.items() if name == stem + copy.format_suffix())
+
+
+def get_file_name(stored: StoredObject) -> str:
+    return stored.digest.hex() + stored.archive_suffix
 
 
 def get_object_name(stored: StoredObject) -> str:
-    return f"{OBJECT_DIRECTORY}/{stored.digest.hex()}"
+    return f"{OBJECT_DIRECTORY}/{get_file_name(stored)}"
 
 
-def read_archive_record(url: str) -> ControlRecord:
-    """Return the record if every object is present with its size. Raises StepmarkError."""
-    directory = open_external_directory(url)
+class Archive:
+    """Its methods raise OSError if the store fails, and CorruptionError if a file is damaged."""
+
+    def __init__(self, directory: ExternalDirectory) -> None:
+        self.directory = directory
+
+    def read_newest_record(self) -> ControlRecord:
+        url = self.directory.url
+        for _ in range(MAX_LISTING_ATTEMPTS):  # The job may replace it during or after a listing.
+            sizes = self.directory.list_sizes()
+            for copy_id in list_copy_ids(sizes, RECORD_NAME)[-1:]:
+                with suppress(FileNotFoundError):
+                    return self.read_record(copy_id, sizes)
+        raise UsageError(f"{url} is not a complete archive: it has no {RECORD_NAME} file")
+
+    def read_record(self, copy_id: CopyId, sizes: Mapping[str, int]) -> ControlRecord:
+        name = RECORD_NAME + copy_id.format_suffix()
+        encoded = bytearray(sizes[name])
+        self.directory.read_into(name, memoryview(encoded))
+        try:
+            return decode_envelope(bytes(encoded), ControlRecord)
+        except CorruptionError as error:
+            message = f"the archive {self.directory.url} is damaged: {name}: {error}"
+            raise CorruptionError(message) from error
+
+    def check_sizes(self, objects: Iterable[StoredObject], sizes: Mapping[str, int]) -> None:
+        """sizes is a listing of the object directory."""
+        for stored in objects:
+            if (size := sizes.get(get_file_name(stored))) is None:
+                raise self._create_error(stored, "is missing")
+            if size != stored.size:
+                raise self._create_error(stored, f"has {size} bytes, expected {stored.size}")
+
+    def read_object(self, stored: StoredObject, view: BlockView) -> list[bytes]:
+        """Fill view, and return its block digests."""
+        ranges = view.list_ranges(0, view.size)
+        buffer = ranges[0] if len(ranges) == 1 else allocate_buffer(view.size)
+        try:
+            size = self.directory.read_into(get_object_name(stored), buffer)
+        except FileNotFoundError:
+            raise self._create_error(stored, "is missing") from None
+        for target in ranges if len(ranges) > 1 else ():
+            target[:], buffer = buffer[: len(target)], buffer[len(target) :]
+        digests = view.compute_block_digests()
+        if size != stored.size or combine_digests(digests) != stored.digest:
+            raise self._create_error(stored, "does not match its digest")
+        return digests
+
+    def _create_error(self, stored: StoredObject, problem: str) -> CorruptionError:
+        return CorruptionError(
+            f"the archive {self.directory.url} is damaged: {get_object_name(stored)} "
+            f"(the {stored.key.kind} of rank {stored.key.rank}) {problem}"
+        )
+
+
+def open_archive(url: str) -> Archive:
+    return Archive(open_external_directory(url))
+
+
+def find_checkpoint(record: ControlRecord, step: int | None) -> Checkpoint:
+    """Return the retained checkpoint of step; by default the newest."""
+    for checkpoint in reversed(record.checkpoints):
+        if step in (None, checkpoint.step):
+            return checkpoint
+    if not record.checkpoints:
+        raise UsageError("the job has no committed checkpoint")
+    steps = join_names(checkpoint.step for checkpoint in record.checkpoints)
+    raise UsageError(f"no checkpoint of step {step} is retained; retained steps: {steps}")
+
+
+def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
+    """Return the record of one checkpoint, if each of its objects is present with its size.
+
+    Raises StepmarkError.
+    """
+    archive = open_archive(url)
     try:
-        size = directory.list_sizes().get(RECORD_NAME)
-        if size is None:
-            raise UsageError(f"{url} is not a complete archive: it has no {RECORD_NAME} file")
-        encoded = bytearray(size)
-        directory.read_into(RECORD_NAME, memoryview(encoded))
-        record = decode_envelope(bytes(encoded), ControlRecord)
-        sizes = directory.list_sizes(OBJECT_DIRECTORY)
+        record = archive.read_newest_record()
+        checkpoint = find_checkpoint(record, step)
+        record = replace(record.truncate_history(checkpoint.step), checkpoints=(checkpoint,))
+        archive.check_sizes(
+            record.iterate_objects(), archive.directory.list_sizes(OBJECT_DIRECTORY)
+        )
     except OSError as error:
         raise StepmarkError(f"cannot read the archive {url}: {error}") from error
-    except CorruptionError as error:
-        raise CorruptionError(f"the archive {url} is damaged: {error}") from error
-    for stored in record.iterate_objects():
-        size = sizes.get(stored.digest.hex())
-        if size != stored.size:
-            problem = "is missing" if size is None else f"has {size} bytes, expected {stored.size}"
-            raise _create_error(url, stored, problem)
     return record
 
 
 def read_archive_object(url: str, stored: StoredObject, buffer: memoryview) -> None:
     """Raises OSError or CorruptionError."""
-    size = open_external_directory(url).read_into(get_object_name(stored), buffer)
-    if not matches_digest(buffer[:size], stored.digest):
-        raise _create_error(url, stored, "does not match its digest")
-
-
-def _create_error(url: str, stored: StoredObject, problem: str) -> CorruptionError:
-    return CorruptionError(
-        f"the archive {url} is damaged: {get_object_name(stored)} "
-        f"(the {stored.key.kind} of rank {stored.key.rank}) {problem}"
-    )
+    open_archive(url).read_object(stored, BlockView(buffer))

@@ -5,6 +5,7 @@ import time
 import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from functools import partial
 
 import xxhash
 
@@ -61,6 +62,16 @@ def download_part(
     workspace: Workspace = _ANONYMOUS_MEMORY,
     contents: Sequence[SharedContent] = (),
 ) -> dict[bytes, list[bytes]]:
+    read_object = partial(download_object, source, transfer=transfer, workspace=workspace)
+    return assemble_part(read_object, part, buffer, contents)
+
+
+def assemble_part(
+    read_object: Callable[[StoredObject, BlockView], list[bytes]],
+    part: Part,
+    buffer: memoryview,
+    contents: Sequence[SharedContent],
+) -> dict[bytes, list[bytes]]:
     """Fill buffer[:part.size]. Return the block digests of each base, by the base's digest."""
     shares = [(part, find_remainder(part.size, part.shared)), *locate_shares(part, contents)]
     first = int.from_bytes(part.digest) % len(shares)  # Ranks start at different storage nodes.
@@ -68,15 +79,15 @@ def download_part(
     for share, extents in shares[first:] + shares[:first]:
         if share is part and part.is_compressed:
             compressed = allocate_buffer(part.base.size)
-            download_object(source, part.base, BlockView(compressed), transfer, workspace)
+            read_object(part.base, BlockView(compressed))
             extents.scatter_bytes(zlib.decompress(compressed), buffer)
             continue
         padded = ExtentList([*extents.extents, (part.size, len(buffer))])
         base, view = share.base, padded.select_range(0, share.base.size).create_view(buffer)
-        base_digests[base.digest] = download_object(source, base, view, transfer, workspace)
+        base_digests[base.digest] = read_object(base, view)
         if share.delta:
             view = extents.select_blocks(decode_bitmap(share.changed_blocks)).create_view(buffer)
-            download_object(source, share.delta, view, transfer, workspace)
+            read_object(share.delta, view)
     is_verified = part.base.digest == part.digest and not (part.delta or part.shared)
     if not is_verified and not matches_digest(buffer[: part.size], part.digest):
         subject = describe_object(part.delta or part.base)

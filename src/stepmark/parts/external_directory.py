@@ -1,5 +1,7 @@
 """A directory outside the cluster: on a local file system, or under an fsspec URL."""
 
+import errno
+import math
 import os
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -12,7 +14,11 @@ from stepmark.retries import call_with_retries, is_permanent
 
 PARTIAL_SUFFIX = ".partial"
 _REMOTE_READ_BYTES = 32 << 20
+_MINIMUM_UPLOAD_PART_BYTES = 8 << 20
+_UPLOAD_PART_COUNT = 5000
+"""Half of what S3 allows."""
 Chunk = bytes | memoryview
+ChunkSource = Callable[[], Iterable[Chunk]]
 ResultT = TypeVar("ResultT")
 
 
@@ -30,17 +36,20 @@ class ExternalDirectory(Protocol):
     def write(self, name: str, data: Chunk) -> None:
         """Replace a file atomically and durably."""
 
-    def write_chunks(self, name: str, iterate_chunks: Callable[[], Iterable[Chunk]]) -> None:
-        """Write a file of any size. A failure may leave a prefix of it."""
+    def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
+        """Write a file of any size. If size is given, a remote store needs a smaller buffer.
+
+        A failure leaves a prefix only in a remote store that is not an object store.
+        """
 
     def delete(self, name: str) -> None: ...
 
 
-def open_external_directory(url: str) -> ExternalDirectory:
+def open_external_directory(url: str, max_retries: float = math.inf) -> ExternalDirectory:
     if not url:
         raise UsageError("the directory or URL is empty")
     if "://" in url and not url.startswith("file://"):
-        return _RemoteDirectory(url)
+        return _RemoteDirectory(url, max_retries)
     return _LocalDirectory(url)
 
 
@@ -56,7 +65,11 @@ class _LocalDirectory:
             return {}
         except NotADirectoryError:
             raise UsageError(f"{self._root / subdirectory} is not a directory") from None
-        return {entry.name: entry.stat().st_size for entry in entries}
+        sizes = {}
+        for entry in entries:
+            with suppress(FileNotFoundError):  # Another process has renamed or deleted it.
+                sizes[entry.name] = entry.stat().st_size
+        return sizes
 
     def read_into(self, name: str, buffer: memoryview) -> int:
         with (self._root / name).open("rb") as file:
@@ -65,7 +78,7 @@ class _LocalDirectory:
     def write(self, name: str, data: Chunk) -> None:
         self.write_chunks(name, lambda: [data])
 
-    def write_chunks(self, name: str, iterate_chunks: Callable[[], Iterable[Chunk]]) -> None:
+    def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
         path, partial_path = self._root / name, self._root / (name + PARTIAL_SUFFIX)
         create_directory(path.parent)
         try:
@@ -83,10 +96,11 @@ class _LocalDirectory:
 
 
 class _RemoteDirectory:
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, max_retries: float) -> None:
         import fsspec  # Imported here because it doubles the start-up time of a node.
 
         self.url = url.rstrip("/")
+        self._max_retries = max_retries
         try:
             self._filesystem, root = fsspec.url_to_fs(url, use_listings_cache=False)
         except (ImportError, ValueError) as error:
@@ -106,8 +120,13 @@ class _RemoteDirectory:
 
     def read_into(self, name: str, buffer: memoryview) -> int:
         def read_next_range() -> bytes:
-            end = min(len(buffer), offset + _REMOTE_READ_BYTES)
-            return bytes(self._filesystem.cat_file(f"{self._root}/{name}", start=offset, end=end))
+            path, end = f"{self._root}/{name}", min(len(buffer), offset + _REMOTE_READ_BYTES)
+            try:
+                return bytes(self._filesystem.cat_file(path, start=offset, end=end))
+            except OSError as error:
+                if error.errno == errno.EINVAL and self._filesystem.size(path) <= offset:
+                    return b""  # S3 refuses a range that starts at the end of the object.
+                raise
 
         offset = 0
         while offset < len(buffer) and (data := self._call("read", name, read_next_range)):
@@ -120,11 +139,22 @@ class _RemoteDirectory:
             "write", name, lambda: self._filesystem.pipe_file(self._prepare_path(name), bytes(data))
         )
 
-    def write_chunks(self, name: str, iterate_chunks: Callable[[], Iterable[Chunk]]) -> None:
+    def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
+        from fsspec.spec import AbstractBufferedFile
+
+        block_size = max(_MINIMUM_UPLOAD_PART_BYTES, size // _UPLOAD_PART_COUNT) if size else None
+
         def write_file() -> None:
-            with self._filesystem.open(self._prepare_path(name), "wb") as file:
-                for chunk in iterate_chunks():
-                    file.write(chunk)
+            with self._filesystem.open(self._prepare_path(name), "wb", block_size) as file:
+                try:
+                    for chunk in iterate_chunks():
+                        file.write(chunk)
+                except BaseException:
+                    if isinstance(file, AbstractBufferedFile):
+                        file.closed = True  # close() would publish the bytes written so far.
+                        with suppress(Exception):
+                            file.discard()
+                    raise
 
         self._call("write", name, write_file)
 
@@ -142,7 +172,7 @@ class _RemoteDirectory:
     def _call(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
         description = f"cannot {verb} {self.url}/{name}"
         try:
-            return call_with_retries(function, description)
+            return call_with_retries(function, description, max_retries=self._max_retries)
         except OSError as error:
             if is_permanent(error):
                 raise type(error)(f"{description}: {error}") from error

@@ -41,7 +41,7 @@ class FragmentId(NamedTuple):
     number: int
 
 
-class StoredObject(Struct, frozen=True, array_like=True):
+class StoredObject(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Immutable bytes. holders[i] is the node that stores fragment i; any data_count suffice.
 
     An object without holders is still in the archive that the job was created from.
@@ -52,6 +52,8 @@ class StoredObject(Struct, frozen=True, array_like=True):
     digest: bytes
     data_count: int
     holders: tuple[int, ...]
+    archive_suffix: str = ""
+    """In an archive: what follows the digest in the name of its file."""
 
     def list_fragments(self) -> list[tuple[FragmentId, int]]:
         return [
@@ -125,6 +127,8 @@ class Checkpoint(Struct, frozen=True):
     """The undeclared variables outside the state that the loop of any rank has changed."""
     process_local: tuple[str, ...] = ()
     """The job's declarations. Empty unless there are unsaved_variables."""
+    is_milestone: bool = False
+    """The cluster retains it until it is archived, and an archive for good."""
 
     @property
     def is_verified(self) -> bool:
@@ -156,6 +160,25 @@ class LostVariable(Struct, frozen=True):
     step: int
     is_declared: bool = False
     """The job's newest code lists it in process_local."""
+
+
+class ArchiveState(Struct, frozen=True, omit_defaults=True):
+    """What a job knows of the archive that it writes."""
+
+    url: str = ""
+    step: int | None = None
+    """Of the newest checkpoint at url."""
+    unix_time: float = 0.0
+    """When that checkpoint was committed."""
+    elapsed_seconds: float = 0.0
+    """The failure log's clock at the start of its copy."""
+    is_final: bool = False
+    """The copy that follows the job's outcome has ended, with final_error if it has failed."""
+    final_error: str = ""
+    origin: tuple[int, Version, int] | None = None
+    """The job id, the version and the step of the archive that the job was created from."""
+    rollbacks: tuple[tuple[int, int], ...] = ()
+    """For each rollback, the sequence of the last record before it, and its target step."""
 
 
 class ControlRecord(Struct, frozen=True):
@@ -199,6 +222,9 @@ class ControlRecord(Struct, frozen=True):
     """The checkpoints from this step on are known to have input_fingerprint."""
     timeline: bytes = b""
     """For reports. It is encoded, so no content of it can make the record unreadable."""
+    archive: ArchiveState = field(default_factory=ArchiveState)
+    skipped_milestone_count: int = 0
+    """The milestones that were not retained, because the storage nodes had no room."""
 
     def __post_init__(self) -> None:
         """Infer input_step for format versions 1 and 2. The input is fixed within a generation."""
@@ -252,6 +278,15 @@ class ControlRecord(Struct, frozen=True):
         if generation != self.version.generation:
             return generation < self.version.generation
         return attempt < self.next_attempt and attempt not in self.open_attempts
+
+    def truncate_history(self, step: int) -> "ControlRecord":
+        """Drop the checkpoints after step, and the output that only they include."""
+        kept = tuple(checkpoint for checkpoint in self.checkpoints if checkpoint.step <= step)
+        outputs = {
+            rank: truncate_output(segments, kept[-1].parts[rank].output_size if kept else 0)
+            for rank, segments in self.outputs.items()
+        }
+        return replace(self, checkpoints=kept, outputs=outputs)
 
     def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "ControlRecord":
         checkpoints = tuple(

@@ -57,6 +57,24 @@ def merge_status(live: JobStatus | None, stored: JobStatus) -> JobStatus:
     return replace(live, committed_step=step, step=max(live.step, step))
 
 
+def create_stored_status(record: ControlRecord) -> JobStatus:
+    """Return the status of a job that is not running."""
+    checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
+    state: JobState = "finished" if record.finished else outcome.state if outcome else "interrupted"
+    return JobStatus(
+        state=state,
+        message=outcome.message if outcome and state == outcome.state else "",
+        generation=record.version.generation,
+        step=record.get_committed_step(),
+        committed_step=record.get_committed_step(),
+        workers=record.world_size,
+        last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
+        failure_count=record.failure_log.total_count,
+        failures_by_machine=record.failure_log.counts_by_machine,
+        record_sequence=record.version.sequence,
+    ).add_variables(record)
+
+
 class Job:
     def __init__(
         self, coordinators: Sequence[Address], credentials: Credentials, local_dir: Path | None
@@ -202,31 +220,18 @@ class Job:
     def _get_stored_status(self, run_dir: Path) -> JobStatus:
         is_running = self.is_running()
         record = self._read_local_view(run_dir).record
-        checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
-        state: JobState = outcome.state if outcome else "interrupted"
+        status, step = create_stored_status(record), record.get_committed_step()
+        state, message = status.state, status.message
         if is_running:
-            state = "recovering" if checkpoint else "starting"
-        elif record.finished:
-            state = "finished"
-        step = checkpoint.step if checkpoint else 0
-        message = outcome.message if outcome and state == outcome.state else ""
+            state, message = "recovering" if record.checkpoints else "starting", ""
         if state == "interrupted" and (accepted_step := find_accepted_step(run_dir)) > step:
             message = f"step {accepted_step} may also be committed; resume the job to find out"
         if not is_running and (holder := find_remote_holder(run_dir)):
             state, message = "running", f"on host {holder.host}"
         is_importing = not all(stored.holders for stored in record.iterate_objects())
-        return JobStatus(
-            state=state,
-            message=message,
-            generation=record.version.generation,
-            step=step,
-            committed_step=0 if is_importing else step,
-            workers=record.world_size,
-            last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
-            failure_count=record.failure_log.total_count,
-            failures_by_machine=record.failure_log.counts_by_machine,
-            record_sequence=record.version.sequence,
-        ).add_variables(record)
+        return replace(
+            status, state=state, message=message, committed_step=0 if is_importing else step
+        )
 
     def _raise_unreachable(self) -> NoReturn:
         if error := self._client.authentication_error:

@@ -2,10 +2,10 @@
 
 import os
 from contextlib import closing
-from pathlib import Path
 from typing import Any
 
 from stepmark.parts.layout import split_part
+from stepmark.reader.archive import open_location
 from stepmark.reader.job import Job
 from stepmark.reader.modules import UnwrappingBuilder
 from stepmark.reader.retention import keep_readable
@@ -37,8 +37,9 @@ def load_state(
 ) -> Any:
     """Return rank's state in the checkpoint of step, by default the newest. No job need be running.
 
+    run_dir may also be the directory or the URL of an archive.
     An object with `state_dict` is returned as that dict. With `merge`, DTensors and ZeRO optimizer
     states are whole, and a module's keys lack the prefixes of DDP and `torch.compile`.
     """
-    with closing(Job.open_directory(Path(run_dir))) as job:
+    with closing(open_location(run_dir)) as job:
         return (read_merged_state if merge else read_rank_state)(job, rank, step)

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from stepmark.errors import CorruptionError
+from stepmark.parts.archive import Archive
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.coding import ErasureCode
 from stepmark.parts.download import allocate_buffer, describe_object, is_lost, read_fragment
@@ -39,12 +41,12 @@ class ObjectHealth:
 def verify_job(job: Job) -> list[ObjectHealth]:
     """Objects that a running job retires during the check are left out."""
     view = job.get_view()
-    objects = {stored.key: stored for stored in view.record.iterate_objects()}
+    objects = dict.fromkeys(view.record.iterate_objects())
     with ThreadPoolExecutor(PARALLEL_OBJECTS) as executor:
-        results = list(executor.map(partial(_verify_object, view), objects.values()))
+        results = list(executor.map(partial(_verify_object, view), objects))
     if any(health.problems for health in results):
-        retained = {s.key for s in job.get_view(refresh=True).record.iterate_objects()}
-        results = [h for h in results if not h.problems or h.stored.key in retained]
+        retained = set(job.get_view(refresh=True).record.iterate_objects())
+        results = [h for h in results if not h.problems or h.stored in retained]
     damaged = [health.stored for health in results if health.problems]
     if damaged and job.local_dir and job.is_running():
         _request_scrub(job, job.local_dir, view, damaged)
@@ -66,6 +68,12 @@ def _request_scrub(
 
 
 def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
+    if isinstance(view.source, Archive):
+        try:
+            view.read_object(stored)
+        except (CorruptionError, OSError) as error:
+            return ObjectHealth(stored, -1, [str(error)], isinstance(error, OSError))
+        return ObjectHealth(stored, 0, [])
     if not stored.holders:
         problem = f"{describe_object(stored)} is not yet imported"
         return ObjectHealth(stored, -1, [problem], unreachable_count=1)

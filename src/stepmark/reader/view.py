@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 
 from stepmark.errors import StepmarkError, UsageError
+from stepmark.parts.archive import Archive, find_checkpoint
 from stepmark.parts.blocks import BlockView
-from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
+from stepmark.parts.download import allocate_buffer, assemble_part, download_object, get_buffer_size
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.transfer import Transfer
-from stepmark.protocol.text import join_names
 from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 
 
@@ -16,18 +16,10 @@ class CommittedView:
     """A committed record, and access to the objects that it names."""
 
     record: ControlRecord
-    source: FragmentSource
+    source: FragmentSource | Archive
 
     def find_checkpoint(self, step: int | None = None) -> Checkpoint:
-        """Return the retained checkpoint of step; by default the newest."""
-        checkpoints = self.record.checkpoints
-        for checkpoint in reversed(checkpoints):
-            if step in (None, checkpoint.step):
-                return checkpoint
-        if not checkpoints:
-            raise UsageError("the job has no committed checkpoint")
-        steps = join_names(checkpoint.step for checkpoint in checkpoints)
-        raise UsageError(f"no checkpoint of step {step} is retained; retained steps: {steps}")
+        return find_checkpoint(self.record, step)
 
     def check_rank(self, rank: int) -> None:
         if not 0 <= rank < self.record.world_size:
@@ -35,7 +27,7 @@ class CommittedView:
 
     def read_object(self, stored: StoredObject) -> memoryview:
         buffer = allocate_buffer(stored.size)
-        download_object(self.source, stored, BlockView(buffer), Transfer(self.record.job_id))
+        self._fill_view(stored, BlockView(buffer))
         return buffer
 
     def read_part(self, rank: int, step: int | None = None) -> memoryview:
@@ -43,7 +35,7 @@ class CommittedView:
         self.check_rank(rank)
         part, contents = checkpoint.parts[rank], checkpoint.get_shared_contents(rank)
         buffer = allocate_buffer(get_buffer_size(part, contents))
-        download_part(self.source, part, buffer, Transfer(self.record.job_id), contents=contents)
+        assemble_part(self._fill_view, part, buffer, contents)
         return buffer[: part.size]
 
     def read_output(self, rank: int, offset: int) -> memoryview:
@@ -52,3 +44,8 @@ class CommittedView:
             if segment.offset <= offset < segment.offset + segment.size:
                 return self.read_object(segment.stored)[offset - segment.offset : segment.size]
         raise StepmarkError(f"the output of rank {rank} was rolled back below offset {offset}")
+
+    def _fill_view(self, stored: StoredObject, view: BlockView) -> list[bytes]:
+        if isinstance(self.source, Archive):
+            return self.source.read_object(stored, view)
+        return download_object(self.source, stored, view, Transfer(self.record.job_id))

@@ -1,0 +1,221 @@
+"""Adds a checkpoint to a job's archive. The store needs no conditional write and no rename.
+
+A copy writes its writer file, then its objects, and last its record, which is the newest earlier
+record plus one checkpoint. Invariants, given that a listing shows every completed write:
+- Each file name has one writer and one content, so a paused writer overwrites nothing.
+- A copy deletes only files of lower or equal ids, and only if it saw no higher writer file after
+  it had written its record. Every later copy therefore builds on that record or on a successor.
+- A copy names only files that the earlier record names, or that have a higher id than that record.
+  So no record ever names a file that a paused copy is about to delete.
+"""
+
+import logging
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from stepmark.errors import CorruptionError, UsageError
+from stepmark.parts.archive import (
+    COMMAND_COPY,
+    OBJECT_DIRECTORY,
+    RECORD_NAME,
+    Archive,
+    CopyId,
+    get_file_name,
+    get_object_name,
+    list_copy_ids,
+    parse_copy_id,
+)
+from stepmark.parts.external_directory import PARTIAL_SUFFIX, Chunk, ExternalDirectory
+from stepmark.protocol.archive import ArchiveInventory, OpenCopy, PublishCopy
+from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.record import (
+    NO_VERSION,
+    ArchiveState,
+    ControlRecord,
+    OutputSegment,
+    StoredObject,
+    Version,
+    truncate_output,
+)
+
+WRITER_NAME = "writer"
+KEPT_CHECKPOINTS = 2
+"""Apart from milestones. A command that is reading the newest has one interval to finish."""
+_EMPTY_RECORD = ControlRecord(job_id=0, version=NO_VERSION, world_size=0, voters=())
+logger = logging.getLogger(__name__)
+
+
+class ArchiveUpdate:
+    """Its methods raise OSError or CorruptionError, and UsageError if the copy is refused."""
+
+    def __init__(
+        self,
+        directory: ExternalDirectory,
+        copy_id: CopyId,
+        report_progress: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._directory = directory
+        self._archive = Archive(directory)
+        self._id = copy_id
+        self._report_progress = report_progress
+
+    def open_copy(self, work: OpenCopy) -> ArchiveInventory:
+        """This chooses the epoch of the copy's id."""
+        sizes = self._directory.list_sizes()
+        self._id = self._id._replace(epoch=self._choose_epoch(sizes, work))
+        self._directory.write(WRITER_NAME + self._id.format_suffix(), b"\n")
+        sizes = self._list_unless_fenced()
+        try:
+            base_id, base = self._read_base(sizes, work.version, work.state)
+        except UsageError:  # The file of a refused copy must not fence the archive's own job.
+            self._directory.delete(WRITER_NAME + self._id.format_suffix())
+            raise
+        self._delete_files(self._list_older_files(sizes, WRITER_NAME))
+        files = self._directory.list_sizes(OBJECT_DIRECTORY)
+        named = {get_file_name(o) for c in base.checkpoints[-2:] for o in c.list_objects()}
+        objects = {}
+        for name, size in files.items():
+            if name in named or base_id < parse_copy_id(name) < self._id:
+                with suppress(ValueError):  # Not a name that a copy writes.
+                    objects[bytes.fromhex(name[:32])] = (size, name[32:])
+        output_sizes = {rank: _count_kept_bytes(s, files) for rank, s in base.outputs.items()}
+        return ArchiveInventory(self._id.epoch, output_sizes, objects)
+
+    def check_writer_file(self) -> None:
+        """Call it before an object is read: it fails quickly if the write would be useless."""
+        name = WRITER_NAME + self._id.format_suffix()
+        try:
+            self._directory.read_into(name, memoryview(bytearray(1)))
+        except FileNotFoundError:
+            raise self._create_missing_file_error(name) from None
+
+    def write_object(
+        self, stored: StoredObject, task_number: int, iterate_chunks: Callable[[], Iterable[Chunk]]
+    ) -> StoredObject:
+        stored = replace(stored, archive_suffix=f"{self._id.format_suffix()}-{task_number}")
+        self._directory.write_chunks(get_object_name(stored), iterate_chunks, stored.size)
+        return stored
+
+    def publish_copy(self, work: PublishCopy) -> None:
+        """Call it at most once for an id."""
+        addition = work.addition
+        _, base = self._read_base(self._list_unless_fenced(), addition.version, work.state)
+        record = _merge_records(base, addition)
+        files = self._directory.list_sizes(OBJECT_DIRECTORY)
+        self._report_progress()
+        required = record.truncate_history(addition.checkpoints[0].step).iterate_output_objects()
+        self._archive.check_sizes([*addition.iterate_objects(), *required], files)
+        self._write_record(record)
+        obsolete = self._list_older_files(self._list_unless_fenced(), RECORD_NAME)
+        for name in sorted(files.keys() - set(map(get_file_name, record.iterate_objects()))):
+            copy_id = parse_copy_id(name.removesuffix(PARTIAL_SUFFIX))
+            if COMMAND_COPY < copy_id <= self._id:
+                obsolete.append(f"{OBJECT_DIRECTORY}/{name}")
+        self._delete_files(obsolete)
+
+    def _choose_epoch(self, sizes: Mapping[str, int], work: OpenCopy) -> int:
+        ids = sorted(list_copy_ids(sizes, RECORD_NAME) + list_copy_ids(sizes, WRITER_NAME))
+        if not ids:
+            return 1
+        if ids[-1].job_id == self._id.job_id:
+            return ids[-1].epoch
+        is_superseded = any(copy_id.job_id == self._id.job_id for copy_id in ids)
+        if is_superseded or not self._read_base(sizes, work.version, work.state)[1].checkpoints:
+            raise self._create_other_job_error()
+        return ids[-1].epoch + 1
+
+    def _list_unless_fenced(self) -> dict[str, int]:
+        sizes = self._directory.list_sizes()
+        self._report_progress()
+        ids = list_copy_ids(sizes, RECORD_NAME) + list_copy_ids(sizes, WRITER_NAME)
+        if max(ids, default=self._id) > self._id:
+            raise UsageError(f"{self._directory.url} has a newer writer, {max(ids)}")
+        if (name := WRITER_NAME + self._id.format_suffix()) not in sizes:
+            raise self._create_missing_file_error(name)
+        return sizes
+
+    def _read_base(
+        self, sizes: Mapping[str, int], version: Version, state: ArchiveState
+    ) -> tuple[CopyId, ControlRecord]:
+        """Return the newest record, without what the job has rolled back since."""
+        if not (ids := list_copy_ids(sizes, RECORD_NAME)):
+            return COMMAND_COPY, _EMPTY_RECORD
+        base = self._archive.read_record(ids[-1], sizes)
+        if (base.job_id, base.version, base.get_committed_step()) == state.origin:
+            return ids[-1], base
+        if base.job_id != self._id.job_id:
+            raise self._create_other_job_error()
+        if base.version.sequence > version.sequence:
+            raise UsageError(
+                f"{self._directory.url} holds a newer state of this job than its storage nodes; "
+                "pass another --archive"
+            )
+        for sequence, step in state.rollbacks:
+            if sequence >= base.version.sequence:
+                base = base.truncate_history(step)
+        return ids[-1], base
+
+    def _write_record(self, record: ControlRecord) -> None:
+        """Read it back, because the earlier record is about to be deleted."""
+        name, encoded = RECORD_NAME + self._id.format_suffix(), encode_envelope(record)
+        self._directory.write(name, encoded)
+        try:
+            self._archive.read_record(self._id, {name: len(encoded)})
+        except CorruptionError:
+            self._directory.delete(name)
+            raise
+
+    def _list_older_files(self, sizes: Mapping[str, int], stem: str) -> list[str]:
+        """The files of `stepmark archive` are left alone."""
+        ids = list_copy_ids(sizes, stem)
+        return [stem + other.format_suffix() for other in ids if COMMAND_COPY < other < self._id]
+
+    def _delete_files(self, names: Iterable[str]) -> None:
+        """A bucket may forbid deletion. The next copy tries again."""
+        try:
+            for name in names:
+                self._directory.delete(name)
+                self._report_progress()
+        except OSError as error:
+            logger.warning("cannot prune the archive: %s", error)
+
+    def _create_other_job_error(self) -> UsageError:
+        url = self._directory.url
+        return UsageError(f"{url} is the archive of another job; pass another --archive")
+
+    def _create_missing_file_error(self, name: str) -> UsageError:
+        return UsageError(
+            f"{self._directory.url} lacks {name}, which this job has written; "
+            "--archive must name the same store on every machine"
+        )
+
+
+def _count_kept_bytes(segments: tuple[OutputSegment, ...], files: Mapping[str, int]) -> int:
+    """A short last segment is written again, so that frequent copies do not grow the record."""
+    size = 0
+    for segment in segments:
+        is_short = segment is segments[-1] and segment.size < OUTPUT_SEGMENT_BYTES
+        if is_short or files.get(get_file_name(segment.stored)) != segment.stored.size:
+            break
+        size += segment.size
+    return size
+
+
+def _merge_records(base: ControlRecord, addition: ControlRecord) -> ControlRecord:
+    (added,) = addition.checkpoints
+    by_step = {checkpoint.step: checkpoint for checkpoint in base.checkpoints}
+    is_milestone = added.is_milestone or by_step.get(added.step, added).is_milestone
+    by_step[added.step] = replace(added, is_milestone=is_milestone)
+    steps = sorted(by_step)
+    kept = [by_step[s] for s in steps if by_step[s].is_milestone or s in steps[-KEPT_CHECKPOINTS:]]
+    outputs = dict(base.outputs)
+    for rank, segments in addition.outputs.items():
+        if sum(s.size for s in outputs.get(rank, ())) <= added.parts[rank].output_size:
+            outputs[rank] = truncate_output(outputs.get(rank, ()), segments[0].offset) + segments
+    for rank, part in enumerate(kept[-1].parts):
+        if sum(segment.size for segment in outputs.get(rank, ())) != part.output_size:
+            raise CorruptionError(f"the archived output of rank {rank} changed during the copy")
+    return replace(addition, checkpoints=tuple(kept), outputs=outputs)
