@@ -95,7 +95,7 @@ class AgentNode(Node):
                 case BufferIndex() if self.cluster.config.uses_local_snapshots:
                     self.host.buffer_index = action
                 case StartSeal():
-                    self._start("upload", transfers.seal(action), machine.handle_upload_done)
+                    self._start("seal", transfers.seal(action), machine.handle_upload_done)
                 case StartUnitListing():
                     work = transfers.list_unit_ids(action)
                     self._start("upload", work, machine.handle_upload_done)

@@ -89,6 +89,10 @@ class Checker:
         self._checked_keys: set[ObjectKey] = set()
         self._sessions: set[tuple[int, int]] = set()
         self._returned_ranks: set[int] = set()
+        self._buffer_steps: dict[tuple[int, int], dict[int, int]] = defaultdict(dict)
+        """By generation and rank, and then by buffer index: the step that the worker wrote."""
+        self._set_steps: dict[int, int] = defaultdict(int)
+        """By generation: the newest step that was logged as a local set or as a commit."""
 
     def observe_sync(self, before: AcceptorState, after: AcceptorState) -> None:
         require(
@@ -133,6 +137,18 @@ class Checker:
     def observe_upload_end(self, at_start: object, at_end: object) -> None:
         is_same = self._get_written_content(at_start) is self._get_written_content(at_end)
         require(is_same, "buffer", "a buffer was overwritten during its upload")
+
+    def observe_set_event(self, generation: int, step: int) -> None:
+        self._set_steps[generation] = max(self._set_steps[generation], step)
+
+    def observe_snapshot(self, generation: int, rank: int, buffer_index: int, step: int) -> None:
+        """A failure during the write must find the logged set, or a newer one, in other buffers."""
+        steps, set_step = self._buffer_steps[generation, rank], self._set_steps[generation]
+        if steps.pop(buffer_index, None) == set_step:
+            ranks = (self._buffer_steps[generation, r].values() for r in range(self._world_size))
+            newest_step = max(set(steps.values()).intersection(*ranks), default=0)
+            require(newest_step > set_step, "buffer", f"step {step} overwrote the newest set")
+        steps[buffer_index] = step
 
     def observe_buffer_corruption(self, before: object, after: object) -> None:
         self._corrupted_buffers[id(after)] = (after, self._get_written_content(before))

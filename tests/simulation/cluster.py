@@ -260,6 +260,8 @@ class Cluster:
         self.events.append(Event(self.loop.now, source, name, fields))
         if name == "commit":
             self.checker.observe_commit_event(fields["generation"], fields["step"])
+        if name in ("commit", "snapshot"):
+            self.checker.observe_set_event(fields["generation"], fields["step"])
 
     def run_for(self, seconds: float) -> None:
         self.loop.run_until(lambda: False, seconds)

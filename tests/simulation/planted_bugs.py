@@ -6,6 +6,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from stepmark.agent.buffer_state import BufferState
 from stepmark.coordinator.checkpoint import attempt as attempts
 from stepmark.coordinator.checkpoint import local_sets
 from stepmark.coordinator.checkpoint.attempt import CheckpointAttempt
@@ -239,6 +240,24 @@ def plant_unchecked_seal() -> AbstractContextManager:
     return patch.object(Transfers, "_matches_seal", lambda *_: True)
 
 
+def plant_reused_upload_buffer() -> AbstractContextManager:
+    def choose_free_index(original, buffers) -> int | None:
+        with patch.object(buffers, "_uploads", {}):
+            return original(buffers)
+
+    return _wrap_method(BufferState, "_choose_free_index", choose_free_index)
+
+
+def plant_commit_as_newest_set() -> AbstractContextManager:
+    def close_attempts(original, buffers, directive) -> bool:
+        committed_index, is_closed = buffers._committed_index, original(buffers, directive)
+        if buffers._committed_index != committed_index:
+            buffers._newest_index = buffers._committed_index
+        return is_closed
+
+    return _wrap_method(BufferState, "_close_resolved_attempts", close_attempts)
+
+
 def plant_equal_unit_ids() -> AbstractContextManager:
     """One unit counts as common even where it differs. The commit's check still holds."""
 
@@ -326,6 +345,8 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "mixed_steps": plant_mixed_steps,
     "any_generation": plant_any_generation,
     "unchecked_seal": plant_unchecked_seal,
+    "reused_upload_buffer": plant_reused_upload_buffer,
+    "commit_as_newest_set": plant_commit_as_newest_set,
     "differing_common_block": plant_differing_common_block,
     "share_without_upload": plant_share_without_upload,
     "collected_share": plant_collected_share,

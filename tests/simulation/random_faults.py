@@ -31,6 +31,8 @@ BAD_MACHINE_SEEDS = range(23_000_000, 24_000_000)
 """These seeds add bad machines, store outages and bursts of failures."""
 GATED_SEEDS = range(29_000_000, 30_000_000)
 """With these seeds, the leader permits gated uploads, and places them by receiver weights."""
+SLOW_UPLOAD_SEEDS = range(64_000_000, 65_000_000)
+"""With these seeds, an upload takes several steps, so local snapshots overlap it."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -92,6 +94,20 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in GATED_SEEDS:
         settings.options["checkpoint_steps"] = rng.choice((1, 2, 5))
         settings = replace(settings, has_gated_uploads=True, upload_seconds=rng.choice((0.05, 0.4)))
+    if seed in SLOW_UPLOAD_SEEDS:
+        settings.options.update(
+            checkpoint_steps=rng.choice((None, None, 7, 25)),
+            checkpoint_seconds=rng.choice((None, 1.0, 3.0)),
+            snapshot_seconds=rng.choice((0.1, 0.5)),
+        )
+        settings = replace(
+            settings,
+            step_count=100,
+            step_seconds=0.08,
+            upload_seconds=rng.choice((0.3, 0.8)),
+            has_common_content=settings.workers > 1 and rng.random() < 0.3,
+            has_gated_uploads=rng.random() < 0.5,
+        )
     cluster = Cluster(settings, seed)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])

@@ -14,6 +14,7 @@ from tests.simulation import test_election_scenarios as elections
 from tests.simulation import test_late_damage_scenarios as late_damage
 from tests.simulation import test_launch_scenarios as launches
 from tests.simulation import test_local_snapshot_scenarios as local_sets
+from tests.simulation import test_overlap_scenarios as overlap
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation import test_sharing_scenarios as sharing
 from tests.simulation.checker import Violation
@@ -27,6 +28,7 @@ from tests.simulation.random_faults import (
     LATE_DAMAGE_SEEDS,
     MOVING_SEEDS,
     SHARING_SEEDS,
+    SLOW_UPLOAD_SEEDS,
     VARIABLE_SEEDS,
 )
 from tests.simulation.sweep import run_seed
@@ -108,6 +110,14 @@ CATCHING_SCENARIOS = {
         local_sets.test_fenced_worker_that_writes_to_a_buffer_voids_the_set,
         "complete",
     ),
+    "reused_upload_buffer": (
+        lambda: overlap.test_failure_during_an_upload_commits_the_newest_set("worker", 3, 3),
+        "buffer",
+    ),
+    "commit_as_newest_set": (
+        lambda: overlap.test_job_without_failures_commits_every_upload(2),
+        "buffer",
+    ),
     "differing_common_block": (sharing.test_common_content_is_stored_once, "complete"),
     "share_without_upload": (sharing.test_common_content_is_stored_once, "durable"),
     "collected_share": (sharing.test_common_content_is_stored_once, "collection"),
@@ -185,6 +195,14 @@ def test_job_with_gated_uploads_keeps_every_promise_under_random_faults():
     results = [run_seed(seed) for seed in GATED_SEEDS[: SEEDS_PER_TEST // 3]]
     assert {result.seed: result.error for result in results if result.error} == {}
     assert all(any(event.name == "gating" for event in result.events) for result in results)
+
+
+def test_job_with_local_snapshots_during_uploads_keeps_every_promise_under_random_faults():
+    results = [run_seed(seed) for seed in SLOW_UPLOAD_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    events = [event for result in results for event in result.events]
+    assert sum(event.fields.get("during_upload", False) for event in events) >= len(results)
+    assert any(event.name == "trial" for event in events)
 
 
 def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():

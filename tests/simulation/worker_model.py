@@ -270,6 +270,8 @@ class Session:
         if self._cluster.settings.has_common_content:
             part = job.append_units(part, self._rank, action.step)
         buffer_index = self.worker.directive.free_buffer_index
+        checker = self._cluster.checker
+        checker.observe_snapshot(self._generation, self._rank, buffer_index, action.step)
         self.worker.agent.buffers[buffer_index] = (part, bytes(output.data))
         self._reference_states = []
         snapshot = Snapshot(

@@ -12,7 +12,7 @@ from stepmark.quorum.record import StoredObject
 
 @dataclass(frozen=True)
 class StartSeal:
-    """Digest the buffer. It runs as the "upload" task, and is answered by handle_upload_done."""
+    """Digest the buffer. It may overlap an upload, and is answered by handle_upload_done."""
 
     snapshot: Snapshot
     buffer_index: int

@@ -2,8 +2,10 @@
 
 Invariants:
 - The newest snapshot that all ranks hold, committed or local, is never offered to the worker. With
-  three buffers, neither is the last committed part.
-- A buffer has one writer, and no writer while it is being sealed or uploaded.
+  three buffers, the last committed part is offered only for a second snapshot during one upload.
+- A buffer has one writer, and no writer from its snapshot until that attempt's I/O has ended.
+- An offered buffer stays the free one until it has a snapshot, because a worker may use a permit
+  that has been withdrawn.
 - A part is checked against the manifest's digest before the worker may restore from it, and an
   earlier generation's snapshot against its seal before it is uploaded.
 """
@@ -37,11 +39,13 @@ class BufferState:
         self.contents = contents
         self.free_index = 1
         self.restored: RestoredPart | None = None
-        self.upload: Upload | None = None
-        """The snapshot of the current attempt, and its result once there is one."""
-        self.running_upload: StartSeal | StartUnitListing | StartUpload | None = None
+        self.running_upload: StartUnitListing | StartUpload | None = None
         self.running_restore: StartRestore | None = None
-        self._upload_index = self._committed_index = 0
+        self._running_seal: StartSeal | None = None
+        self._uploads: dict[int, Upload] = {}
+        """By buffer index: the snapshot of each open attempt, and its result once there is one."""
+        self._newest_index = self._committed_index = 0
+        self._is_offered = False
         self._restored_digest = b""
         self._damaged: tuple[Restore, Assignment | None] | None = None
         """A preload that found damage is repeated after the assignment, which then reports it."""
@@ -59,38 +63,49 @@ class BufferState:
     def list_local_snapshots(self) -> tuple[LocalSnapshot, ...]:
         return tuple(filter(None, (content.describe_snapshot() for content in self.contents)))
 
-    def get_reference(self) -> bytes:
-        return self.contents[self._upload_index].reference if self.upload else b""
+    def get_upload(self, permit: Permit | None) -> tuple[Upload | None, bytes]:
+        """Return the snapshot of permit with its result, and its reference digests."""
+        if permit is None or (index := self._find_index(permit.attempt)) is None:
+            return None, b""
+        return self._uploads[index], self.contents[index].reference
 
-    def set_reference(self, reference: bytes) -> None:
-        index = self._upload_index
-        self.contents[index] = replace(self.contents[index], reference=reference)
+    def set_reference(self, attempt: int, reference: bytes) -> None:
+        if (index := self._find_index(attempt)) is not None:
+            self.contents[index] = replace(self.contents[index], reference=reference)
 
     def offer_free_buffer(self, directive: AgentDirective) -> Permit | None:
         """Return the permit if the worker may write a snapshot to the buffer at free_index."""
-        assignment = directive.assignment
+        assignment, permit = directive.assignment, directive.next_permit or directive.permit
         if assignment is None or (assignment.start_step is not None and self.restored is None):
             return None
-        if self.upload or self.running_upload or self.running_restore or not directive.permit:
+        if permit is None or self._find_index(permit.attempt) is not None:
             return None
+        if self._running_seal or self.running_restore or self._has_obsolete_upload(directive):
+            return None
+        if not self._is_offered:
+            if (index := self._choose_free_index()) is None:
+                return None
+            self.free_index, self._is_offered = index, True
         self.contents[self.free_index] = BufferContent()
-        return directive.permit
+        return permit
 
     def start_seal(self, assignment: Assignment, snapshot: Snapshot) -> StartSeal:
-        self.upload, self._upload_index = Upload(snapshot), self.free_index
+        self._uploads[self.free_index], self._is_offered = Upload(snapshot), False
         saved = replace(snapshot, environment=assignment.environment)
         self.contents[self.free_index] = BufferContent(assignment.rank, saved)
-        self.running_upload = StartSeal(snapshot, self.free_index)
-        return self.running_upload
+        self._running_seal = StartSeal(snapshot, self.free_index)
+        return self._running_seal
 
     def finish_upload(self, upload: Upload) -> None:
-        """Take the result of running_upload."""
-        started, self.running_upload = self.running_upload, None
-        if isinstance(started, StartSeal):
-            index = started.buffer_index
+        """Take the result of the running seal, or of running_upload."""
+        if self._running_seal and self._running_seal.snapshot == upload.snapshot:
+            index, self._running_seal = self._running_seal.buffer_index, None
             self.contents[index] = replace(self.contents[index], seal=upload.seal)
-        if self.upload and self.upload.snapshot == upload.snapshot:
-            self.upload = upload
+        else:
+            assert self.running_upload
+            index, self.running_upload = self.running_upload.buffer_index, None
+        if index in self._uploads:
+            self._uploads[index] = upload
 
     def finish_restore(self, directive: AgentDirective, verified: bool, is_damaged: bool) -> bool:
         """Return whether the part is the one that directive asks for."""
@@ -101,7 +116,8 @@ class BufferState:
         if directive.restore is None or not directive.restore.has_same_objects(started.restore):
             return False
         if verified:
-            self._retain_buffer(index, is_committed=True)
+            self._newest_index = self._committed_index = index
+            self._is_offered = False
             self.restored = RestoredPart(index, part.size)
             self._restored_digest = part.digest
         elif is_damaged:
@@ -110,19 +126,17 @@ class BufferState:
 
     def reconcile_upload(self, directive: AgentDirective, has_no_writer: bool) -> list[AgentAction]:
         """has_no_writer: every worker of an earlier generation has been reaped."""
-        if self.upload and not is_permitted(directive, self.upload.snapshot):
-            snapshot, self.upload = self.upload.snapshot, None
-            attempts = (directive.committed_attempt, directive.local_attempt)
-            if snapshot.generation == directive.generation and snapshot.attempt in attempts:
-                self._retain_buffer(self._upload_index, snapshot.attempt == attempts[0])
-            if self.running_upload:
-                return [CancelTransfer("upload")]
+        if self._close_resolved_attempts(directive) and self._has_obsolete_upload(directive):
+            return [CancelTransfer("upload")]
         if self.running_upload:
             return []
-        if self.upload is None and has_no_writer:
+        if not self._uploads and has_no_writer:
             self._adopt_local_snapshot(directive)
-        upload, permit = self.upload, directive.permit
-        if not (upload and upload.seal and permit) or upload.prepared or upload.error:
+        permit = directive.permit
+        if permit is None or (index := self._find_index(permit.attempt)) is None:
+            return []
+        upload = self._uploads[index]
+        if not upload.seal or upload.prepared or upload.error:
             return []
         if upload.snapshot.local and (permit.local or not permit.due):  # Its permit may be late.
             return []
@@ -131,17 +145,17 @@ class BufferState:
             if sharing is None or upload.unit_ids:
                 return []
             self.running_upload = StartUnitListing(
-                upload.snapshot, upload.seal, self._upload_index, sharing.stride
+                upload.snapshot, upload.seal, index, sharing.stride
             )
             return [self.running_upload]
-        self.upload = replace(upload, unit_ids=b"")
+        self._uploads[index] = replace(upload, unit_ids=b"")
         assert directive.placement
         paced = None if upload.snapshot.held or permit.hold else directive.paced_placement
         self.running_upload = StartUpload(
             upload.snapshot,
             upload.seal,
-            self.contents[self._upload_index].rank,
-            self._upload_index,
+            self.contents[index].rank,
+            index,
             paced or directive.placement,
             directive.delta_base,
             sharing,
@@ -166,17 +180,37 @@ class BufferState:
         if restore.part.digest in digests:
             index = digests.index(restore.part.digest)
             self.running_restore = StartRestore(restore, index, download=False)
-        elif has_no_writer and not self.running_upload:
+        elif has_no_writer and not (self.running_upload or self._running_seal):
             self.contents = [BufferContent()] * len(self.contents)
             self.running_restore = StartRestore(restore, 1, download=True)
         return [self.running_restore] if self.running_restore else []
 
-    def _retain_buffer(self, index: int, is_committed: bool) -> None:
-        """The lowest free index is offered, so a job without local snapshots touches only two."""
-        if is_committed:
-            self._committed_index = index
-        others = (other for other in range(len(self.contents)) if other != index)
-        self.free_index = min(others, key=lambda other: other == self._committed_index)
+    def _find_index(self, attempt: int) -> int | None:
+        uploads = self._uploads.items()
+        return next((i for i, upload in uploads if upload.snapshot.attempt == attempt), None)
+
+    def _choose_free_index(self) -> int | None:
+        """The lowest index is preferred, so a job without local snapshots touches only two."""
+        indexes = set(range(len(self.contents))) - {self._newest_index, *self._uploads}
+        return min(indexes, key=lambda index: (index == self._committed_index, index), default=None)
+
+    def _has_obsolete_upload(self, directive: AgentDirective) -> bool:
+        running = self.running_upload
+        return running is not None and not directive.is_permitted(running.snapshot)
+
+    def _close_resolved_attempts(self, directive: AgentDirective) -> bool:
+        """Return whether there was one. Also note which snapshots all ranks hold."""
+        open_uploads = list(self._uploads.items())
+        for index, upload in open_uploads:
+            snapshot = upload.snapshot
+            if snapshot.generation == directive.generation:
+                if snapshot.attempt == directive.committed_attempt:
+                    self._committed_index = index
+                if snapshot.attempt == max(directive.committed_attempt, directive.local_attempt):
+                    self._newest_index = index
+            if not directive.is_permitted(snapshot):
+                del self._uploads[index]
+        return len(self._uploads) < len(open_uploads)
 
     def _adopt_local_snapshot(self, directive: AgentDirective) -> None:
         local, permit = directive.local_snapshot, directive.permit
@@ -189,12 +223,4 @@ class BufferState:
                     held=True,
                     local=False,
                 )
-                self.upload, self._upload_index = Upload(snapshot, seal=content.seal), index
-
-
-def is_permitted(directive: AgentDirective, snapshot: Snapshot) -> bool:
-    return (
-        directive.permit is not None
-        and directive.permit.attempt == snapshot.attempt
-        and directive.generation == snapshot.generation
-    )
+                self._uploads[index] = Upload(snapshot, seal=content.seal)

@@ -5,7 +5,7 @@ import signal
 
 from stepmark.agent.actions import AgentAction, CancelTransfer, KillWorker, StartRewrite
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
-from stepmark.agent.buffer_state import BufferState, is_permitted
+from stepmark.agent.buffer_state import BufferState
 from stepmark.agent.step_window import StepWindow
 from stepmark.agent.worker_state import WorkerState, describe_exit
 from stepmark.protocol.actions import Publish
@@ -98,7 +98,7 @@ class AgentMachine:
         return self._reconcile(now)
 
     def handle_worker_message(self, now: float, message: WorkerMessage) -> list[AgentAction]:
-        directive, upload, actions = self.directive, self.buffers.upload, list[AgentAction]()
+        directive, actions = self.directive, list[AgentAction]()
         match message:
             case WorkerLoaded():
                 self._worker.ready = message.error is None
@@ -118,9 +118,9 @@ class AgentMachine:
                 self._store_error = message.error
                 if not message.error:  # The wait must not count as a stall afterwards.
                     self._progress_time = now
-            case ReferenceDigests() if upload and upload.snapshot.attempt == message.attempt:
-                self.buffers.set_reference(message.encoded)
-            case Snapshot() if directive.assignment and is_permitted(directive, message):
+            case ReferenceDigests():
+                self.buffers.set_reference(message.attempt, message.encoded)
+            case Snapshot() if directive.assignment and directive.is_permitted(message):
                 self._snapshot_time = now - message.background_seconds
                 self._cost_seconds = (message.cost_seconds, message.local_cost_seconds)
                 self.part_size = message.part_size
@@ -229,6 +229,7 @@ class AgentMachine:
             self._cost_seconds,
             directive.local_attempt,
             directive.lost_variables,
+            directive.permit.attempt if directive.permit else 0,
         )
         return [] if worker.directive == previous else [worker.directive]
 
@@ -248,7 +249,9 @@ class AgentMachine:
         directive, buffers = self.directive, self.buffers
         ready = self.standby_is_ready or (self._worker.ready and not self._worker.killed)
         preload = None if directive.assignment else buffers.running_restore
-        results = (buffers.upload, bool(buffers.get_reference()), self._rewrite_result)
+        upload, reference = buffers.get_upload(directive.permit)
+        next_upload, next_reference = buffers.get_upload(directive.next_permit)
+        results = (upload, bool(reference), next_upload, bool(next_reference), self._rewrite_result)
         changes = (ready, self._load_error, self._failure, preload, *results)
         if changes == self._published:
             return []
@@ -272,15 +275,16 @@ class AgentMachine:
             load_seconds=self._load_seconds,
             progress_text=self._progress_text,
             failure=self._failure,
-            upload=buffers.upload,
+            upload=upload,
             transferred_bytes=self.transferred_bytes,
             snapshot_age_seconds=now - self._snapshot_time,
-            reference=buffers.get_reference(),
+            reference=reference,
             local_snapshots=buffers.list_local_snapshots(),
             rewrite=self._rewrite_result,
             idle_seconds=self.idle_seconds,
             step_times=self._steps.times,
             store_error=self._store_error,
             variables=self._variables,
+            next_upload=next_upload,
         )
         return [Publish(report)]

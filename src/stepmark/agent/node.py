@@ -63,7 +63,9 @@ class AgentNode:
         self._transfers = Transfers(config, self._buffers)
         self._workers = WorkerSupervisor(config, tasks, self._handle_worker_message)
         # One thread for each kind of task, because a lowered priority cannot be raised again.
-        self._executors = {task: ThreadPoolExecutor(1) for task in ("upload", "restore", "rewrite")}
+        self._executors = {
+            task: ThreadPoolExecutor(1) for task in ("seal", "upload", "restore", "rewrite")
+        }
         self._running: dict[str, Transfer] = {}
         self._reserve = MemoryReserve()
         self._cpu = CpuActivity()
@@ -152,9 +154,7 @@ class AgentNode:
                     size = os.pwrite(self._index_descriptor, encode_envelope(action), 0)
                     os.ftruncate(self._index_descriptor, size)
                 case StartSeal():
-                    self._start(
-                        "upload", partial(transfers.seal, action), machine.handle_upload_done
-                    )
+                    self._start("seal", partial(transfers.seal, action), machine.handle_upload_done)
                 case StartUnitListing():
                     work = partial(transfers.list_unit_ids, action)
                     self._start("upload", work, machine.handle_upload_done)

@@ -40,16 +40,16 @@ class Transfers:
         self._rewrite_uploader = Uploader(config.credentials, config.job)
         self._known_bases: list[dict[bytes, list[bytes]]] = []
         """For each recent part, the block digests of its bases; least recently used first."""
-        self._sealed: tuple[Snapshot, list[bytes]] | None = None
-        """The last snapshot that was sealed, and the digests of its part's blocks."""
+        self._sealed: dict[int, tuple[Snapshot, list[bytes]]] = {}
+        """By buffer index: the last sealed snapshot, and the digests of its part's blocks."""
 
     def seal(self, action: StartSeal, _transfer: Transfer) -> Upload:
         lower_thread_priority()
         if action.snapshot.error:
             return Upload(action.snapshot, error=action.snapshot.error)
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
-        self._sealed = (action.snapshot, BlockView(part).compute_block_digests())
-        digests = self._sealed[1]
+        digests = BlockView(part).compute_block_digests()
+        self._sealed[action.buffer_index] = (action.snapshot, digests)
         is_compared = len(part) >= MINIMUM_PART_BYTES
         seal = Seal(
             combine_digests(digests),
@@ -124,12 +124,13 @@ class Transfers:
         self, action: StartUnitListing | StartUpload, transfer: Transfer
     ) -> list[bytes]:
         """An earlier generation's snapshot is digested again. Raises CorruptionError."""
-        is_sealed = self._sealed and self._sealed[0] == action.snapshot
-        start_seal = StartSeal(action.snapshot, action.buffer_index)
+        lower_thread_priority()
+        index = action.buffer_index
+        is_sealed = index in self._sealed and self._sealed[index][0] == action.snapshot
+        start_seal = StartSeal(action.snapshot, index)
         if not is_sealed and self.seal(start_seal, transfer).seal != action.seal:
             raise CorruptionError(CHANGED_BUFFER_ERROR)
-        assert self._sealed
-        return self._sealed[1]
+        return self._sealed[index][1]
 
     def _cache_bases(self, bases: dict[bytes, list[bytes]]) -> None:
         others = [known for known in self._known_bases if known.keys() != bases.keys()]

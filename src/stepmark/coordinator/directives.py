@@ -41,6 +41,7 @@ class DirectiveInputs:
     """The snapshot of an earlier generation that each agent must upload."""
     sharing_plans: Mapping[int, SharingPlan]
     """By rank."""
+    next_permit: Permit | None
 
 
 class Directives:
@@ -195,4 +196,5 @@ def _build_directive(
         is_last=inputs.is_last,
         paced_placement=paced_placement,
         lost_variables=tuple(variable.name for variable in record.lost_variables),
+        next_permit=inputs.next_permit if assignment else None,
     )

@@ -97,7 +97,7 @@ class RankGroup:
         trial.advance(
             now - self._start_time,
             math.inf if is_length_unknown else self.get_seconds_left(now) or 0.0,
-            self.step,
+            max(self.step, checkpoints.local_step),  # No snapshot may follow its checkpoint.
             checkpoints.committed.step if checkpoints.committed else -1,
             is_allowed=not (due or hold or is_at_end),
         )

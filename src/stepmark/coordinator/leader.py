@@ -326,5 +326,6 @@ class Leader:
             group.checkpoints.local_attempt if group else 0,
             self.set_commit.snapshots,
             attempt.sharing.plans if attempt else {},
+            group.checkpoints.get_next_permit() if group and not is_last else None,
         )
         self._directives.send(now, inputs)

@@ -161,10 +161,12 @@ def _get_vote(report: StorageReport) -> tuple[object, ...]:
     return report.promised_generation, report.accepted, report.probe, report.leader_is_silent
 
 
-def _get_upload_stage(report: AgentReport) -> tuple[object, ...] | None:
-    if (upload := report.upload) is None:
-        return None
-    return upload.seal is None, upload.prepared is None, bool(report.reference)
+def _get_upload_stage(report: AgentReport) -> tuple[object, ...]:
+    upload, next_upload = report.upload, report.next_upload
+    return (
+        upload and (upload.seal is None, upload.prepared is None, bool(report.reference)),
+        next_upload and report.has_local_snapshot(next_upload.snapshot),
+    )
 
 
 def _summarize(report: AgentReport) -> tuple[object, ...]:

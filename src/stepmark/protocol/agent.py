@@ -78,7 +78,7 @@ class Restore(Struct, frozen=True, array_like=True):
 
 
 class Permit(Struct, frozen=True, array_like=True):
-    """Allows one snapshot. A higher attempt means that the lower ones are resolved."""
+    """Allows one snapshot. An attempt is resolved once a directive no longer has its permit."""
 
     attempt: int
     due: bool = False
@@ -141,7 +141,7 @@ class AgentDirective(Struct, frozen=True, tag=True):
     permit: Permit | None = None
     committed_attempt: int = 0
     local_attempt: int = 0
-    """The last attempt whose local snapshot every rank holds."""
+    """The last attempt whose snapshot every rank is known to hold without a commit."""
     local_snapshot: LocalSnapshot | None = None
     """An earlier generation's snapshot, to upload for the permit's attempt."""
     placement: Placement | None = None
@@ -159,6 +159,12 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """For the permit's attempt. The upload of a part whose seal has a sample waits for it."""
     lost_variables: tuple[str, ...] = ()
     """The names in the committed record."""
+    next_permit: Permit | None = None
+    """For a snapshot during the upload of permit. It is uploaded only once it replaces permit."""
+
+    def is_permitted(self, snapshot: "Snapshot") -> bool:
+        attempts = [permit.attempt for permit in (self.permit, self.next_permit) if permit]
+        return snapshot.generation == self.generation and snapshot.attempt in attempts
 
     @property
     def read_generation(self) -> int:
@@ -314,3 +320,10 @@ class AgentReport(Struct, frozen=True, tag=True):
     step_times: StepTimes | None = None
     store_error: str = ""
     variables: VariableReport | None = None
+    next_upload: Upload | None = None
+    """The snapshot of the directive's next_permit."""
+
+    def has_local_snapshot(self, snapshot: Snapshot) -> bool:
+        """Whether a recovery could commit snapshot."""
+        key = (snapshot.generation, snapshot.attempt)
+        return any((local.generation, local.attempt) == key for local in self.local_snapshots)

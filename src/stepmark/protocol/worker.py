@@ -52,6 +52,8 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     """The last estimates on this machine of a checkpoint's cost and a local snapshot's."""
     local_attempt: int = 0
     lost_variables: tuple[str, ...] = ()
+    open_attempt: int = 0
+    """The attempt that may upload. If it precedes the permit's, its snapshot has been taken."""
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):

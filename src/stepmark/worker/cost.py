@@ -19,12 +19,14 @@ class CostEstimator:
         self._work_durations: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._work_delays: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._busy_seconds = self._busy_work_seconds = self._collective_seconds = 0.0
-        self._busy_step_count = 0
+        self._busy_step_count = self._overlapping_snapshot_count = 0
         self.digest_pause_seconds = 0.0
         """The time that the reference digests have taken since the last add_pause."""
 
-    def add_pause(self, seconds: float) -> None:
+    def add_pause(self, seconds: float, overlaps_upload: bool = False) -> None:
+        """With overlaps_upload, the snapshot's cost is deducted from that upload's delay."""
         self._pauses.append(seconds)
+        self._overlapping_snapshot_count += overlaps_upload
         self.digest_pause_seconds = 0.0
 
     def add_background_copy(self, seconds: float) -> None:
@@ -47,11 +49,13 @@ class CostEstimator:
         self._baseline_durations.append(seconds)
         if work_seconds > 0:  # The collectives before the first step are no part of it.
             self._work_durations.append(work_seconds)
+        snapshot_count, self._overlapping_snapshot_count = self._overlapping_snapshot_count, 0
         if self._busy_step_count:
+            local_seconds = snapshot_count * self.estimate_local_seconds()
             baseline_seconds = self._busy_step_count * statistics.median(self._baseline_durations)
-            self._delays.append(self._busy_seconds - baseline_seconds)
+            self._delays.append(self._busy_seconds - baseline_seconds - local_seconds)
             baseline_seconds = self._busy_step_count * self.estimate_work_seconds()
-            self._work_delays.append(self._busy_work_seconds - baseline_seconds)
+            self._work_delays.append(self._busy_work_seconds - baseline_seconds - local_seconds)
             self._busy_seconds, self._busy_work_seconds, self._busy_step_count = 0.0, 0.0, 0
 
     def estimate_work_seconds(self) -> float:

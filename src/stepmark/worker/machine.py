@@ -77,7 +77,9 @@ class WorkerMachine:
         self.step_count = 0
         self.output = OutputBuffer()
         self.pending: TakeSnapshot | None = None
-        """The last snapshot, until its attempt is resolved."""
+        """The last snapshot, until its attempt is resolved or the next one is permitted."""
+        self.uploading: TakeSnapshot | None = None
+        """A snapshot whose upload goes on although the next one has been permitted."""
         self.committed_step = start_step
         self.abort_count = 0
         self.is_requested = self.finish_called = False
@@ -104,11 +106,14 @@ class WorkerMachine:
     def is_at_end(self) -> bool:
         return self.finish_called or self.step >= self.step_count
 
+    def is_uploading(self) -> bool:
+        return self.uploading is not None or (self.pending is not None and not self.pending.local)
+
     def has_unused_permit(self, directive: WorkerDirective) -> bool:
         return directive.permit is not None and directive.permit.attempt > self._last_attempt
 
     def is_resolved(self, directive: WorkerDirective) -> bool:
-        """Whether the last snapshot's attempt has committed or is aborted."""
+        """Whether the last snapshot has committed, or another one is permitted."""
         is_committed = directive.committed_attempt == self._last_attempt
         return is_committed or self.has_unused_permit(directive)
 
@@ -204,17 +209,28 @@ class WorkerMachine:
                 yield WaitForDirective(lambda _: False)
 
     def _observe_directive(self) -> None:
-        if self.phase is WorkerPhase.COMMITTING and self.is_resolved(self._get_directive()):
+        directive = self._get_directive()
+        if self.phase is WorkerPhase.COMMITTING and self.is_resolved(directive):
             self._close_attempt()
+        elif self.uploading:
+            self._observe_upload(self.uploading, directive)
 
     def _close_attempt(self) -> bool:
         """Return whether the attempt has committed."""
         pending, self.pending, self.phase = self.pending, None, WorkerPhase.READY
         assert pending
         directive = self._get_directive()
+        for snapshot in filter(None, (self.uploading, pending)):
+            self._observe_upload(snapshot, directive)
         is_committed = directive.committed_attempt == pending.attempt
-        if is_committed:
-            self.output.commit(pending.output_size)
-            self.committed_step = pending.step
         self.abort_count += not is_committed and directive.local_attempt != pending.attempt
         return is_committed
+
+    def _observe_upload(self, snapshot: TakeSnapshot, directive: WorkerDirective) -> None:
+        if snapshot.attempt == directive.committed_attempt:
+            self.output.commit(snapshot.output_size)
+            self.committed_step = snapshot.step
+        if snapshot.attempt == directive.open_attempt:
+            self.uploading = snapshot
+        elif snapshot is self.uploading:
+            self.uploading = None

@@ -121,7 +121,8 @@ class ReplayCheck:
             self._log_start_step = committed_step
             self._log.discard_before(committed_step)
         self._log.append(actual)
-        if len(self._log.steps) >= LOG_CHECKPOINT_STEPS and not machine.pending:
+        has_open_attempt = machine.pending or machine.uploading
+        if len(self._log.steps) >= LOG_CHECKPOINT_STEPS and not has_open_attempt:
             machine.is_requested = True
 
     def _digest_state(self) -> dict[str, int]:

@@ -80,7 +80,7 @@ class Snapshots:
         )
         pause_seconds = time.perf_counter() - start_time
         digest_pause_seconds = session.cost.digest_pause_seconds
-        session.cost.add_pause(pause_seconds)
+        session.cost.add_pause(pause_seconds, overlaps_upload=machine.uploading is not None)
         snapshot = Snapshot(
             session.generation,
             action.attempt,

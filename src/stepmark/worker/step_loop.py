@@ -116,10 +116,7 @@ class StepLoop(Generic[BatchT]):
             session.cost.add_step(end_time - start_time, overlaps_checkpoint)
             if not machine.is_at_end():
                 self._execute(machine.decide_checkpoint())
-            start_time, overlaps_checkpoint = (
-                end_time,
-                bool(machine.pending and not machine.pending.local),
-            )
+            start_time, overlaps_checkpoint = end_time, machine.is_uploading()
         self._execute(machine.commit_final_checkpoint())
         self._source.close()
         session.set_activity("finishing")

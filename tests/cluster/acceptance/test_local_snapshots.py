@@ -36,3 +36,22 @@ def test_sets_outlive_the_worker_the_agent_and_the_leader(job, expected_output, 
     job.hold_at(None)
     assert cluster.wait().read_output() == expected_output
     assert [e.get("on_demand") for e in cluster.read_events("commit")] == [True] * 3 + [None]
+
+
+def test_recovery_commits_a_set_that_was_taken_during_an_upload(job, expected_output):
+    """The upload of the first checkpoint would take half an hour."""
+    cluster = job.cluster
+    options = {"checkpoint_seconds": 0.001, "snapshot_seconds": 0.001}
+    job.configure(grow_at=[1, 0])
+    job.run_until("step-1", upload_mb_per_second=0.01, **options)
+    for step in range(2, 20):  # Each gate waits for the next permit.
+        job.hold_at(f"step-{step}")
+        pids = job.wait_for_arrivals(describe=cluster.read_log)
+    events = wait_until(lambda: cluster.read_events("snapshot")[2:])
+    assert all(event["during_upload"] for event in events)
+    os.kill(pids[1], signal.SIGKILL)
+    (commit,) = wait_until(lambda: cluster.read_events("commit"), cluster.read_log)
+    assert commit["on_demand"]
+    assert events[-1]["step"] <= commit["step"] < step
+    job.hold_at(None)
+    assert cluster.wait().read_output() == expected_output

@@ -64,6 +64,24 @@ class CheckpointAttempt:
             raise AttemptFailed(self.confirmation.error)
         return is_confirmed
 
+    def advance_during_upload(self, now: float, reports: list[AgentReport]) -> None:
+        """Call it while an earlier attempt is open. A requested snapshot waits with no timeout."""
+        snapshots = (upload.snapshot for upload in map(self._find_upload, reports) if upload)
+        self.is_local &= all(snapshot.local for snapshot in snapshots)
+        if self.is_local:
+            self._collect_uploads(now, reports)
+        else:
+            self._progress = ()
+
+    def find_complete_snapshot(self, reports: list[AgentReport]) -> Snapshot | None:
+        """Return one rank's snapshot if a recovery could commit those of all ranks."""
+        upload = None
+        for report in reports:
+            upload = self._find_upload(report)
+            if upload is None or not report.has_local_snapshot(upload.snapshot):
+                return None
+        return upload.snapshot if upload else None
+
     def add_checkpoint(
         self,
         record: ControlRecord,
@@ -200,13 +218,20 @@ class CheckpointAttempt:
             upload is not None and (upload.snapshot.generation, upload.snapshot.attempt) == expected
         )
 
+    def _find_upload(self, report: AgentReport) -> Upload | None:
+        return next(filter(self._is_own, (report.upload, report.next_upload)), None)
+
+    def _has_references(self, reports: list[AgentReport]) -> bool:
+        if self.is_local:
+            return self.find_complete_snapshot(reports) is not None
+        return all(report.reference for report in reports)
+
     def _collect_uploads(self, now: float, reports: list[AgentReport]) -> None:
         prepared: dict[int, Upload] = {}
         sealed: dict[int, Upload] = {}
         started_count = transferred_bytes = 0
         for rank, report in enumerate(reports):
-            upload = report.upload
-            if upload is None or not self._is_own(upload):
+            if (upload := self._find_upload(report)) is None:
                 continue
             self.is_local &= upload.snapshot.local
             if upload.error:
@@ -225,7 +250,7 @@ class CheckpointAttempt:
         progress = (started_count, len(prepared), transferred_bytes, self.sharing.round_count)
         if not missing_ranks:
             has_next_step = self.needs_references and not prepared[0].snapshot.final
-            if has_next_step and not all(report.reference for report in reports):
+            if has_next_step and not self._has_references(reports):
                 return  # A step that never ends is the failure detector's to find.
             self.uploads = list(prepared.values())
         elif progress != self._progress:

@@ -1,4 +1,9 @@
-"""The sequence of checkpoint attempts in one generation: when each is due, and how it ended."""
+"""The sequence of checkpoint attempts in one generation: when each is due, and how it ended.
+
+Only one attempt uploads at a time. Once all ranks hold its snapshot, a local snapshot may open the
+next attempt. If the upload ends first, or the job has requested that snapshot, the next attempt
+continues as the current one.
+"""
 
 import math
 import statistics
@@ -6,7 +11,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.checkpoint.attempt import CheckpointAttempt
+from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.intervals import (
     CheckpointCosts,
@@ -45,7 +50,9 @@ class Checkpoints(Committer):
         """When the job was at the step that it would roll back to."""
         self.local_time = now
         """The same, if no machine is lost."""
-        self.local_attempt = 0
+        self.local_attempt = self.local_step = 0
+        """Of the newest uncommitted snapshot that the agents must retain."""
+        self._next_attempt: CheckpointAttempt | None = None
         self._proposed_reports: list[AgentReport] = []
         self._request_interval_seconds: float | None = None
         self._abort_count = 0
@@ -62,12 +69,24 @@ class Checkpoints(Committer):
     def find_due_levels(self, now: float, record: ControlRecord) -> tuple[bool, bool]:
         """Return whether a checkpoint is due, and whether a local snapshot is."""
         seconds, local_seconds = self.get_intervals(record)
-        due_time = math.inf if seconds is None else self.boundary_time + seconds
+        attempt = self.attempt
+        upload_time = attempt.snapshot_time if attempt and not attempt.is_local else None
+        start_time = self.boundary_time if upload_time is None else upload_time
+        local_time = self.local_time if upload_time is None else max(self.local_time, upload_time)
+        due_time = math.inf if seconds is None else start_time + seconds
         local_seconds = local_seconds or math.inf
         return (
-            now >= due_time,
-            self.local_time + local_seconds <= now < due_time - local_seconds / 4,
+            upload_time is None and now >= due_time,
+            local_time + local_seconds <= now and not 0 < due_time - now <= local_seconds / 4,
         )
+
+    def get_next_permit(self) -> Permit | None:
+        attempt = self._next_attempt
+        return Permit(attempt.number, due=True, local=True) if attempt else None
+
+    def list_open_attempts(self) -> list[int]:
+        next_numbers = [self._next_attempt.number] if self._next_attempt else []
+        return super().list_open_attempts() + next_numbers
 
     def has_snapshot(self) -> bool:
         return self.attempt is not None and self.attempt.snapshot_time is not None
@@ -89,19 +108,21 @@ class Checkpoints(Committer):
         may_commit: bool = True,
         is_local_due: bool = False,
     ) -> None:
+        is_local_due &= self._next_attempt is None  # That attempt takes the snapshot that is due.
+        self._advance_next_attempt(now, reports)
         if self._is_proposed() or (self.committed and self.committed.held):
             return
         if (attempt := self.attempt) is None:
             if now < self._retry_time or not may_start:
                 return
-            timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
-            attempt = self._open_attempt(timeout * 2 ** min(self._abort_count, 6))
+            attempt = self.attempt = self._next_attempt or self._create_attempt(self._get_timeout())
+            self.permit, self._next_attempt = self.get_next_permit(), None
             self._plan_gating(attempt, record)
         if hold:
             attempt.read_back_wait_seconds = 0.0
         if self._is_reference_overdue(now, reports, hold):
             self.waive_references()
-        permit = self.permit
+        permit, may_overlap = self.permit, is_local_due and not (due or hold)
         due = due or hold or self._is_retry_due
         # An agent starts its upload as soon as the permit is not local, so that is never undone.
         is_open = not (permit and permit.due) and attempt.snapshot_time is None
@@ -110,9 +131,12 @@ class Checkpoints(Committer):
         if self.attempt is None:
             return
         if attempt.is_local and attempt.uploads:
+            self._close_attempt()
             self._complete_local_attempt(attempt)
             self._update_slow_machines(reports)
             return
+        if may_overlap and not attempt.is_local and now >= self._retry_time:
+            self._open_next_attempt(attempt, reports)
         if attempt.snapshot_time is None or permit is None:
             due |= attempt.is_local
         else:  # A hold is too late for this snapshot, but it ends the pacing of the uploads.
@@ -152,7 +176,8 @@ class Checkpoints(Committer):
         self.committed = attempt.uploads[0].snapshot
         if self.committed.held:
             self._context.held_commit_seconds = now - attempt.snapshot_time
-        self.boundary_time = self.local_time = attempt.snapshot_time
+        self.boundary_time = attempt.snapshot_time
+        self.local_time = max(self.local_time, attempt.snapshot_time)
         self._is_retry_due, self._abort_count, self.last_error = False, 0, ""
 
     def _plan_gating(self, attempt: CheckpointAttempt, record: ControlRecord) -> None:
@@ -186,14 +211,49 @@ class Checkpoints(Committer):
         timeout = step_seconds + STOP_TIMEOUTS * self._context.config.failure_timeout
         return now - self._hold_time >= timeout
 
-    def _complete_local_attempt(self, attempt: CheckpointAttempt) -> None:
+    def _get_timeout(self) -> float:
+        timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
+        return timeout * 2.0 ** min(self._abort_count, 6)
+
+    def _open_next_attempt(self, attempt: CheckpointAttempt, reports: list[AgentReport]) -> None:
+        """The uploading snapshot must be complete, because the next one replaces an older set."""
+        snapshot = None if self._next_attempt else attempt.find_complete_snapshot(reports)
+        if snapshot and not snapshot.held:
+            self._retain_set(attempt, snapshot.step)
+            self._next_attempt = self._create_attempt(self._get_timeout())
+            self._next_attempt.is_local = True
+
+    def _advance_next_attempt(self, now: float, reports: list[AgentReport]) -> None:
+        if (attempt := self._next_attempt) is None:
+            return
+        try:
+            attempt.advance_during_upload(now, reports)
+        except AttemptFailed as error:
+            message = self._handle_abort(now, attempt, str(error))
+            self._context.log_event("abort", attempt=attempt.number, message=message)
+            self._next_attempt = None
+        if attempt.uploads:
+            self._complete_local_attempt(attempt)
+            self._next_attempt = None
+
+    def _retain_set(self, attempt: CheckpointAttempt, step: int) -> None:
         assert attempt.snapshot_time is not None
-        self.local_attempt, self.local_time = attempt.number, attempt.snapshot_time
+        if attempt.number > self.local_attempt:
+            self.local_attempt, self.local_step = attempt.number, step
+            self.local_time = attempt.snapshot_time
+
+    def _complete_local_attempt(self, attempt: CheckpointAttempt) -> None:
         metrics, step = attempt.compute_snapshot_metrics(), attempt.uploads[0].snapshot.step
+        self._retain_set(attempt, step)
         self._context.gauges.update(metrics)
         self._update_costs(attempt.uploads, self._context.costs.latency_seconds)
-        self._context.log_event("snapshot", step=step, attempt=attempt.number, **metrics)
-        self._close_attempt()
+        self._context.log_event(
+            "snapshot",
+            step=step,
+            attempt=attempt.number,
+            during_upload=self.attempt is not None,
+            **metrics,
+        )
 
     def _update_costs(self, uploads: list[Upload], latency_seconds: float) -> None:
         self._context.costs = CheckpointCosts(

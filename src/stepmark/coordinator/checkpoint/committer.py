@@ -56,10 +56,8 @@ class Committer(abc.ABC):
     def _is_proposed(self) -> bool:
         return self._attempt_phase is AttemptPhase.PROPOSED
 
-    def _open_attempt(self, timeout: float) -> CheckpointAttempt:
-        number = self._allocate_attempt()
-        self.attempt = CheckpointAttempt(self._context, self._generation, number, timeout)
-        return self.attempt
+    def _create_attempt(self, timeout: float) -> CheckpointAttempt:
+        return CheckpointAttempt(self._context, self._generation, self._allocate_attempt(), timeout)
 
     def _advance_attempt(
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True

@@ -113,7 +113,8 @@ class SetCommit(Committer):
             saved_seconds = step_count * statistics.median(local.work_seconds for local in members)
             timeout = DEADLINE_TIMEOUTS * config.failure_timeout
             self._deadline = now + max(timeout, saved_seconds)
-            self.permit = Permit(self._open_attempt(timeout).number, due=True, hold=True)
+            self.attempt = self._create_attempt(timeout)
+            self.permit = Permit(self.attempt.number, due=True, hold=True)
             return
         if complete:  # A restarted storage node takes fragments only once it is confirmed.
             self._storage_deadline = self._storage_deadline or now + config.failure_timeout
