@@ -18,7 +18,7 @@ with bare sockets on 128 machines, which moved bytes only while both ends waited
 | Flow control | Not reading the socket: the sender cannot tell that from a slow disk. Credits without an end: one from the last step is spent while the receiver computes. | Credits that expire. The receiver always reads, so the send timeout and the slow-stream rule are unchanged. |
 | One closed gate among ten streams | A window of shared stripes: 5 MB of memory for each round, and a step needs 9 rounds | Independent data streams. The parity pass computes their digests, so the holders still detect a changed buffer. |
 | The deadline | A burst, which cost the prototype 1.5 s | A minimum rate, so that pacing is the case of gates that never open |
-| Local snapshots during an upload | Not built. With c = 0.05 s and p = 1/4 they are 38 s apart, so the ban costs nothing at L = 35 s. At the measured L = 58 s it does. | |
+| Local snapshots during an upload | The ban, which costs nothing at L = 35 s but does at the measured 58 s | [They go on](local-snapshots.md#during-an-upload) |
 | `stepmark run` | Gates between its nodes, which share all cores | No gates |
 
 ## Measured

@@ -49,6 +49,8 @@ def list_features(scenario, history):
 
 def _list_commit_paths(scenario, history):
     yield from ["local set"] * len(select_logged(history, "snapshot"))
+    overlaps = (event["during_upload"] for event in select_logged(history, "snapshot"))
+    yield from ["local set during an upload"] * sum(overlaps)
     yield from ["local set that had to be used"] * len(list_intact_local_sets(history))
     yield from ["trial restore"] * len(select_logged(history, "trial"))
     yield from ["move"] * len(select_logged(history, "move"))

@@ -36,12 +36,17 @@ class Cycle:
     seconds: float = 0.0
     local_count: int = 0
     """Of the local snapshots until the next checkpoint."""
+    overlapping_count: float = 0.0
+    """Of the local snapshots in the busy steps. Each adds the mean delay of local_cycles."""
+    local_cycles: Sequence["Cycle"] = ()
 
     def compute_delay(self, kind: str) -> float:
         busy, quiet = (
             list(map(DURATIONS[kind], periods)) for periods in (self.busy, self.baseline)
         )
-        return sum(busy) - len(busy) * statistics.fmean(quiet)
+        local_delays = [cycle.compute_delay(kind) for cycle in self.local_cycles]
+        local_seconds = self.overlapping_count * statistics.fmean(local_delays or [0.0])
+        return sum(busy) - len(busy) * statistics.fmean(quiet) - local_seconds
 
 
 def estimate_mean(samples: Sequence[float]) -> tuple[float, tuple[float, float] | None]:
@@ -74,7 +79,7 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
     excluded_times = [fault.time for fault in log.faults]
     excluded_times += [event["time"] for event in log.select_events("abort")]
     by_step = {(period.generation, period.step): period for period in periods}
-    local_keys = _list_local_keys(log)
+    local_keys, local_cycles = _list_local_keys(log), find_local_cycles(log, periods)
     cycles = []
     for commit, following in pairwise(log.select_events("commit")):
         keys = [(commit["generation"], step) for step in range(commit["step"], following["step"])]
@@ -96,7 +101,10 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         local_count = sum(
             (e["generation"], e["step"]) in keys for e in log.select_events("snapshot")
         )
-        cycles.append(Cycle(commit, members[:busy_count], quiet, quiet, seconds, local_count))
+        cycle = Cycle(commit, members[:busy_count], quiet, quiet, seconds, local_count)
+        if count := len(local_keys.intersection(keys[:busy_count])) / SNAPSHOT_PERIODS:
+            cycle = replace(cycle, overlapping_count=count, local_cycles=local_cycles)
+        cycles.append(cycle)
     sources = [cycle for cycle in cycles if cycle.quiet]
 
     def add_baseline(cycle: Cycle) -> Cycle:
@@ -109,8 +117,8 @@ def find_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
 def select_quiet_periods(log: RunLog, periods: list[Period]) -> list[Period]:
     """Return those between two snapshots of a generation that overlap neither, nor a fault."""
     events = [event for event in log.events if event["event"] in ("commit", "snapshot", "abort")]
-    quiet = []
-    for event, following in pairwise(events):
+    quiet, local_keys = [], _list_local_keys(log)
+    for event, following in pairwise(e for e in events if not e.get("during_upload")):
         if "abort" not in (event["event"], following["event"]):
             quiet += [
                 period
@@ -118,13 +126,17 @@ def select_quiet_periods(log: RunLog, periods: list[Period]) -> list[Period]:
                 if event["generation"] == period.generation == following["generation"]
                 and event["step"] + SNAPSHOT_PERIODS <= period.step < following["step"]
                 and period.begin_time >= event["time"] + TAIL_STEP_FRACTION * period.seconds
+                and (period.generation, period.step) not in local_keys
                 and not any(period.begin_time <= f.time <= period.end_time for f in log.faults)
             ]
     return quiet
 
 
 def find_local_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
-    """Compare each local snapshot after the warm-up with the nearest quiet periods."""
+    """Compare each local snapshot after the warm-up with the nearest quiet periods.
+
+    One that falls into an upload is compared with the other periods of that upload instead.
+    """
     quiet, cycles = select_quiet_periods(log, periods), []
     by_step = {(period.generation, period.step): period for period in periods}
     excluded_times = [fault.time for fault in log.faults]
@@ -133,7 +145,9 @@ def find_local_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         generation, step = event["generation"], event["step"]
         keys = [(generation, step + offset) for offset in range(SNAPSHOT_PERIODS)]
         busy = [by_step[key] for key in keys if key in by_step]
-        distances = {abs(p.step - step - 0.4): p for p in quiet if p.generation == generation}
+        is_overlapping = event.get("during_upload")
+        candidates = _select_upload_periods(log, periods, event) if is_overlapping else quiet
+        distances = {abs(p.step - step - 0.4): p for p in candidates if p.generation == generation}
         baseline = [distances[distance] for distance in sorted(distances)[:BASELINE_PERIODS]]
         is_disturbed = any(
             p.begin_time <= time <= p.end_time for p in busy for time in excluded_times
@@ -141,6 +155,21 @@ def find_local_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         if baseline and len(busy) == len(keys) and not is_disturbed:
             cycles.append(Cycle(event, busy, baseline, baseline))
     return cycles
+
+
+def _select_upload_periods(log: RunLog, periods: list[Period], event: Event) -> list[Period]:
+    """Return those without a snapshot in the upload that event overlaps, if it has committed."""
+    local_keys = _list_local_keys(log)
+    return [
+        period
+        for commit in log.select_events("commit")
+        if commit["step"] < event["step"] and commit["time"] > event["time"]
+        for period in periods
+        if commit["generation"] == period.generation
+        and period.step >= commit["step"] + SNAPSHOT_PERIODS
+        and period.end_time <= commit["time"]
+        and (period.generation, period.step) not in local_keys
+    ]
 
 
 def _list_local_keys(log: RunLog) -> set[tuple[int, int]]:

@@ -28,6 +28,12 @@ def test_intervals(options, cost, failures, expected):
     assert tuple(seconds and round(seconds, 1) for seconds in intervals) == expected
 
 
+@pytest.mark.parametrize(("latency", "expected"), [(40.0, (80, None)), (70.0, (114, 72))])
+def test_long_latency_enables_local_snapshots_of_a_similar_cost(latency, expected):
+    intervals = choose_intervals(JobConfig(), RECORD, CheckpointCosts(0.3, 0.12, latency))
+    assert tuple(seconds and round(seconds) for seconds in intervals) == expected
+
+
 def test_commit_that_waited_for_a_long_step_keeps_the_interval_within_its_limit():
     costs = CheckpointCosts(1.0, latency_seconds=500.0)
     assert choose_intervals(JobConfig(), RECORD, costs).checkpoint_seconds == 600.0

@@ -62,12 +62,16 @@ def choose_intervals(config: JobConfig, record: ControlRecord, costs: Checkpoint
         config = replace(config, seconds_between_failures=observed_seconds)
     # A checkpoint must commit before the next failure, whatever it costs.
     max_seconds = min(MAX_CHECKPOINT_SECONDS, max(observed_seconds - latency, cost) / 2)
+    min_seconds = LATENCY_FACTOR * latency
 
     def compute_checkpoint_seconds(share: float) -> float:
-        best = max(LATENCY_FACTOR * latency, config.get_best_interval(cost / share))
+        best = max(min_seconds, config.get_best_interval(cost / share))
         return max(MINIMUM_INTERVAL_SECONDS, min(max_seconds, best))
 
-    if local_seconds is None and 0 < MINIMUM_COST_RATIO * local_cost <= cost:
+    # A long latency keeps checkpoints apart as a higher cost would.
+    required_cost = MINIMUM_COST_RATIO * local_cost
+    may_gain = required_cost <= cost or config.get_best_interval(required_cost) <= min_seconds
+    if local_seconds is None and local_cost > 0 and may_gain:
         best = max(MINIMUM_INTERVAL_SECONDS, config.get_best_interval(local_cost / (1 - share)))
         local_seconds = best if best < compute_checkpoint_seconds(share) else None
     if local_seconds is None or not config.local_snapshots:
