@@ -6,7 +6,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import NoReturn, TypeVar
 
 from stepmark.errors import StepmarkError
@@ -35,6 +35,7 @@ class StoreMonitor:
         self._success_time = -math.inf
         self._pending_calls: dict[int, tuple[float, str]] = {}
         """The start time and the last error, by thread."""
+        self._probe: Callable[[], object] | None = None
 
     def enable_waiting(self, has_reached_store: bool) -> None:
         """Retry without a limit from now on. The caller must show describe_outage to the user."""
@@ -50,6 +51,16 @@ class StoreMonitor:
         start_time, text = min(self._pending_calls.copy().values(), default=(math.inf, ""))
         seconds = time.monotonic() - max(start_time, self._success_time)
         return text if seconds >= minimum_seconds else ""
+
+    def set_probe(self, probe: Callable[[], object]) -> None:
+        """probe makes a small request to the dataset's store, through call_with_retries."""
+        self._probe = probe
+
+    def probe_store(self) -> None:
+        """Return when the store replies. Until then, describe_outage has the error."""
+        if self._probe and not self._pending_calls:
+            with suppress(OSError):  # A permanent error is a reply too.
+                self._probe()
 
     @contextmanager
     def track_call(self, description: str) -> Iterator[Callable[[str], None]]:

@@ -35,7 +35,7 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
 
     def has_ended(status: JobStatus) -> bool:
         nonlocal reached_step
-        if reached_step is None and status.state == "running":
+        if reached_step is None and status.state in ("running", "waiting"):
             reached_step = status.step
         return _has_ended(status)
 

@@ -4,17 +4,32 @@ import threading
 import time
 
 from stepmark.protocol.agent import StoreOutage
+from stepmark.protocol.progress import NOT_WAITING
 from stepmark.retries import store_monitor
 from stepmark.worker.session import Session
 
 MAX_ERROR_CHARACTERS = 500
+PROBE_TIMEOUTS = 3
+"""The probe interval in failure timeouts. Two must end well within STORE_OUTAGE_TIMEOUTS."""
 
 
 def start_outage_reports(session: Session) -> None:
     store_monitor.enable_waiting(has_reached_store=session.assignment.start_step is not None)
-    threading.Thread(
-        target=_report_outages, args=(session,), name="stepmark-outages", daemon=True
-    ).start()
+    for target in (_report_outages, _probe_store_while_blocked):
+        threading.Thread(
+            target=target, args=(session,), name="stepmark-outages", daemon=True
+        ).start()
+
+
+def _probe_store_while_blocked(session: Session) -> None:
+    """A rank that waits for a peer reads nothing, so an outage would seem to be the peer's own."""
+    previous = None
+    while not session.is_fenced():
+        time.sleep(PROBE_TIMEOUTS * session.config.job.failure_timeout)
+        progress = session.page.read()
+        if progress == previous and progress.waiting_for != NOT_WAITING:
+            store_monitor.probe_store()
+        previous = progress
 
 
 def _report_outages(session: Session) -> None:

@@ -10,6 +10,7 @@ from pathlib import Path
 import stepmark
 from stepmark import retries
 from stepmark.data import layout
+from stepmark.worker import store_outages
 
 CONTROL = Path(os.environ["CONTROL_DIRECTORY"])
 SETTINGS = json.loads((CONTROL / "settings.json").read_text())
@@ -22,6 +23,7 @@ if "retry_delay" in SETTINGS:
 
     s3fs.S3FileSystem.retries = 1
     retries.RETRY_DELAYS_SECONDS = (SETTINGS["retry_delay"],)
+    store_outages.PROBE_TIMEOUTS = SETTINGS.get("probe_timeouts", store_outages.PROBE_TIMEOUTS)
 
 
 def inject_fault(worker, step):
@@ -47,6 +49,8 @@ def train(worker):
     state = {"total": 0}
     for batch in worker.steps(state, stepmark.Loader(dataset, batch_size=1, shuffle=False)):
         inject_fault(worker, batch.step)
+        if (CONTROL / f"read-{worker.rank}-{batch.step}").exists():
+            dataset.read_records([0])
         state["total"] += worker.all_reduce(sum(record["value"] for record in batch.records))
         worker.emit(b"%d %d\n" % (batch.records[0]["value"], state["total"]))
         if (CONTROL / "slow").exists():

@@ -177,10 +177,34 @@ def test_intervals_follow_the_crashes_of_an_agent(deployment):
     deployment.check_exact_end()
 
 
-def test_job_waits_while_s3_replies_503(deployment, s3_server):
-    """The job shortens its retry delays, so that the outage takes hundreds of retries."""
+@pytest.fixture
+def prefix(s3_server):
     prefix = f"s3://{s3_server.bucket}/{uuid.uuid4().hex}"
     s3_server.create_filesystem().pipe({f"{prefix}/{n}": c for n, c in encode_shards().items()})
+    return prefix
+
+
+def test_ranks_that_wait_for_the_only_reader_report_the_outage_too(deployment, s3_server, prefix):
+    """No loader reads in the last step, so the other machines' errors come from their probes."""
+    with FaultProxy(s3_server.port) as proxy:
+        options = s3_server.get_storage_options(proxy.server_port)
+        deployment.configure(
+            pattern=f"{prefix}/*", storage_options=options, retry_delay=0.1, probe_timeouts=0.05
+        )
+        deployment.set_flag(f"read-2-{STEP_COUNT - 1}")
+        deployment.hold_at(f"step-{STEP_COUNT - 1}")
+        deployment.launch(range(WORKERS))
+        deployment.wait_for_status(lambda status: status["step"] == STEP_COUNT - 1)
+        proxy.faults.extend([503] * 10**6)
+        deployment.hold_at(None)
+        names = deployment.names[:WORKERS]
+        deployment.wait_for_status(lambda status: all(name in status["message"] for name in names))
+        proxy.faults.clear()
+        assert deployment.check_exact_end()["failure_count"] == 0
+
+
+def test_job_waits_while_s3_replies_503(deployment, s3_server, prefix):
+    """The job shortens its retry delays, so that the outage takes hundreds of retries."""
     with FaultProxy(s3_server.port) as proxy:
         options = s3_server.get_storage_options(proxy.server_port)
         deployment.configure(pattern=f"{prefix}/*.jsonl", storage_options=options, retry_delay=0.01)

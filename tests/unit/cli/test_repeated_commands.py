@@ -91,10 +91,11 @@ def test_drain_of_a_machine_that_fails_waits_for_the_repair_of_its_fragments():
     assert not replies
 
 
-def test_stop_succeeds_only_if_it_commits_all_but_the_reference_step():
+@pytest.mark.parametrize("state", ["running", "waiting"])
+def test_stop_succeeds_only_if_it_commits_all_but_the_reference_step(state):
     def stop_at(step):
         replies = [
-            JobStatus(state="running", step=9),
+            JobStatus(state=state, step=9),
             JobStatus(state="stopped", committed_step=step),
         ]
         operate.stop_job.__wrapped__(create_job(replies))

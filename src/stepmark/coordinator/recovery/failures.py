@@ -1,5 +1,6 @@
 """Decides from the ranks' reports whether a generation has failed, and which ranks caused it."""
 
+import math
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -87,6 +88,7 @@ class FailureDetector:
         self._failure_times: dict[int, float] = {}
         self._counters_at_failure: list[int] = []
         self._repeated_wait = 0.0
+        self._store_outage_time = -math.inf
 
     def check(
         self, now: float, reports: list[AgentReport], redo_seconds: float
@@ -102,7 +104,9 @@ class FailureDetector:
             return self._classify_failures(now, reports, failures)
         if any(report.generation != self._generation for report in reports):
             return self._check_unreachable(reports, redo_seconds)
-        return self._check_stragglers(reports, redo_seconds) or self._check_links(now, reports)
+        if _is_store_down(reports):
+            self._store_outage_time = now
+        return self._check_stragglers(now, reports, redo_seconds) or self._check_links(now, reports)
 
     def _check_unreachable(
         self, reports: list[AgentReport], seconds: float
@@ -170,7 +174,7 @@ class FailureDetector:
         )
 
     def _check_stragglers(
-        self, reports: list[AgentReport], redo_seconds: float
+        self, now: float, reports: list[AgentReport], redo_seconds: float
     ) -> FailureDiagnosis | None:
         config, history = self._config, self._history
         minimum_delay = min(1.0, (config.step_timeout or config.failure_timeout) / 2)
@@ -179,6 +183,7 @@ class FailureDetector:
         group_wait = max(waits[(len(waits) - 1) // 2], waits[0] / MINORITY_WAIT_FACTOR)
         if len(reports) == 1 and config.step_timeout:
             group_wait = reports[0].stalled_seconds
+        group_wait = min(group_wait, now - self._store_outage_time)
         lagging, suspected, overdue, repeated_wait = [], [], [], 0.0
         for rank, report in enumerate(reports):
             # Every rank moved at the rollback point, which may be newer than its progress sample.
@@ -270,6 +275,12 @@ class FailureDetector:
         link = frozenset(reports[index].info.process_id for index in (rank, peer_rank))
         self._history.broken_links[link] = now + BROKEN_LINK_SECONDS
         return FailureDiagnosis("link", (rank, peer_rank), message)
+
+
+def _is_store_down(reports: list[AgentReport]) -> bool:
+    """Whether so many machines cannot reach the store that a spare is unlikely to reach it."""
+    count = len({report.info.machine for report in reports if report.store_error})
+    return count > 1 and 2 * count > len({report.info.machine for report in reports})
 
 
 def _is_waiting(report: AgentReport) -> bool:

@@ -21,7 +21,7 @@ from stepmark.data.files.shard_files import (
     ShardFiles,
 )
 from stepmark.errors import DataError, UsageError
-from stepmark.retries import call_with_retries
+from stepmark.retries import call_with_retries, store_monitor
 
 _REMOTE_THREAD_COUNT = 16
 _VERSION_FIELDS = (
@@ -131,6 +131,7 @@ class _RemoteFiles(ShardFiles):
         paths = [fsspec.core.strip_protocol(url) for url in urls]
         url_prefix = "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://"
         super().__init__(paths, match_directory, url_prefix)
+        self._set_probe(paths[0].removeprefix(self.root))
 
     def map_calls(
         self, function: Callable[[InputT], ResultT], items: Iterable[InputT]
@@ -170,6 +171,7 @@ class _RemoteFiles(ShardFiles):
 
     def _read_ranges(self, file: ShardFile, ranges: Ranges, cancelled: threading.Event) -> bytes:
         path = self.root + file.name
+        self._set_probe(file.name)
 
         def fetch_range(offset: int, length: int) -> bytes:
             data = bytes(self._filesystem.cat_file(path, start=offset, end=offset + length))
@@ -186,6 +188,10 @@ class _RemoteFiles(ShardFiles):
             for offset, length in ranges
             if length
         )
+
+    def _set_probe(self, name: str) -> None:
+        read_byte = functools.partial(self._filesystem.cat_file, self.root + name, start=0, end=1)
+        store_monitor.set_probe(lambda: self._call_with_retries(read_byte, name))
 
     def _call_with_retries(
         self, function: Callable[[], ResultT], name: str, cancelled: threading.Event | None = None
