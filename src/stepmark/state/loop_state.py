@@ -50,6 +50,7 @@ class LoopState:
         self.changed_names: list[str] = []
         self.lost_names: list[str] = []
         self._state = state
+        is_job_module = functools.cache(is_job_module)
         job = JobContext(is_job_module, declarations, list_verified_objects)
         self._origins = origins = Origins(state, program, job)
         self._check = VariableCheck(
@@ -76,8 +77,8 @@ class LoopState:
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
         self.lost_names = [n for n in structure.changed_names if not self.declarations.covers(n)]
-        self.lost_names += self._check.list_separated_names(graph, structure)
-        self.lost_names += self._check.list_referring_names(graph, restore.separated_objects)
+        separated_objects = restore.list_separated_objects(graph)
+        self.lost_names += self._check.list_referring_names(graph, separated_objects)
         self.lost_names += restore.lost_names
         return restore.cursor
 

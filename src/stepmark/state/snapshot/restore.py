@@ -22,6 +22,7 @@ from stepmark.state.snapshot.format import (
     list_child_indexes,
     list_reachable,
 )
+from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.migration import apply_new_settings, migrate_structure
 from stepmark.state.snapshot.numbered_keys import remove_shifted_origins
 from stepmark.state.snapshot.origins import (
@@ -44,7 +45,6 @@ class Restore:
 
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.
-        separated_objects: Initial objects that the state now holds new ones for.
     """
 
     @suspend_garbage_collection()
@@ -63,7 +63,7 @@ class Restore:
             )
             self._builder = builder = Builder(structure, origins.classes)
             saved_variables.locate_objects(structure, state, origins)
-            self.separated_objects = remove_shifted_origins(structure, origins)
+            self._unmatched_objects = remove_shifted_origins(structure, origins)
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
             if self._targets.get(root := get_node_index(structure.state)) is not state:
                 kind = structure.nodes[root].kind
@@ -77,6 +77,20 @@ class Restore:
             resolve_conflicts(conflicts, origins.objects)
             set_global_states(builder.get_object(structure.global_generators))
             self.cursor = builder.get_object(structure.cursor)
+
+    def list_separated_objects(self, graph: Graph) -> list[Any]:
+        """Return the initial objects for which `graph`, the restored state, holds new ones.
+
+        An array that a step has reshaped in place is one.
+        """
+        structure, root = self.structure, get_node_index(self.structure.state)
+        return self._unmatched_objects + [
+            value
+            for index, origin in structure.origins.items()
+            if type(value := self._origins.objects.get(origin)).__hash__ is None
+            if id(value) not in graph.references and id(value) not in graph.opaque_references
+            if index <= root and getattr(structure.nodes[index], "writeable", True)
+        ]
 
     def _merge_settings(self) -> list[Conflict]:
         structure, target = self.structure, self._origins.target

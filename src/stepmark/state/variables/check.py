@@ -1,6 +1,5 @@
 """Compares the job's variables with their digests from the start of the loop."""
 
-import functools
 import time
 from collections.abc import Callable, Iterable, Iterator
 from itertools import filterfalse
@@ -9,7 +8,6 @@ from typing import Any, NamedTuple
 
 from stepmark.errors import UsageError
 from stepmark.state.codec.generators import list_global_generators
-from stepmark.state.snapshot.format import Structure
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.sources import import_observers
@@ -55,9 +53,9 @@ class VariableCheck:
         self.expensive_seconds: dict[str, float] = {}
         self.job_code: dict[int, Any] = {}
         self._state, self._origins, self._declarations = state, origins, declarations
-        self._is_job_module = functools.cache(is_job_module)
+        self._is_job_module = is_job_module
         self._list_verified_objects = list_verified_objects
-        self.scopes = Scopes(self._is_job_module)
+        self.scopes = Scopes(is_job_module)
         self._wrapper_ids: set[int] = set()
         self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
@@ -126,21 +124,6 @@ class VariableCheck:
             baseline.name for key, baseline in unvisited.items() if type(key[0]) is int
         )
         self.changed_names.update(deleted_names)
-
-    def list_separated_names(self, graph: Graph, structure: Structure) -> list[str]:
-        """Return the variables that reach an initial object which the restore could not refill.
-
-        An array that a step has reshaped in place is one. The state now holds a new one.
-        """
-        root: Any = structure.state
-        replaced = [
-            value
-            for index, origin in structure.origins.items()
-            if type(value := self._origins.objects.get(origin)).__hash__ is None
-            if id(value) not in graph.references and id(value) not in graph.opaque_references
-            if (index,) <= root and getattr(structure.nodes[index], "writeable", True)
-        ]
-        return self.list_referring_names(graph, replaced)
 
     def list_referring_names(self, graph: Graph, objects: list[Any]) -> list[str]:
         """Return the undeclared variables that reach one of `objects`."""

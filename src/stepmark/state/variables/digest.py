@@ -50,6 +50,7 @@ class Digester:
 
     Args:
         is_job_module: Whether the module of that name is the job's code, and not a library.
+            It is called for each class and function, so the caller caches it.
 
     Attributes:
         job_code: By id, the job's classes and functions that the values reach. A digest covers
@@ -63,7 +64,7 @@ class Digester:
         self.job_code: dict[int, Any] = {}
         self.has_unreadable_iterator = False
         self.opaque_classes: set[type] = set()
-        self._is_job_module = functools.cache(is_job_module)
+        self._is_job_module = is_job_module
 
     @suspend_garbage_collection()
     def compute_digest(
