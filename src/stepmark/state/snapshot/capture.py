@@ -195,7 +195,7 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
     structure = Structure(graph.nodes, [], root, saved_cursor, generators, {}, origins.program, b"")
     paths = ["", *(path for path, _ in origins.list_attributes(graph))]
     structure.outlines = {path: data for path in paths if (data := origins.outlines.get(path))}
-    structure.attributes = graph.tables
+    structure.attributes, structure.portable_paths = graph.tables, origins.encoded_portable_paths
     return graph, structure
 
 

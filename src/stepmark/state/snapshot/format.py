@@ -123,6 +123,8 @@ class Structure(_CommonFields):
     attributes: list[AttributeTable] = []
     # By key path, the outlines of the initial state and of the initial values of `attributes`.
     outlines: dict[str, bytes] = {}
+    # The portable path of each origin that is none, as zlib of MessagePack.
+    portable_paths: bytes = b""
 
 
 class StructureV1(_CommonFields):

@@ -1,5 +1,6 @@
 """Reads snapshots of format versions 1 and 2."""
 
+import re
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -17,9 +18,13 @@ from stepmark.state.snapshot.format import (
     Value,
 )
 from stepmark.state.snapshot.graph import Graph
+from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.outlines import PARENT_KINDS
 from stepmark.state.snapshot.paths import ATTRIBUTES, index_paths, list_children
+from stepmark.state.snapshot.portable_paths import find_portable_paths
 from stepmark.state.snapshot.settings import Conflict
+
+_KEY_INDEX = re.compile(r"\('(?:enum|instance|parameter|tensor|module|global|reduced)', (\d+)\)")
 
 
 def migrate_structure(old: Structure | StructureV1, initial_objects: dict[str, Any]) -> Structure:
@@ -60,6 +65,35 @@ def apply_new_settings(structure: Structure, graph: Graph, root: Value) -> list[
             is_scheduled = _hash_value(saved) != earlier.get(_hash_value(path))
             conflicts += [Conflict(path, saved)] if is_scheduled else []
     return conflicts
+
+
+def infer_portable_paths(structure: Structure, origins: Origins) -> dict[str, str]:
+    """Before version 3, an object has one only if it has kept its key, and the keys their order."""
+    new_paths = origins.portable_paths
+    saved = {i: o for i, o in structure.origins.items() if _KEY_INDEX.search(o) or o in new_paths}
+    initial_keys, is_same_program = _list_keys(saved.values()), structure.program == origins.program
+    if not saved or (is_same_program and initial_keys in ([], _list_keys(new_paths))):
+        return {}
+    roots = structure.nodes, structure.state, structure.attributes
+    indexes, paths = index_paths(*roots), find_portable_paths(*roots)
+    # Nodes that the steps have added shift the indexes of the keys, and keep their order.
+    keys = _list_keys(paths)
+    shifted = dict(zip(initial_keys, keys, strict=True)) if len(keys) == len(initial_keys) else {}
+    unmoved = {
+        path: origin
+        for index, origin in saved.items()
+        if indexes.get(path := _KEY_INDEX.sub(lambda m: shifted.get(m[0], m[0]), origin)) == index
+    }
+    inferred = {unmoved[path]: paths.get(path, path) for path in indexes if path in unmoved}
+    positions = {path: i for i, path in enumerate(dict.fromkeys(new_paths.values()))}
+    order = [positions[path] for path in inferred.values() if path and path in positions]
+    return dict.fromkeys(saved.values(), "") | (inferred if order == sorted(order) else {})
+
+
+def _list_keys(paths: Iterable[str]) -> list[str]:
+    """Return the keys in `paths` that have a node index, in the order of that."""
+    matches = {int(match[1]): match[0] for path in paths for match in _KEY_INDEX.finditer(path)}
+    return [matches[index] for index in sorted(matches)]
 
 
 def has_initial_scalar(structure: Structure, path: str) -> bool:

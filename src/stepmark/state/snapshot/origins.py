@@ -3,15 +3,18 @@
 A resumed job runs the same code up to there, so it finds its own object under each name.
 """
 
+import enum
 import functools
 import sys
 import weakref
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+import msgspec
 import numpy as np
+from isal import isal_zlib
 
-from stepmark.errors import UsageError
+from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import CUSTOM_FACTORY
 from stepmark.state.codec.instances import get_class_name
 from stepmark.state.garbage_collection import suspend_garbage_collection
@@ -24,11 +27,13 @@ from stepmark.state.snapshot.format import (
     AttributeTable,
     Composite,
     Node,
+    Structure,
     Value,
 )
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.outlines import encode_outline
 from stepmark.state.snapshot.paths import ATTRIBUTES, SUBMODULES, index_paths, join_attribute_path
+from stepmark.state.snapshot.portable_paths import find_portable_paths
 from stepmark.state.torch.callables import list_hooks
 
 _WRAPPER_FLAG = "_wrapped_by_lr_sched"
@@ -94,6 +99,36 @@ class Origins:
             path: encode(value, graph.attributes_start)
             for path, value in self.list_attributes(graph)
         }
+        paths = find_portable_paths(graph.nodes, self.target.root, graph.tables)
+        self.portable_paths = {origin: paths[origin] for origin in self.objects if origin in paths}
+        encoded = isal_zlib.compress(msgspec.msgpack.encode(self.portable_paths), 1)
+        self.encoded_portable_paths = encoded if self.portable_paths else b""
+
+    def translate_origins(self, structure: Structure, saved_paths: dict[str, str]) -> list[Any]:
+        """Let each origin in `saved_paths` lead to the initial object with that portable path.
+
+        A node without one gets a new object. Return the initial objects that it may stand for.
+        """
+        saved = {i: origin for i, origin in structure.origins.items() if origin in saved_paths}
+        initial = [(path, self.objects[origin]) for origin, path in self.portable_paths.items()]
+        candidates, is_complete = self.objects | dict(initial), True
+        for index, origin in saved.items():
+            node, path = structure.nodes[index], saved_paths[origin]
+            if path and path in candidates:
+                self.objects[origin] = candidates[path]
+            # Only the changed fields of an instance in an attribute are saved.
+            elif requires_target(node) or (node.kind == "instance" and ATTRIBUTES in origin):
+                raise MismatchError(
+                    f"cannot find the initial object of state key {origin!r}, because its key "
+                    "has changed or cannot be told from another; keep the earlier keys and order"
+                )
+            else:
+                del structure.origins[index]
+                is_complete = False
+        if is_complete:
+            return []
+        kept_ids = {id(self.objects.get(origin)) for origin in structure.origins.values()}
+        return [v for _, v in initial if id(v) not in kept_ids and not isinstance(v, enum.Enum)]
 
     def create_graph(self, mode: str) -> Graph:
         """Return an empty graph that tells the initial objects from those of the loop."""

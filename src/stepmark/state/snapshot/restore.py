@@ -6,6 +6,9 @@ import struct
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+import msgspec
+from isal import isal_zlib
+
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state.codec.generators import set_global_states
 from stepmark.state.garbage_collection import suspend_garbage_collection
@@ -23,8 +26,11 @@ from stepmark.state.snapshot.format import (
     list_reachable,
 )
 from stepmark.state.snapshot.graph import Graph
-from stepmark.state.snapshot.migration import apply_new_settings, migrate_structure
-from stepmark.state.snapshot.numbered_keys import remove_shifted_origins
+from stepmark.state.snapshot.migration import (
+    apply_new_settings,
+    infer_portable_paths,
+    migrate_structure,
+)
 from stepmark.state.snapshot.origins import (
     Origins,
     Target,
@@ -63,7 +69,7 @@ class Restore:
             )
             self._builder = builder = Builder(structure, origins.classes)
             saved_variables.locate_objects(structure, state, origins)
-            self._unmatched_objects = remove_shifted_origins(structure, origins)
+            self._unmatched_objects = origins.translate_origins(structure, self._read_paths())
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
             if self._targets.get(root := get_node_index(structure.state)) is not state:
                 kind = structure.nodes[root].kind
@@ -92,6 +98,16 @@ class Restore:
             if index <= root and getattr(structure.nodes[index], "writeable", True)
         ]
 
+    def _read_paths(self) -> dict[str, str]:
+        """Return the portable path of each origin that may lead to another object by now."""
+        structure = self.structure
+        if not structure.outlines:
+            return infer_portable_paths(structure, self._origins)
+        if structure.program == self._origins.program or not structure.portable_paths:
+            return {}
+        encoded = isal_zlib.decompress(structure.portable_paths)
+        return msgspec.msgpack.decode(encoded, type=dict[str, str])
+
     def _merge_settings(self) -> list[Conflict]:
         structure, target = self.structure, self._origins.target
         if not structure.outlines:
@@ -101,11 +117,13 @@ class Restore:
         new_values = dict(self._origins.list_attributes(target.graph))
         for table in structure.attributes:
             node: Any = structure.nodes[table.values[0]]
+            new_origin = self._origins.find_path(self._targets.get(table.owner))
             for position, (key, saved) in enumerate(zip(node.keys, node.items, strict=True)):
                 name = key if type(key) is str else self._read_bytes(key).decode()
                 path = join_attribute_path(structure.origins.get(table.owner, ""), name)
-                if path in structure.outlines and path in new_values:
-                    values = structure.outlines[path], new_values[path], saved
+                new_path = join_attribute_path(new_origin or "", name)
+                if path in structure.outlines and new_path in new_values:
+                    values = structure.outlines[path], new_values[new_path], saved
                     for value in merge.merge_root(path, *values, target.graph.attributes_start):
                         merge.edits.setdefault(table.values[0], Edit()).replaced[position] = value
         self._builder.edits = merge.edits

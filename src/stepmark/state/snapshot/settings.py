@@ -128,6 +128,15 @@ class Merge:
         # A new parameter would shift the indexes of the optimizer's state.
         has_fixed_keys |= kind in ("module", "optimizer")
         base, new, saved = map(index_entries, outlines)
+        is_ambiguous = any(
+            len(e) < len(o.items) for e, o in zip((base, new), outlines, strict=False)
+        )
+        if is_ambiguous and encode(outlines[0]) != encode(outlines[1]):
+            raise MismatchError(
+                f"the changed arguments or code give state key {path!r} other initial entries, "
+                "whose keys are objects that cannot be told apart; keep its earlier entries, and "
+                "assign the new ones inside the loop"
+            )
         live_keys, live_items = self._split_live(outlines[1], live)
         may_resize = not has_fixed_keys and kind != "namedtuple"
         if may_resize and kind not in (*KEYED_KINDS, *SET_KINDS) and len(base) != len(new):
