@@ -2,8 +2,9 @@
 
     python -m journal.experiments.upgraded_programs RELEASE_PYTHON DIRECTORY [NAME_OR_GLOB...]
 
-A refused program gets its correction, and then the declarations that the messages ask for. Each
-result is compared with an uninterrupted run. DIRECTORY caches those and the release's runs.
+A refused program gets its correction, and then each declaration and option that a message
+offers. Each result is compared with an uninterrupted run. DIRECTORY caches those and the
+release's runs.
 """
 
 import argparse
@@ -49,7 +50,7 @@ def copy_program(program, directory, is_corrected, declared_names=()):
     return program
 
 
-def run_program(program, directory, checkpoint_directory=None):
+def run_program(program, directory, checkpoint_directory=None, changes=()):
     """Return the results by name, or the launcher's log if the job fails."""
     if not checkpoint_directory:
         run = runs.UninterruptedRun(program, directory)
@@ -57,17 +58,18 @@ def run_program(program, directory, checkpoint_directory=None):
         shutil.copytree(checkpoint_directory, directory, symlinks=True)
         with mock.patch.object(runs, "write_input_files"):
             run = runs.UninterruptedRun(program, directory)
+    options = [*runs.OPTIONS, *(f"--allow-change={name}" for name in changes)]
     try:
-        with mock.patch.object(runs, "OPTIONS", [*runs.OPTIONS, "--allow-change=code"]):
+        with mock.patch.object(runs, "OPTIONS", options):
             return run.read_log() if complete_run(run) else dict(read_results(run))
     finally:
         shutil.rmtree(directory)
 
 
-def resume_program(program, directory, is_corrected, declared_names):
+def resume_program(program, directory, is_corrected, declared_names, changes):
     source, job = directory / "source", directory / "job"
     copy = copy_program(program, source, is_corrected, declared_names)
-    if isinstance(actual := run_program(copy, job, directory / "released"), str):
+    if isinstance(actual := run_program(copy, job, directory / "released", changes), str):
         return actual
     if not (path := directory / f"expected-{is_corrected}.pickle").exists():
         path.write_bytes(pickle.dumps(run_program(copy, job)))
@@ -91,15 +93,18 @@ def check_upgrade(program, directory, release_python):
         ignore = shutil.ignore_patterns("*.sock", "*.socket")
         shutil.copytree(run.directory, directory / "released", symlinks=True, ignore=ignore)
         shutil.rmtree(run.directory)
-    is_corrected, names = False, []
+    is_corrected, names, changes = False, [], ["code"]
     while True:
-        outcome = resume_program(program, directory, is_corrected, names)
-        yield f"{'corrected' if is_corrected else 'unchanged'} {names or ''}".strip(), outcome
+        outcome = resume_program(program, directory, is_corrected, names, changes)
+        label = "corrected" if is_corrected else "unchanged"
+        yield f"{label} {names + changes[1:] or ''}".strip(), outcome
         match = re.search(r"\.{3}, process_local=(\[.*\])", outcome)
         if outcome != "identical" and not is_corrected and program.patch_path.exists():
             is_corrected = True
         elif match and json.loads(match[1]) != names:
             names = json.loads(match[1])
+        elif "--allow-change state" in outcome and "state" not in changes:
+            changes.append("state")
         else:
             return
 

@@ -12,7 +12,7 @@ from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.origins import Origins, Target
-from stepmark.state.snapshot.restore import Restore
+from stepmark.state.snapshot.restore import STATE_CHANGE, Restore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.variables.check import VariableCheck
@@ -30,6 +30,7 @@ class LoopState:
         program: Identifies the job's arguments and code.
         is_job_module: Whether the module of that name is the job's code, and not a library.
         list_verified_objects: Returns the objects that the loader's resume verifies.
+        accepted_changes: The arguments of --allow-change that apply to the checkpoint.
 
     Attributes:
         changed_names: The undeclared variables that had changed at the last `capture`.
@@ -45,7 +46,9 @@ class LoopState:
         is_job_module: Callable[[str], bool],
         declarations: Declarations = NO_DECLARATIONS,
         list_verified_objects: Callable[[], Iterable[object]] = tuple,
+        accepted_changes: Collection[str] = (),
     ) -> None:
+        self._is_state_confirmed = STATE_CHANGE in accepted_changes
         self.declarations = declarations
         self.changed_names: list[str] = []
         self.lost_names: list[str] = []
@@ -67,9 +70,15 @@ class LoopState:
     @suspend_garbage_collection()
     def restore(self, buffer: memoryview, thread_count: int) -> object:
         """Return the saved cursor. Called inside Worker.steps; buffer is invalid afterwards."""
-        values = {key[1]: value for key, _, value in self._check.scopes.list_variables()}
-        saved_variables = SavedVariables(values, self.declarations)
-        restore = Restore(self._state, buffer, thread_count, self._origins, saved_variables)
+        saved_variables = SavedVariables(self._check.scopes.list_variables(), self.declarations)
+        restore = Restore(
+            self._state,
+            buffer,
+            thread_count,
+            self._origins,
+            saved_variables,
+            self._is_state_confirmed,
+        )
         structure = restore.structure
         self._check.record_digests(graph := self._read_state().graph)
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))

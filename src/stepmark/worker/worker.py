@@ -112,7 +112,9 @@ class Worker:
         program = "{args} {code}".format_map(session.assignment.environment)
         declarations = Declarations(tuple(process_local), covers_all=not save_variables)
         list_verified = getattr(source, "list_verified_objects", tuple)
-        loop_state = LoopState(state, program, is_job_module, declarations, list_verified)
+        loop_state = LoopState(
+            state, program, is_job_module, declarations, list_verified, session.accepted_changes
+        )
         self._loop = StepLoop(session, loop_state, source, unverified_keys)
         return loop_state.wrap_batches(self._loop.iterate())
 

@@ -22,9 +22,11 @@ def take_snapshot(state, cursor=None, origins=None, *, fill=0xAA, thread_count=1
     return buffer
 
 
-def create_loop_state(state, program="", process_local=(), save_variables=True, exempt=()):
+def create_loop_state(
+    state, program="", process_local=(), save_variables=True, exempt=(), accepted_changes=()
+):
     declarations = Declarations(process_local, covers_all=not save_variables)
-    return LoopState(state, program, is_job_module, declarations, lambda: exempt)
+    return LoopState(state, program, is_job_module, declarations, lambda: exempt, accepted_changes)
 
 
 def is_job_module(name):
@@ -60,13 +62,16 @@ class LostVariablesError(Exception):
 class LocalWorker:
     """Drives LoopState as Worker.steps does. Each call of a job stands for a new process."""
 
-    def __init__(self, step_count, kill_steps=(), program=""):
+    def __init__(self, step_count, kill_steps=(), program="", accepted_changes=()):
+        self.accepted_changes = accepted_changes
         self.step_count, self.kill_steps, self.program = step_count, kill_steps, program
         self.generation, self.snapshot, self.loop_state = 0, None, None
         self.results = {}
 
     def steps(self, state, **options):
-        self.loop_state = create_loop_state(state, self.program, exempt=[self], **options)
+        self.loop_state = create_loop_state(
+            state, self.program, exempt=[self], accepted_changes=self.accepted_changes, **options
+        )
         start_step = 0
         if self.snapshot is None:
             self.loop_state.capture(None)

@@ -20,8 +20,7 @@ from stepmark.state.memory.ranges import (
     get_address,
 )
 from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Node, Value
-from stepmark.state.snapshot.owners import Owner, ValueOwner
-from stepmark.state.sources import is_installed_module
+from stepmark.state.snapshot.owners import Owner, ValueOwner, is_library_loader
 
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
 IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
@@ -118,10 +117,7 @@ class Graph:
                 node_count = self._add_value_owners(node_count)
         finished_count, self._is_in_object = len(self.owners), True
         for position, owner in enumerate(self.owners):
-            cls = type(owner.root)
-            # A library's loader applies its state_dict only when the next iteration starts.
-            is_loader = instances.is_input_source(cls) and is_installed_module(cls.__module__)
-            if not is_loader if owner.is_object else position >= finished_count:
+            if not is_library_loader(owner.root) if owner.is_object else position >= finished_count:
                 yield owner
                 node_count = self._add_value_owners(node_count)
 

@@ -18,12 +18,20 @@ from stepmark.state.snapshot.format import (
     Value,
 )
 from stepmark.state.snapshot.graph import Graph
-from stepmark.state.snapshot.origins import Origins
-from stepmark.state.snapshot.outlines import PARENT_KINDS
-from stepmark.state.snapshot.paths import ATTRIBUTES, index_paths, list_children
+from stepmark.state.snapshot.origins import Origins, Target
+from stepmark.state.snapshot.outlines import PARENT_KINDS, Outliner, convert_to_hashable
+from stepmark.state.snapshot.paths import (
+    ATTRIBUTES,
+    index_paths,
+    is_subpath,
+    join_path,
+    list_children,
+)
 from stepmark.state.snapshot.portable_paths import find_portable_paths
 from stepmark.state.snapshot.settings import Conflict
 
+_MAX_SETTING_COUNT, _MAX_ITEM_COUNT = 1 << 16, 1000
+"""The limits of the digests of initial scalars in version 2."""
 _KEY_INDEX = re.compile(r"\('(?:enum|instance|parameter|tensor|module|global|reduced)', (\d+)\)")
 
 
@@ -48,8 +56,7 @@ def apply_new_settings(structure: Structure, graph: Graph, root: Value) -> list[
 
     Before version 3, a snapshot has digests of its own initial scalars in place of an outline.
     """
-    data, conflicts = structure.settings, []
-    earlier = {data[i : i + 8]: data[i + 8 : i + 16] for i in range(0, len(data), 16)}
+    earlier, conflicts = _decode_settings(structure), []
     changed = {
         path: scalar
         for path, scalar, _, _ in _list_settings(graph.nodes, root, graph.tables)
@@ -96,28 +103,98 @@ def _list_keys(paths: Iterable[str]) -> list[str]:
     return [matches[index] for index in sorted(matches)]
 
 
-def has_initial_scalar(structure: Structure, path: str) -> bool:
-    return _hash_value(path) in structure.settings
+def list_unverified_settings(structure: Structure, target: Target, saved: Outliner) -> list[str]:
+    """Return the key paths that differ in `target`, where version 2 does not show the cause."""
+    graph, earlier = target.graph, _decode_settings(structure)
+    new_roots, saved_roots = (
+        (graph.nodes, target.root, graph.tables),
+        (structure.nodes, structure.state),
+    )
+    changed = {
+        path: scalar
+        for path, scalar, _, _ in _list_settings(*new_roots)
+        if earlier.get(_hash_value(path)) != _hash_value(scalar)
+    }
+    new, saved_indexes = Outliner(graph.nodes, graph.get_object), dict(_list_parents(*saved_roots))
+    paths: list[str] = []
+    for path, index in _list_parents(*new_roots):
+        if (saved_index := saved_indexes.get(path)) is None:
+            continue
+        is_unknown = _is_large(graph.nodes[index], path) or (
+            _is_large(structure.nodes[saved_index], path)
+            and any(not path or is_subpath(other, path) for other in changed)
+        )
+        if is_unknown and not _read_entries(new, index) <= _read_entries(saved, saved_index):
+            paths.append(path)
+    if len(earlier) >= _MAX_SETTING_COUNT:
+        for path, scalar, _, _ in _list_settings(*saved_roots):
+            if changed.get(path, scalar) != scalar and _hash_value(path) not in earlier:
+                paths.append(path)
+    return paths
+
+
+def classify_added_keys(structure: Structure, target: Target, keys: list[Any]) -> dict[Any, bool]:
+    """Return the `keys` that no step is known to have deleted, and whether each is surely new."""
+    graph, earlier = target.graph, _decode_settings(structure)
+    if not keys:
+        return {}
+    paths = [path for path, *_ in _list_settings(graph.nodes, target.root)]
+    initial_paths = [*structure.origins.values(), *(p for p in paths if _hash_value(p) in earlier)]
+    large = [p for p, i in _list_parents(graph.nodes, target.root) if _is_large(graph.nodes[i], p)]
+    is_complete = len(earlier) < _MAX_SETTING_COUNT and "" not in large
+    # The snapshot would have a digest for each of these if the earlier program had it.
+    paths = [p for p in paths if is_complete and not any(is_subpath(p, other) for other in large)]
+    return {
+        key: any(is_subpath(other, path) for other in paths)
+        for key in keys
+        for path in [join_path("", key)]
+        if not any(is_subpath(initial, path) for initial in initial_paths)
+    }
+
+
+def _decode_settings(structure: Structure) -> dict[bytes, bytes]:
+    data = structure.settings
+    return {data[i : i + 8]: data[i + 8 : i + 16] for i in range(0, len(data), 16)}
+
+
+def _is_large(node: Any, path: str) -> bool:
+    """Whether version 2 has no digests of the scalars in this container."""
+    return bool(node.packed) or (
+        len(node.items) > _MAX_ITEM_COUNT and not path.endswith(ATTRIBUTES)
+    )
+
+
+def _read_entries(outliner: Outliner, index: int) -> Any:
+    return convert_to_hashable(outliner.create_outline((index,), repeats_aliases=True))[1]
 
 
 def _list_settings(
     nodes: list[Node], root: Value, tables: Iterable[AttributeTable] = ()
 ) -> Iterator[tuple[str, Any, Composite, int]]:
     """Yield each scalar's key path and value, and the node and index that hold it."""
+    for path, parent in _list_parents(nodes, root, tables):
+        node: Any = nodes[parent]
+        children = () if node.packed else list_children(nodes, node, path)
+        for index, (child_path, child) in enumerate(children):
+            scalar = nodes[child[0]] if type(child) is tuple else child
+            if type(scalar) is Scalar or type(child) is not tuple:
+                yield child_path, scalar, node, index
+
+
+def _list_parents(
+    nodes: list[Node], root: Value, tables: Iterable[AttributeTable] = ()
+) -> Iterator[tuple[str, int]]:
+    """Yield the key path and the index of each node that may hold a setting, breadth first."""
     pending, visited = [("", root)], set()
     for path, value in pending:
         if type(value) is not tuple or value in visited:
             continue
         visited.add(value)
         node = nodes[value[0]]
-        if type(node) is not Composite or node.kind not in PARENT_KINDS or node.packed:
+        if type(node) is not Composite or node.kind not in PARENT_KINDS:
             continue
-        for index, (child_path, child) in enumerate(list_children(nodes, node, path)):
-            scalar = nodes[child[0]] if type(child) is tuple else child
-            if type(scalar) is Scalar or type(child) is not tuple:
-                yield child_path, scalar, node, index
-            else:
-                pending.append((child_path, child))
+        yield path, value[0]
+        pending += () if node.packed else list_children(nodes, node, path, include_inline=False)
         pending += [
             (path + ATTRIBUTES, table.values) for table in tables if (table.owner,) == value
         ]

@@ -4,6 +4,12 @@ from collections.abc import Iterable
 from typing import Any
 
 from stepmark.state.codec import instances
+from stepmark.state.sources import is_installed_module
+
+
+def is_library_loader(value: object) -> bool:
+    """It applies its state_dict at its next iteration, so its attributes cannot be restored."""
+    return instances.is_input_source(type(value)) and is_installed_module(type(value).__module__)
 
 
 class Owner:

@@ -11,6 +11,7 @@ from isal import isal_zlib
 
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state.codec.generators import set_global_states
+from stepmark.state.codec.packing import unpack_entries
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_buffer_address
 from stepmark.state.snapshot.builder import Builder, match_targets
@@ -29,6 +30,7 @@ from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.migration import (
     apply_new_settings,
     infer_portable_paths,
+    list_unverified_settings,
     migrate_structure,
 )
 from stepmark.state.snapshot.origins import (
@@ -44,6 +46,9 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.schedulers import resolve_conflicts
 from stepmark.state.variables.declarations import Declarations
+
+STATE_CHANGE = "state"
+"""The argument of --allow-change that accepts what a snapshot of version 2 cannot verify."""
 
 
 class Restore:
@@ -61,14 +66,15 @@ class Restore:
         thread_count: int,
         origins: Origins,
         saved_variables: SavedVariables,
+        is_state_confirmed: bool = False,
     ) -> None:
         self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
         with _report_corruption():
-            self.structure = structure = migrate_structure(
-                decode_structure(buffer), origins.objects
-            )
+            decoded = decode_structure(buffer)
+            self.structure = structure = migrate_structure(decoded, origins.objects)
             self._builder = builder = Builder(structure, origins.classes)
-            saved_variables.locate_objects(structure, state, origins)
+            if decoded is structure and not structure.outlines:
+                self._prepare_version_2(saved_variables, is_state_confirmed)
             self._unmatched_objects = origins.translate_origins(structure, self._read_paths())
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
             if self._targets.get(root := get_node_index(structure.state)) is not state:
@@ -97,6 +103,29 @@ class Restore:
             if id(value) not in graph.references and id(value) not in graph.opaque_references
             if index <= root and getattr(structure.nodes[index], "writeable", True)
         ]
+
+    def _prepare_version_2(self, saved_variables: SavedVariables, is_state_confirmed: bool) -> None:
+        """Refuse a changed program if the snapshot does not determine the resumed state."""
+        structure, origins = self.structure, self._origins
+        root: Any = structure.nodes[get_node_index(structure.state)]
+        packed = root.packed and self._read_bytes(root.packed)
+        keys = unpack_entries(packed, root.items)[0] if packed else root.keys
+        reasons = saved_variables.locate_objects(structure, origins, keys)
+        if is_state_confirmed or structure.program == origins.program:
+            return
+        saved = Outliner(structure.nodes, self._read_bytes)
+        if paths := list_unverified_settings(structure, origins.target, saved):
+            names = ", ".join(f"state key {path!r}" if path else "`state`" for path in paths[:8])
+            reasons.append(
+                f"The saved values of {names}{' and more' if paths[8:] else ''} would replace "
+                "other initial ones. That is wrong if the new arguments or code have changed "
+                "those: make such a change after the next checkpoint."
+            )
+        if reasons:
+            raise MismatchError(
+                "this checkpoint of release 0.2.0 does not determine the state of the changed job. "
+                f"{' '.join(reasons)} Otherwise, resume with --allow-change {STATE_CHANGE}."
+            )
 
     def _read_paths(self) -> dict[str, str]:
         """Return the portable path of each origin that may lead to another object by now."""
@@ -231,7 +260,7 @@ def restore_state(
     state: object, buffer: memoryview, thread_count: int, origins: Origins | None = None
 ) -> object:
     """Restore a state that no loop runs on, and return the saved cursor."""
-    saved_variables = SavedVariables({}, Declarations(covers_all=True))
+    saved_variables = SavedVariables((), Declarations(covers_all=True))
     return Restore(state, buffer, thread_count, origins or Origins(state), saved_variables).cursor
 
 

@@ -10,8 +10,9 @@ from stepmark.errors import UsageError
 from stepmark.state.codec.generators import list_global_generators
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
+from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
-from stepmark.state.variables.declarations import Declarations
+from stepmark.state.variables.declarations import LOADER_SUFFIX, Declarations
 from stepmark.state.variables.exemptions import is_clock_reading
 from stepmark.state.variables.reader import VariableReader
 from stepmark.state.variables.scopes import Scopes, Variable
@@ -32,8 +33,8 @@ class VariableCheck:
     """Created inside Worker.steps, before any restore. Each `graph` is that of the state.
 
     Attributes:
-        changed_names: The undeclared variables that a snapshot has found changed, and the types of
-            the undeclared iterators that wrap the batches.
+        changed_names: The undeclared variables that a snapshot has found changed, the types of
+            the undeclared iterators that wrap the batches, and the undeclared loaders in the state.
         derived_digests: By name, the variables that were bound or changed between Worker.steps and
             the first batch, and so may depend on the restored state.
         expensive_seconds: By name, the CPU time of each unchanged variable that takes long.
@@ -74,7 +75,8 @@ class VariableCheck:
         """Call at the request for the first of `batches`."""
         wrappers = [] if self._declarations.covers_all else find_wrappers(batches)
         self._wrapper_ids = set(map(id, wrappers))
-        self.changed_names.update(filterfalse(self._declarations.covers, list_names(wrappers)))
+        names = [*list_names(wrappers), *self._list_loader_names(graph)]
+        self.changed_names.update(filterfalse(self._declarations.covers, names))
         self._state_keys = {v.key for v in self.scopes.list_variables() if v.value is self._state}
         reader, early_digests = self._create_reader(graph), self._latest_digests
         self._latest_digests = {}
@@ -135,6 +137,12 @@ class VariableCheck:
             for _, name, value in self._find_variables(reader)
             if reader.compute_digest(value) != marking_reader.compute_digest(value)
         ]
+
+    def _list_loader_names(self, graph: Graph) -> Iterator[str]:
+        """Nothing verifies the state_dict of a library's loader, unless it supplies the batches."""
+        for loader in filter(is_library_loader, (o.root for o in graph.owners if o.is_object)):
+            if id(loader) not in map(id, self._list_verified_objects()):
+                yield f"state/{self._origins.find_path(loader)}{LOADER_SUFFIX}"
 
     def _record_baseline(self, reader: VariableReader, variable: Variable) -> None:
         key, name, value = variable

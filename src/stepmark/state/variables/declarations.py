@@ -4,6 +4,9 @@ import json
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+LOADER_SUFFIX = "<position>"
+"""Ends the name for what the state_dict of a library's data loader in the state may omit."""
+
 
 class Declarations(NamedTuple):
     names: Collection[str] = ()
@@ -25,6 +28,12 @@ def describe_remedy(names: Iterable[str], declared: Iterable[str] = ()) -> str:
     advice = "Use batch.step in place of enumerate. " if "enumerate" in names else ""
     if any("<attributes>" in name for name in names):
         advice += "Restore a named attribute in its object's load_state_dict or set_extra_state. "
+    if any(name.endswith(LOADER_SUFFIX) for name in names):
+        advice += (
+            "The state_dict of a data loader in `state` may omit a shuffle buffer or a generator. "
+            "Only that of a TorchLoader which is passed to worker.steps is verified. List another "
+            "loader if its state_dict is complete. "
+        )
     return (
         f"{advice}Move each variable into `state`, or list it if a new process may start it "
         f"afresh: {format_declaration(names, declared)}"
