@@ -43,7 +43,6 @@ class Campaign:
         self._start_time: float | None = None
         self._contested_time: float | None = None
         self._unrecoverable_time: float | None = None
-        self._loss_count = 0
 
     def advance(self, now: float, may_start_election: bool) -> None:
         proposer, registry = self._proposer, self._registry
@@ -64,8 +63,6 @@ class Campaign:
             problem = self._start_election_if_due(now, nodes)
         elif proposer.phase is ProposerPhase.STANDBY:
             self.message = "standing by"
-        elif proposer.phase is ProposerPhase.LEADING:
-            self._loss_count = 0
         if proposer.phase is not ProposerPhase.STANDBY:
             self.message = self.describe_missing_quorum() or "electing a leader"
         self._unrecoverable_time = (self._unrecoverable_time or now) if problem else None
@@ -112,7 +109,10 @@ class Campaign:
             self.message = self.describe_missing_quorum() or "standing by"
             return self._find_lost_quorum(record, nodes) if promising_nodes == nodes else None
         if start_time is None:
-            backoff = self._rng.uniform(0, 2 ** min(self._loss_count, 3) - 1)
+            # Every failed election counts, also another candidate's: journal/election-backoff.md.
+            highest = max(report.promised_generation for report in nodes.values())
+            failed_count = max(0, highest - record.version.generation)
+            backoff = self._rng.uniform(0, 4 ** min(failed_count, 2) - 1)
             start_time = now + (self._priority / 3 + backoff) * self._config.retry_seconds
         if now < start_time:
             self._start_time = start_time
@@ -230,4 +230,3 @@ class Campaign:
         else:
             proposer.release_leadership(nodes)
             self._contested_time = None
-            self._loss_count += 1
