@@ -231,8 +231,9 @@ class ControlRecord(Struct, frozen=True):
         if self.input_step < 0:
             generation = self.checkpoints[-1].generation if self.checkpoints else None
             steps = [c.step for c in self.checkpoints if c.generation == generation] or [0]
-            is_rolled_back = self.outcome and self.outcome.message.startswith("rolled back to")
-            force_setattr(self, "input_step", steps[-1] + 1 if is_rolled_back else steps[0])
+            # An archive or a rollback may have dropped the checkpoints of a later generation.
+            is_older = generation not in (None, self.version.generation)
+            force_setattr(self, "input_step", steps[-1] + 1 if is_older else steps[0])
 
     def list_electorates(self) -> list[Electorate]:
         current = Electorate(self.voters, self.witnesses)
