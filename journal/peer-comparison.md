@@ -16,12 +16,12 @@ python run_stepmark.py --results RESULTS --dir DIR --join HOSTS --token-file tok
     --upload-mb-per-second 40 --seed RUN --origin-step 125 --fault kill-worker:2:12 --fault kill-agent:30:38 \
     --fault lose-machine:14:22 -- --steps 156 --hash-rounds 3800
 python run_peer.py --results RESULTS --dir DIR --hosts HOSTS --index INDEX --seed RUN --steps 89 \
-    --checkpoint-steps 12 --fault-steps 76 88 --hash-rounds 3800
+    --checkpoint-steps 12 --fault-steps 76 88 --hash-rounds 3800 --dedicated-storage
 ```
 
 Stepmark encrypts, stores an 8+2 code and chooses its own roles. The peer writes one unencrypted copy with no checksum
 to the last 4 machines. The kernel has no NFS, so `file_service.py` stands in, with `splice`, fsync and file reuse.
-`report_peer.py` computes C with the code of `stepmark bench-report`.
+`report_comparison.py` computes C with the code of `stepmark bench-report`.
 
 ## Measured
 

@@ -84,6 +84,7 @@ class FileServer(socketserver.ThreadingTCPServer):
 
 def serve_files(address, directory, timeout_seconds):
     directory.mkdir(parents=True)
+    os.setpriority(os.PRIO_PROCESS, 0, 10)  # On Linux, of this thread and those that it starts.
     with FileServer(address, RequestHandler) as server:
         server.directory, server.closed = directory, threading.Event()
         server.directory_descriptor = os.open(directory, os.O_RDONLY)

@@ -18,7 +18,7 @@ from file_service import receive_file, send_request
 from torch.distributed.checkpoint.filesystem import FileSystem
 
 SERVERS = list(map(tuple, json.loads(os.environ["FILE_SERVERS"])))
-UPLOAD_RATE = 1e6 * float(os.environ.get("UPLOAD_MB_PER_SECOND", 40))  # 0 is unpaced.
+UPLOAD_MB_PER_SECOND_BY_STEP = dict(json.loads(os.environ["UPLOAD_MB_PER_SECOND_BY_STEP"]))
 log_local_event, load_local_checkpoint = worker.log_event, dcp.load
 
 
@@ -44,17 +44,17 @@ def download_file(path):
 class UploadStream(io.RawIOBase):
     EMPTY_FILE = os.memfd_create("empty")
 
-    def __init__(self, connection):
-        self.connection, self.offset = connection, 0
+    def __init__(self, connection, bytes_per_second):
+        """With bytes_per_second=0, the upload is not paced."""
+        self.connection, self.offset, self.bytes_per_second = connection, 0, bytes_per_second
         self.start_time = time.monotonic()
-        if UPLOAD_RATE:
-            os.setpriority(os.PRIO_PROCESS, 0, 10)  # On Linux, of this thread alone.
+        os.setpriority(os.PRIO_PROCESS, 0, 10)  # On Linux, of this thread alone.
 
     def write(self, data):
-        chunk_bytes = 1 << 20 if UPLOAD_RATE else len(data) + 1
+        chunk_bytes = 1 << 20 if self.bytes_per_second else len(data) + 1
         for start in range(0, len(data), chunk_bytes):
-            if UPLOAD_RATE:
-                due_time = self.start_time + (self.offset + start) / UPLOAD_RATE
+            if self.bytes_per_second:
+                due_time = self.start_time + (self.offset + start) / self.bytes_per_second
                 time.sleep(max(0, due_time - time.monotonic()))
             self.connection.sendall(memoryview(data)[start : start + chunk_bytes])
         self.offset += len(data)
@@ -76,7 +76,8 @@ class RemoteFileSystem(FileSystem):
                 yield stream
             return
         with request_file("put", path) as connection:
-            yield UploadStream(connection)
+            rate = UPLOAD_MB_PER_SECOND_BY_STEP.get(int(path.parent.name), 0)
+            yield UploadStream(connection, 1e6 * rate)
             connection.shutdown(socket.SHUT_WR)
             wait_for_confirmation(connection)
 
@@ -97,7 +98,7 @@ def log_event(name, **fields):
 
 def finish_save(checkpointer, upload, directory, step):
     upload.result()
-    log_event("commit", step=step)
+    log_event("commit", step=step, rate=UPLOAD_MB_PER_SECOND_BY_STEP.get(step, 0))
 
 
 def find_newest_checkpoint():
@@ -122,6 +123,8 @@ def run_hash_rounds(seed, round_count):
 
 
 if __name__ == "__main__":
+    storage_host = SERVERS[worker.RANK % len(SERVERS)][0]
+    assert storage_host != os.environ["LOCAL_HOST"], f"{storage_host} would store its own file"
     # torchrun counts a restart only on the machines whose own worker failed.
     events = (Path(worker.CONFIG.run_directory) / "events.jsonl").read_text()
     worker.ATTEMPT = events.count('"imported"')

@@ -1,7 +1,7 @@
-"""Runs one machine's share of the PyTorch baseline: a torchrun agent, or a file service.
+"""Runs one machine's share of the PyTorch baseline: a torchrun agent and a file service.
 
-The first --workers of --hosts run the ranks, and the others store the checkpoints. The baseline's
-worker.py and workload.py, which are not in this repository, must be on PYTHONPATH.
+The first --workers of --hosts run the ranks, and each rank stores its file on another host. The
+baseline's worker.py and workload.py, which are not in this repository, must be on PYTHONPATH.
 """
 
 import argparse
@@ -11,13 +11,16 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
+from contextlib import suppress
+from itertools import cycle
 from pathlib import Path
 
 from file_service import send_request, serve_files
 
 WARM_UP_STEPS = [1, 2]
-FIRST_CHECKPOINT_STEP = 5
+FIRST_CHECKPOINT_STEP = 4
 
 
 def parse_arguments():
@@ -29,6 +32,8 @@ def parse_arguments():
     add("--index", type=int, required=True, help="of this machine in --hosts")
     add("--port", type=int, default=7600)
     add("--workers", type=int, default=16)
+    add("--dedicated-storage", action="store_true", help="store only on hosts without a rank")
+    add("--upload-mb-per-second", type=float, nargs="+", default=[40], help="in turn; 0: unpaced")
     add("--state-mb", type=int, default=400)
     add("--hash-rounds", type=int, required=True)
     add("--steps", type=int, required=True)
@@ -37,6 +42,15 @@ def parse_arguments():
     add("--seed", type=int, default=0)
     add("--timeout-seconds", type=float, default=600)
     return parser.parse_args()
+
+
+def list_storage_hosts(arguments):
+    """Rank r uses index r, modulo the length. torchrun assigns ranks in the order of host names."""
+    hosts, worker_count = arguments.hosts, arguments.workers
+    spares = hosts[worker_count:]
+    if not spares:
+        sys.exit(f"--hosts must have more than --workers={worker_count} entries")
+    return spares if arguments.dedicated_storage else spares + sorted(hosts[:worker_count])
 
 
 def start_torchrun(arguments, servers):
@@ -53,7 +67,10 @@ def start_torchrun(arguments, servers):
         "async_mode": "thread",
         "crc32": False,
     } | dict.fromkeys(("reuse_stager", "reuse_files", "plan_caching"), True)
+    rates = zip((steps or [])[len(WARM_UP_STEPS) :], cycle(arguments.upload_mb_per_second))
     environment = os.environ | {
+        "LOCAL_HOST": hosts[arguments.index],
+        "UPLOAD_MB_PER_SECOND_BY_STEP": json.dumps(list(rates)),
         "JOB_CONFIG": json.dumps(config),
         "FILE_SERVERS": json.dumps(servers),
         "OMP_NUM_THREADS": "1",
@@ -85,10 +102,11 @@ def inject_fault(arguments, torchrun, deadline):
 
 def main():
     arguments = parse_arguments()
-    servers = [(host, arguments.port + 1) for host in arguments.hosts[arguments.workers :]]
+    servers = [(host, arguments.port + 1) for host in list_storage_hosts(arguments)]
+    if (address := (arguments.hosts[arguments.index], arguments.port + 1)) in servers:
+        service = address, arguments.dir, arguments.timeout_seconds
+        threading.Thread(target=serve_files, args=service).start()
     if arguments.index >= arguments.workers:
-        address = servers[arguments.index - arguments.workers]
-        serve_files(address, arguments.dir, arguments.timeout_seconds)
         return
     arguments.results.mkdir(parents=True)
     (arguments.results / "events.jsonl").touch()
@@ -102,7 +120,8 @@ def main():
         torchrun.terminate()
         torchrun.wait()
         for address in servers if arguments.index == 0 else ():
-            send_request(address, "close").close()
+            with suppress(OSError):  # The service has reached its own timeout.
+                send_request(address, "close").close()
 
 
 if __name__ == "__main__":

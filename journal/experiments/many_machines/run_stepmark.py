@@ -17,12 +17,13 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from stepmark.bench import timing
-from stepmark.protocol.process import list_children
+from stepmark.bench.pinning import list_children  # The tag `baseline` has it only there.
 
 KINDS = ("kill-worker", "kill-agent", "lose-machine", "pause", "kill-leader", "kill-all")
 KIND_WEIGHTS = (3, 3, 2, 0, 0, 0)
@@ -31,6 +32,7 @@ OUTAGE_SECONDS = 10
 DEFERRAL_SECONDS = 30
 ORIGIN_SKEW_SECONDS = 3
 POLL_SECONDS = 0.2
+WARM_UP_GAP_SECONDS = 6
 STEPMARK = (sys.executable, "-m", "stepmark")
 
 
@@ -43,6 +45,8 @@ def parse_arguments():
     add("--token-file", required=True)
     add("--workers", type=int, required=True)
     add("--read-output", action="store_true", help="for one machine")
+    add("--warm-up-count", type=int, default=0, help="checkpoints that this machine requests")
+    add("--target", default="stepmark.bench.job:train", help="a job that writes timing files")
     add("--linger-seconds", type=float, default=6, help="to serve the reader of the output")
     add("--timeout-seconds", type=float, default=3600)
     add("--seed", type=int, default=0)
@@ -171,16 +175,27 @@ class Machine:
         return self.launcher.poll() is not None or re.search(rb"^(finished|failed)", log, re.M)
 
 
+def request_warm_up_checkpoints(machine, access, count):
+    """The leader gates no upload until it has compared a second one with the steps before it."""
+    while count and not machine.has_reached(1):
+        time.sleep(POLL_SECONDS)
+    for _ in range(count):
+        subprocess.run([*STEPMARK, "checkpoint", *access], timeout=120)
+        time.sleep(WARM_UP_GAP_SECONDS)
+
+
 def main():
     arguments, flags = parse_arguments()
     results, schedule = arguments.results, create_schedule(arguments)
     results.mkdir(parents=True)
     access = ["--join", arguments.join, "--token-file", arguments.token_file]
-    command = [*STEPMARK, "node", "stepmark.bench.job:train", *access, "--create", "--keep-serving"]
+    command = [*STEPMARK, "node", arguments.target, *access, "--create", "--keep-serving"]
     command += ["--dir", str(arguments.dir), "--workers", str(arguments.workers), *flags]
     idle_bytes, used_megabytes = read_used_bytes(), {}
     deadline = time.monotonic() + arguments.timeout_seconds
     machine, origin = Machine(command, results), arguments.origin_time
+    warm_up = machine, access, arguments.warm_up_count
+    threading.Thread(target=request_warm_up_checkpoints, args=warm_up, daemon=True).start()
     try:
         while not machine.has_ended() and time.monotonic() < deadline:
             time.sleep(POLL_SECONDS)
