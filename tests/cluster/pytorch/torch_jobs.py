@@ -2,6 +2,7 @@
 
 import torch
 import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
 from torch.nn.parallel import DistributedDataParallel
 from torchdata.stateful_dataloader import StatefulDataLoader
 
@@ -49,18 +50,45 @@ def check_collectives(rank, size):
     objects = [None] * size
     dist.all_gather_object(objects, rank)
     assert objects == list(range(size))
-    subgroup = dist.new_group([0, 2])
-    if rank != 1:
-        value = torch.tensor([1.0 + rank])
-        dist.all_reduce(value, group=subgroup)
-        assert value == 4
     dist.barrier()
+
+
+def check_subgroups(rank):
+    for backend in (None, "gloo", "cpu:gloo"):
+        subgroup = dist.new_group([0, 2], backend=backend)
+        if rank != 1:
+            value = torch.tensor([1.0 + rank])
+            dist.all_reduce(value, group=subgroup)
+            assert value == 4 and dist.get_process_group_ranks(subgroup) == [0, 2]
+            assert functional.all_reduce(value, "sum", [0, 2]) == 8
+            dist.destroy_process_group(subgroup)
+
+
+def check_saved_tensors(rank, size):
+    """Gloo accepts each of these calls between the forward and the backward pass."""
+    calls = [
+        lambda tensor: dist.broadcast(tensor, 0),
+        lambda tensor: dist.broadcast(tensor.T, 0),
+        lambda tensor: dist.all_reduce(tensor, dist.ReduceOp.MAX),
+        lambda tensor: dist.all_to_all_single(tensor, tensor.clone()),
+        lambda tensor: dist.scatter(tensor, [tensor.clone()] * size if rank == 0 else None),
+        lambda tensor: dist.send(tensor, 1) if rank == 0 else rank == 1 and dist.recv(tensor, 0),
+    ]
+    for call in calls:
+        for length in (2, 100_000):
+            weight, factor = torch.ones((), requires_grad=True), torch.ones(size, length)
+            loss = (weight * factor).sum()
+            call(factor)
+            loss.backward()
+            assert weight.grad == size * length
 
 
 def read_unequal_shares(worker):
     """Rank r has 10 + 7r records."""
     init_process_group(worker)
     check_collectives(worker.rank, worker.world_size)
+    check_subgroups(worker.rank)
+    check_saved_tensors(worker.rank, worker.world_size)
     torch.manual_seed(worker.rank)
     records = [100 * worker.rank + index for index in range(10 + 7 * worker.rank)]
     loader = StatefulDataLoader(records, batch_size=3, shuffle=True, num_workers=2)

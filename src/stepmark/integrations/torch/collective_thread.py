@@ -77,10 +77,14 @@ class CollectiveThread:
         self._lock = threading.Lock()
         session.cleanup.callback(self.close)
 
-    def create_channel_thread(self, source: int, destination: int) -> "CollectiveThread":
-        name = f"{self._name}/{source}-{destination}"
-        members = [self._members[source], self._members[destination]]
-        return CollectiveThread(self._session, name, members, self._addresses, is_channel=True)
+    def create_thread(
+        self, name: str, ranks: list[int], *, is_channel: bool = False
+    ) -> "CollectiveThread":
+        """Return the thread of a group that consists of these `ranks` of this one."""
+        members = [self._members[rank] for rank in ranks]
+        return CollectiveThread(
+            self._session, f"{self._name}/{name}", members, self._addresses, is_channel=is_channel
+        )
 
     def submit(
         self,

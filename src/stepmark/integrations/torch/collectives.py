@@ -1,4 +1,8 @@
-"""The collectives of `torch.distributed`, which write into tensors, on an exchange group."""
+"""The collectives of `torch.distributed`, which write into tensors, on an exchange group.
+
+They write through `Tensor.data`. As with Gloo, autograd then accepts a broadcast into a tensor that
+it has saved for the backward pass, such as a buffer between two forward passes.
+"""
 
 import contextlib
 import functools
@@ -82,6 +86,7 @@ class TensorCollectives:
     def all_gather(self, outputs: Sequence[torch.Tensor], tensor: torch.Tensor) -> None:
         self._check_count(outputs)
         write_tensor(outputs[self._group.rank], tensor)
+        torch.autograd.graph.increment_version(outputs[self._group.rank])  # As Gloo does.
         with _open_outputs(outputs) as dense:
             shares = list(map(_view_elements, dense))
             self._group.gather_in_place(str(tensor.dtype), shares, self._step)
@@ -124,7 +129,7 @@ class TensorCollectives:
 
 def write_tensor(output: torch.Tensor, value: torch.Tensor) -> None:
     _check_match(output, value)
-    output.copy_(value.reshape(output.shape))
+    output.data.copy_(value.reshape(output.shape))
 
 
 def _check_match(output: torch.Tensor, value: torch.Tensor) -> None:
@@ -144,7 +149,7 @@ def _open_outputs(
     yield dense
     for output, value in zip(outputs, dense, strict=True):
         if is_written and value is not output:
-            output.copy_(value)
+            output.data.copy_(value)
 
 
 def _view_elements(dense: torch.Tensor) -> Array:

@@ -6,6 +6,7 @@ entry for each device of this process. An options object is valid only during th
 
 import functools
 from collections.abc import Callable
+from types import SimpleNamespace
 from typing import Any
 
 import torch
@@ -35,9 +36,13 @@ def _coalesce_calls(method: Any, calls: list[Any]) -> Callable[[TensorCollective
 class FencedProcessGroup(dist.ProcessGroup):
     def __init__(self, thread: CollectiveThread) -> None:
         super().__init__(thread.group.rank, thread.group.world_size)  # type: ignore[call-arg]
-        self._submit = thread.submit
+        self._thread, self._submit = thread, thread.submit
         self._get_channel = functools.cache(
-            lambda source, destination: Channel(thread.create_channel_thread(source, destination))
+            lambda source, destination: Channel(
+                thread.create_thread(
+                    f"{source}-{destination}", [source, destination], is_channel=True
+                )
+            )
         )
         # The base class keeps these in its C++ backends, of which this group has none.
         self._name = self._description = ""
@@ -56,6 +61,19 @@ class FencedProcessGroup(dist.ProcessGroup):
 
     def setGroupDesc(self, description: str) -> None:
         self._description = description
+
+    def new_group(
+        self, ranks: list[int], *, group_name: str, group_desc: str | None, **_options: Any
+    ) -> "FencedProcessGroup | None":
+        """Serve `dist.new_group` for any `backend`: another one has no store to find its peers."""
+        if self.rank() not in ranks:
+            return None
+        group = FencedProcessGroup(self._thread.create_thread(group_name, ranks))
+        group.setGroupName(group_name)
+        group.setGroupDesc(group_desc or "undefined")
+        # PyTorch does this only for its own groups. It lets a list of ranks name the group.
+        dist.distributed_c10d._world.tags_to_pg.setdefault("", []).append(group)
+        return group
 
     def allreduce(self, tensors: Any, opts: Any = None) -> dist.Work:  # type: ignore[override]
         calls = [(tensor, _get_operation(opts)) for tensor in tensors]
@@ -128,6 +146,10 @@ class FencedProcessGroup(dist.ProcessGroup):
         raise UsageError("recv needs src, because a resume cannot repeat the order of arrival")
 
     allreduce_coalesced = allreduce
+
+    def _get_backend(self, device: torch.device) -> Any:
+        """From PyTorch 2.14, `batch_isend_irecv` asks a subclass for its backend too."""
+        return SimpleNamespace(supports_coalescing=False, supports_splitting=False)
 
     def _submit_all_gather(self, outputs: Any, inputs: Any, result: Any, opts: Any) -> dist.Work:
         calls = list(zip(outputs, inputs, strict=True))

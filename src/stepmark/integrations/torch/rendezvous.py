@@ -31,7 +31,7 @@ def init_process_group(worker: Worker) -> None:
     addresses = session.run_all_gather(tuple(session.config.address))
 
     def create_group(options: Any, _backend_options: object) -> FencedProcessGroup:
-        members = list(options.global_ranks_in_group or range(options.group_size))
+        members = list(range(worker.world_size))
         thread = CollectiveThread(session, f"torch/{options.group_id}", members, addresses)
         return FencedProcessGroup(thread)
 
