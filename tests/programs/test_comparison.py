@@ -1,5 +1,8 @@
 """The harness rejects planted differences, wrong `changed_names` and wrong corrections."""
 
+import subprocess
+import sys
+
 import pytest
 
 from tests.programs.comparison import check_program, compare_runs
@@ -74,3 +77,9 @@ def test_named_program_is_rejected(
     outcome = check_program(read_program(path), tmp_path)
     assert f"{outcome.kind}: {outcome.detail}".startswith(expected_outcome)
     assert not outcome.is_accepted
+
+
+def test_command_checks_a_program_in_a_child_process(pytestconfig):
+    command = [sys.executable, "-m", "tests.programs", "numpy_alternating_least_squares"]
+    output = subprocess.check_output(command, cwd=pytestconfig.rootpath, text=True)
+    assert output.splitlines()[-1] == "1 identical"
