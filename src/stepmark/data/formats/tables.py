@@ -3,7 +3,7 @@
 import functools
 import importlib.util
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import groupby, repeat
 from typing import Any
@@ -64,7 +64,7 @@ def merge_fields(files: Iterable[tuple[str, list[Any]]]) -> bytes:
                 "pass columns=[...] to select those that all files have"
             )
         for name, data_type in types.items():
-            if "run_end_encoded<" in str(data_type):
+            if not _supports_take(data_type):
                 raise DataError(
                     f"column {name!r} of {path!r} has unsupported type {_describe_type(data_type)}"
                 )
@@ -86,6 +86,17 @@ def merge_fields(files: Iterable[tuple[str, list[Any]]]) -> bytes:
     return bytes(schema.serialize())
 
 
+def _supports_take(data_type: Any) -> bool:
+    """The members of a union or list view are not normalized, and may be views or run-encoded."""
+    import pyarrow
+
+    try:
+        _take_rows(pyarrow.nulls(1, data_type), np.zeros(1, np.int64))
+    except NotImplementedError:
+        return False
+    return True
+
+
 def _describe_type(data_type: Any) -> str:
     return repr(re.sub(r"\blarge_(string|binary|list)\b", r"\1", str(data_type)))
 
@@ -93,7 +104,7 @@ def _describe_type(data_type: Any) -> str:
 def _have_equal_keys(first: Any, second: Any) -> bool:
     """unify_schemas would add the fields that only one of two structs has."""
     children = [
-        {field.name: field.type for field in map(data_type.field, range(data_type.num_fields))}
+        {field.name: field.type for field in _list_fields(data_type)}
         for data_type in (first, second)
     ]
     return not all(children) or (
@@ -102,30 +113,30 @@ def _have_equal_keys(first: Any, second: Any) -> bool:
     )
 
 
-def _normalize_type(data_type: Any, keeps_dictionaries: bool = False) -> Any:
+def _normalize_type(data_type: Any) -> Any:
     """Return one type for all encodings of the same values. It has 64-bit offsets."""
     import pyarrow
     from pyarrow import types
 
-    normalize = functools.partial(_normalize_type, keeps_dictionaries=keeps_dictionaries)
-    if types.is_dictionary(data_type):
-        values = normalize(data_type.value_type)
-        return pyarrow.dictionary(data_type.index_type, values) if keeps_dictionaries else values
+    if types.is_dictionary(data_type) or types.is_run_end_encoded(data_type):
+        return _normalize_type(data_type.value_type)
     if types.is_string(data_type) or types.is_string_view(data_type):
         return pyarrow.large_string()
     if types.is_binary(data_type) or types.is_binary_view(data_type):
         return pyarrow.large_binary()
     if types.is_struct(data_type):
-        return pyarrow.struct([(field.name, normalize(field.type)) for field in data_type])
+        return pyarrow.struct([(field.name, _normalize_type(field.type)) for field in data_type])
     if types.is_map(data_type):
-        return pyarrow.map_(normalize(data_type.key_type), normalize(data_type.item_type))
+        return pyarrow.map_(
+            _normalize_type(data_type.key_type), _normalize_type(data_type.item_type)
+        )
     if isinstance(data_type, pyarrow.ListType | pyarrow.LargeListType | pyarrow.FixedSizeListType):
-        return pyarrow.large_list(normalize(data_type.value_type))
+        return pyarrow.large_list(_normalize_type(data_type.value_type))
     if isinstance(data_type, pyarrow.JsonType) or (
         isinstance(data_type, pyarrow.ExtensionType)
         and data_type.__arrow_ext_scalar_class__() is pyarrow.ExtensionScalar
     ):  # Its values are those of its storage type.
-        return normalize(data_type.storage_type)
+        return _normalize_type(data_type.storage_type)
     return data_type
 
 
@@ -152,21 +163,71 @@ def _replace_strings(data_type: Any) -> Any:
     import pyarrow
     from pyarrow import types
 
-    children = map(data_type.field, range(data_type.num_fields))
-    fields = [field.with_type(_replace_strings(field.type)) for field in children]
+    if types.is_dictionary(data_type):
+        return pyarrow.dictionary(data_type.index_type, _replace_strings(data_type.value_type))
+    if (name := str(data_type)) in ("string", "large_string", "string_view"):
+        return pyarrow.type_for_alias(name.replace("string", "binary"))
+    return _replace_children(data_type, _replace_strings)
+
+
+def _replace_children(data_type: Any, replace_type: Callable[[Any], Any]) -> Any:
+    """Apply `replace_type` to the fields of a struct, list or map type."""
+    import pyarrow
+    from pyarrow import types
+
+    fields = [field.with_type(replace_type(field.type)) for field in _list_fields(data_type)]
     if types.is_struct(data_type):
         return pyarrow.struct(fields)
-    if types.is_list(data_type) or types.is_map(data_type):
+    if types.is_map(data_type):
+        return pyarrow.map_(*(field.type for field in fields[0].type))
+    if types.is_list(data_type):
         return pyarrow.list_(*fields)
     if types.is_large_list(data_type):
         return pyarrow.large_list(*fields)
     if types.is_fixed_size_list(data_type):
         return pyarrow.list_(*fields, data_type.list_size)
-    if types.is_dictionary(data_type):
-        return pyarrow.dictionary(data_type.index_type, _replace_strings(data_type.value_type))
-    if (name := str(data_type)) in ("string", "large_string", "string_view"):
-        return pyarrow.type_for_alias(name.replace("string", "binary"))
     return data_type
+
+
+def _list_fields(data_type: Any) -> list[Any]:
+    return list(map(data_type.field, range(data_type.num_fields)))
+
+
+def _has_encoding(data_type: Any) -> bool:
+    import pyarrow
+
+    return isinstance(data_type, pyarrow.DictionaryType | pyarrow.RunEndEncodedType) or any(
+        _has_encoding(field.type) for field in _list_fields(data_type)
+    )
+
+
+def _normalize_array(array: Any) -> Any:
+    """Convert to _normalize_type. pyarrow's casts decode only dictionaries of simple values."""
+    import pyarrow
+
+    source_type, target_type = array.type, _normalize_type(array.type)
+    if source_type == target_type:
+        return array
+    if isinstance(array, pyarrow.ExtensionArray):
+        return _normalize_array(array.storage)
+    if not _has_encoding(source_type):
+        return array.cast(target_type)
+    if isinstance(array, pyarrow.DictionaryArray):
+        return _normalize_array(array.dictionary).take(array.indices)
+    if isinstance(array, pyarrow.RunEndEncodedArray):
+        rows = np.arange(array.offset, array.offset + len(array))
+        run_indexes = array.run_ends.to_numpy().searchsorted(rows, "right")
+        return _take_rows(_normalize_array(array.values), run_indexes)
+    if isinstance(array, pyarrow.StructArray):
+        children = [_normalize_array(array.field(index)) for index in range(len(source_type))]
+        mask = array.is_null() if array.null_count else None  # A map's entries must have none.
+        return pyarrow.StructArray.from_arrays(children, type=target_type, mask=mask)
+    list_type = _replace_children(source_type, _normalize_type)
+    values = _normalize_array(array.values).cast(list_type.field(0).type)
+    buffers = array.buffers()[: source_type.num_buffers]
+    return pyarrow.Array.from_buffers(
+        list_type, len(array), buffers, offset=array.offset, children=[values]
+    ).cast(target_type)
 
 
 def cast_table(table: Any, schema: Any) -> Any:
@@ -176,8 +237,9 @@ def cast_table(table: Any, schema: Any) -> Any:
     columns = []
     for field in schema:
         column = table[field.name]
-        if column.type != field.type:  # pyarrow cannot decode a dictionary of views in one cast.
-            column = column.cast(_normalize_type(column.type, keeps_dictionaries=True))
+        if column.type != field.type:
+            chunks = list(map(_normalize_array, getattr(column, "chunks", [column])))
+            column = pyarrow.chunked_array(chunks, _normalize_type(column.type))
         columns.append(column)
     return pyarrow.Table.from_arrays(columns, schema=schema)
 
@@ -198,7 +260,7 @@ class TableWindow:
 
         # take() is O(batch size) only with one chunk per column. Large tables are not joined.
         self.parts: list[Any] = []
-        for is_large, group in groupby(tables, lambda table: table.nbytes >= LARGE_BLOCK_BYTES):
+        for is_large, group in groupby(tables, _is_large):
             parts = group if is_large else [pyarrow.concat_tables(group)]  # noqa: B031
             self.parts += map(pyarrow.Table.combine_chunks, parts)
         self._starts = compute_starts(list(map(len, self.parts)))
@@ -212,6 +274,11 @@ class TableWindow:
         tables = [_take_rows(self.parts[index], part_offsets) for index, part_offsets in groups]
         rows = _convert_rows(pyarrow.concat_tables(tables))
         return list(map(rows.__getitem__, inverse.tolist()))
+
+
+def _is_large(table: Any) -> bool:
+    """Table.nbytes has a segmentation fault on an empty union array."""
+    return bool(table.get_total_buffer_size() >= LARGE_BLOCK_BYTES)
 
 
 def _take_rows(table: Any, offsets: IntArray) -> Any:
