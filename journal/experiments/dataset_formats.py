@@ -18,8 +18,8 @@ import pyarrow.parquet as pq
 from isal import igzip
 
 import stepmark
+from stepmark.compatibility import zstd
 from stepmark.data import InputContext
-from stepmark.data.files.compression import zstd
 
 BATCH_SIZE = 64
 RANK_COUNT = 4

@@ -8,7 +8,7 @@ import tarfile
 import numpy as np
 import pyarrow
 
-from stepmark.data.files.compression import zstd
+from stepmark.compatibility import zstd
 
 SHARD_COUNT = 4
 SHARD_SIZE = 32

@@ -1,12 +1,6 @@
 """An encoded record, compressed against an earlier one. A WriteRecord may carry either form."""
 
-import sys
-
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
-
+from stepmark.compatibility import zstd
 from stepmark.transport.framing import MAX_FRAME_BYTES
 
 _ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"

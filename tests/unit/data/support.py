@@ -17,6 +17,7 @@ from unittest import mock
 import numpy as np
 import pyarrow.parquet
 
+from stepmark.compatibility import zstd
 from stepmark.data import (
     ArrowDataset,
     BinaryDataset,
@@ -27,7 +28,6 @@ from stepmark.data import (
     ParquetDataset,
     TarDataset,
 )
-from stepmark.data.files.compression import zstd
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.index import indexing
 

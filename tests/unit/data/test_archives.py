@@ -9,8 +9,8 @@ import polars
 import pyarrow as pa
 import pytest
 
+from stepmark.compatibility import zstd
 from stepmark.data import ArrowDataset, JsonlDataset, TarDataset
-from stepmark.data.files.compression import zstd
 from stepmark.data.formats import block_readers
 from stepmark.data.index import indexing
 from stepmark.errors import DataError

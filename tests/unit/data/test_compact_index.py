@@ -10,8 +10,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from stepmark.compatibility import zstd
 from stepmark.data import JsonlDataset, Loader, ParquetDataset
-from stepmark.data.files.compression import zstd
 from stepmark.data.formats.thrift import find_list_offsets
 from stepmark.data.index import indexing
 from stepmark.errors import DataError

@@ -1,7 +1,6 @@
 """JSONL parsing and its tolerance of common file variants."""
 
 import codecs
-import gzip
 import hashlib
 import json
 import math
@@ -89,10 +88,9 @@ def test_malformed_record_names_file_and_line(tmp_path, line):
     assert str(error.value).isprintable()
 
 
-@pytest.mark.parametrize("content", [gzip.compress(b"1\n", mtime=0), "1\n".encode("utf-16")])
-def test_other_encodings_are_rejected(content):
-    with pytest.raises(DataError, match="uncompressed UTF-8"):
-        read_content(content)
+def test_other_encodings_are_rejected():
+    with pytest.raises(DataError, match="per line in UTF-8"):
+        read_content("1\n".encode("utf-16"))
 
 
 def test_oversized_line_is_rejected_while_indexing(tmp_path, monkeypatch):

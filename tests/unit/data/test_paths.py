@@ -73,3 +73,15 @@ def test_names_need_not_be_utf8(tmp_path, suffix):
     for pattern in (path, path, path.parent / "*"):
         simulate_process_restart()
         assert list(map(get_id, read_values(create_dataset(pattern), tmp_path))) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("suffix", FORMATS)
+def test_only_a_shard_without_records_may_have_two_links(tmp_path, suffix):
+    dataset = write_dataset(tmp_path, suffix, [0, 3])
+    for name in "ab":
+        (tmp_path / f"{name}.{suffix}").symlink_to(f"0.{suffix}")
+    assert len(read_values(dataset, tmp_path)) == 3
+    (tmp_path / f"c.{suffix}").symlink_to(f"1.{suffix}")
+    simulate_process_restart()
+    with pytest.raises(DataError, match="one file twice"):
+        read_values(dataset, tmp_path)

@@ -1,52 +1,54 @@
-"""A shard file as a stream, which is decompressed if the file's suffix says so."""
+"""A shard file as a stream, which is decompressed if its first bytes or its suffix say so."""
 
 import io
-import sys
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from os.path import splitext
 from typing import IO, Any, cast
 
 from isal import igzip, isal_zlib
 
+from stepmark.compatibility import zstd
 from stepmark.data.files.file_reader import FileReader
 from stepmark.errors import DataError
 
-if sys.version_info >= (3, 14):
-    from compression import zstd
-else:
-    from backports import zstd
-
-_DECOMPRESSORS: dict[str, Callable[[IO[bytes]], Any]] = {
-    ".gz": igzip.open,
-    ".gzip": igzip.open,
-    ".tgz": igzip.open,
+_SIGNATURE = re.compile(
+    rb"(?P<gzip>\x1f\x8b\x08)"
+    rb"|(?P<zstd>\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18)"  # pzstd starts with a skippable frame.
+    rb"|(?P<bzip2>BZh[1-9](?:1AY&SY|\x17rE8P\x90))|(?P<xz>\xfd7zXZ\x00)"
+    rb"|(?P<lz4>\x04\x22\x4d\x18)|(?P<zip>PK\x03\x04)"
+)
+_SIGNATURE_BYTES = 10
+_COMPRESSED_SUFFIXES = ".gz", ".gzip", ".bgz", ".tgz", ".zst", ".zstd", ".tzst"
+_DECOMPRESSORS: dict[str | None, Callable[[IO[bytes]], Any]] = {
+    "gzip": igzip.open,
     # Large corpora are often written with `zstd --long=31`.
-    **dict.fromkeys(
-        [".zst", ".zstd"],
-        lambda file: zstd.open(file, options={zstd.DecompressionParameter.window_log_max: 31}),
-    ),
+    "zstd": lambda file: zstd.open(file, options={zstd.DecompressionParameter.window_log_max: 31}),
 }
 _SAMPLE_BYTES = 2**20
-_STREAM_ERRORS: tuple[Any, ...] = EOFError, igzip.BadGzipFile, isal_zlib.error, zstd.ZstdError
 
 
-def is_compressed(reader: FileReader) -> bool:
-    return _get_suffix(reader) in _DECOMPRESSORS
+class _SignatureError(Exception):
+    """The first bytes are not those of a supported compression format."""
 
 
-def _get_suffix(reader: FileReader) -> str:
-    return splitext(reader.file.name)[1].lower()
+_STREAM_ERRORS: Any = _SignatureError, EOFError, igzip.BadGzipFile, isal_zlib.error, zstd.ZstdError
+
+
+def is_compressed(reader: FileReader, read_range: Callable[[int, int], bytes]) -> bool:
+    """The suffix counts too, so that a file with a damaged header is not read as plain data."""
+    has_suffix = reader.file.name.lower().endswith(_COMPRESSED_SUFFIXES)
+    return has_suffix or _SIGNATURE.match(read_range(0, _SIGNATURE_BYTES)) is not None
 
 
 def estimate_expansion(reader: FileReader) -> float:
     """Return the decompressed bytes for each byte at the start of the file."""
-    if not is_compressed(reader):
+    if not is_compressed(reader, reader.read_range):
         return 1
     sample, size = reader.read_range(0, _SAMPLE_BYTES), 0
     with (
         suppress(*_STREAM_ERRORS),  # The sample is truncated. The scan reports other errors.
-        _DECOMPRESSORS[_get_suffix(reader)](io.BytesIO(sample)) as stream,
+        _choose_decompressor(sample)(io.BytesIO(sample)) as stream,
     ):
         while data := stream.read1():
             size += len(data)
@@ -54,14 +56,19 @@ def estimate_expansion(reader: FileReader) -> float:
 
 
 def create_stream(reader: FileReader) -> IO[bytes]:
-    """Return a stream that holds no descriptor. Read it within report_stream_errors."""
-    stream: Any = _RawStream(reader)
-    if is_compressed(reader):
-        if not reader.file.size:
-            raise DataError(f"cannot decompress {reader.path!r}: the file has 0 bytes")
-        stream = io.BufferedReader(stream, reader.files.stream_buffer_bytes)
-        stream = _DECOMPRESSORS[_get_suffix(reader)](stream)
-    return cast(IO[bytes], stream)
+    """Return a decompressing stream without a descriptor. Read it within report_stream_errors."""
+    stream = io.BufferedReader(_RawStream(reader), reader.files.stream_buffer_bytes)
+    return cast(IO[bytes], _choose_decompressor(stream.peek())(stream))
+
+
+def _choose_decompressor(start: bytes) -> Callable[[IO[bytes]], Any]:
+    if not (match := _SIGNATURE.match(start)):
+        reason = f"starts with {start[:_SIGNATURE_BYTES]!r}" if start else "has 0 bytes"
+    elif match.lastgroup not in _DECOMPRESSORS:
+        reason = f"is compressed with {match.lastgroup}"
+    else:
+        return _DECOMPRESSORS[match.lastgroup]
+    raise _SignatureError(f"the file {reason}; expected gzip or zstd")
 
 
 @contextmanager
@@ -74,11 +81,9 @@ def report_stream_errors(message: str) -> Iterator[None]:
 
 @contextmanager
 def open_stream(reader: FileReader) -> Iterator[IO[bytes]]:
-    with (
-        report_stream_errors(f"cannot decompress {reader.path!r}"),
-        create_stream(reader) as stream,
-    ):
-        yield stream
+    create = create_stream if is_compressed(reader, reader.read_range) else _RawStream
+    with report_stream_errors(f"cannot decompress {reader.path!r}"), create(reader) as stream:
+        yield cast(IO[bytes], stream)
 
 
 class SeekableStream(io.RawIOBase):

@@ -30,6 +30,7 @@ class ScanStream(SeekableStream):
         self.blocks: list[Block] = []
         self.block_start: int | None = None
         self.record_count = 0
+        self.is_compressed = decompressed is not None
         self._block_end = 0
         self._hasher = xxhash.xxh3_64()
         self._reader = reader
@@ -102,9 +103,10 @@ class ScanStream(SeekableStream):
 
 @contextmanager
 def open_scan_stream(reader: FileReader) -> Iterator[ScanStream]:
-    """Like ScanStream(reader), but the file is decompressed if its suffix says so."""
-    with (
-        open_stream(reader) as stream,
-        ScanStream(reader, stream if is_compressed(reader) else None) as scan_stream,
-    ):
+    """Like ScanStream(reader), but a compressed file is decompressed."""
+    with ScanStream(reader) as plain_stream:
+        if not is_compressed(reader, plain_stream.read_range):  # The scan reuses that page.
+            yield plain_stream
+            return
+    with open_stream(reader) as stream, ScanStream(reader, stream) as scan_stream:
         yield scan_stream

@@ -73,16 +73,27 @@ class ShardFiles(ABC):
                     "pattern such as 'directory/*.jsonl'"
                 )
             for file in dict.fromkeys(matches):
-                other = files.setdefault(
-                    self._resolve_name(file.name) if file.size else file.name, file
-                )
-                if other is not file:
-                    raise DataError(
-                        f"paths matches one file twice, as {self.get_path(other.name)!r} and as "
-                        f"{self.get_path(file.name)!r}. Match each file once; MixedDataset can "
-                        "give some files a higher weight."
-                    )
+                if file.name in files:
+                    raise self._create_duplicate_error(file, file)
+                files[file.name] = file
         return sorted(files.values(), key=lambda file: file.name)
+
+    def check_aliases(
+        self, files: list[ShardFile], has_records: Callable[[ShardFile], bool]
+    ) -> None:
+        """Refuse two names of a file with records. A cache may link all empty shards to one."""
+        first_files: dict[str, ShardFile] = {}
+        for file in files:
+            first = first_files.setdefault(self._resolve_name(file.name), file)
+            if first is not file and has_records(file):
+                raise self._create_duplicate_error(first, file)
+
+    def _create_duplicate_error(self, first: ShardFile, second: ShardFile) -> DataError:
+        return DataError(
+            f"paths matches one file twice, as {self.get_path(first.name)!r} and as "
+            f"{self.get_path(second.name)!r}. Match each file once; MixedDataset can give some "
+            "files a higher weight."
+        )
 
     def read_ranges(self, file: ShardFile, ranges: Ranges, cancelled: threading.Event) -> bytes:
         """Return the concatenation of `ranges`, which must lie within `file`."""

@@ -115,9 +115,9 @@ class WindowReader:
         stream = self._streams.pop(reader.file, None)  # A stream that has failed is not reused.
         if len(self._streams) == self._stream_count:
             del self._streams[next(iter(self._streams))]
-        if stream is None or stream.tell() > offset:
-            stream = create_stream(reader)
         with report_stream_errors(f"{reader.path!r} changed after it was indexed"):
+            if stream is None or stream.tell() > offset:
+                stream = create_stream(reader)
             while stream.read(min(offset - stream.tell(), _SKIP_BYTES)):
                 pass
             data = stream.read(length)

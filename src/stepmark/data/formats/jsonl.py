@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from stepmark.data.files.compression import is_compressed, open_stream
+from stepmark.data.files.compression import open_stream
 from stepmark.data.files.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
 from stepmark.data.files.scan_stream import ScanStream, open_scan_stream
 from stepmark.data.files.shard_files import Paths
@@ -39,8 +39,8 @@ class _Window:
 class JsonlDataset(FileDataset[_Window]):
     """UTF-8 files with one JSON value per line. `Batch.records` is a list of parsed values.
 
-    `paths` is a path, glob pattern or fsspec URL, or a list of them. Files whose names end with
-    .gz or .zst are decompressed.
+    `paths` is a path, glob pattern or fsspec URL, or a list of them. Files may be compressed with
+    gzip or zstd.
     """
 
     supports_compression = True
@@ -65,7 +65,7 @@ class JsonlDataset(FileDataset[_Window]):
                         block_end = payload_bytes + rule.block_bytes
             stream.end_block()
         blocks = pack_blocks(stream.blocks)
-        return Shard(reader.file, blocks, payload_bytes, is_compressed=is_compressed(reader))
+        return Shard(reader.file, blocks, payload_bytes, is_compressed=stream.is_compressed)
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> _Window:
         window = _Window([], np.empty((record_count, 3), np.int64))
@@ -142,8 +142,7 @@ def _decode_python_json(line: bytes, block: LoadedBlock, start: int) -> Any:
         # The recursion limit may differ between processes, so such a record is never skipped.
         raise (DataError if isinstance(error, RecursionError) else create_malformed_error)(
             f"{_describe_record(block, start)}: expected one JSON value per line in "
-            f"uncompressed UTF-8, or in a file named *.gz or *.zst: {reason}. "
-            f"The line starts with {line[:60]!r}"
+            f"UTF-8: {reason}. The line starts with {line[:60]!r}"
         ) from error
 
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from stepmark.data.files.compression import is_compressed, open_stream
+from stepmark.data.files.compression import open_stream
 from stepmark.data.files.file_reader import SCAN_CHUNK_BYTES, FileReader, LoadedBlock
 from stepmark.data.files.scan_stream import ScanStream, open_scan_stream
 from stepmark.data.files.shard_files import Paths
@@ -51,7 +51,7 @@ class TarDataset(FileDataset[list[TarRecord]]):
             raise DataError(f"{reader.path!r} is not a complete tar file: {error}") from error
         payload_bytes = sum(length for _, length, _, _ in stream.blocks)
         blocks = pack_blocks(stream.blocks)
-        return Shard(reader.file, blocks, payload_bytes, is_compressed=is_compressed(reader))
+        return Shard(reader.file, blocks, payload_bytes, is_compressed=stream.is_compressed)
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> list[TarRecord]:
         records = []

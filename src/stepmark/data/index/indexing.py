@@ -149,10 +149,16 @@ class Indexer:
                 return []
             if known and statuses[rank].is_active:
                 return [shard.file for shard in known.data.shards]
-            return self.files.list_files()
+            files = self.files.list_files()
+            self.files.check_aliases(files, self._has_records)
+            return files
 
         reference_rank = source_rank if source.is_saved else None
         return compare_file_lists(self.context, list_files, self.files.get_path, reference_rank)
+
+    def _has_records(self, file: ShardFile) -> bool:
+        reader = FileReader(self.files, file, threading.Event())
+        return bool(self.scan_shard(reader, BlockRule(MIN_BLOCK_BYTES)).packed_blocks)
 
     def _plan_scan(self, files: list[ShardFile], cached: ShardIndex | None) -> _Plan | None:
         """Return None if `cached` describes exactly `files`."""
