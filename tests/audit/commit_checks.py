@@ -148,7 +148,11 @@ def check_local_sets_used(scenario, history, model):
 @register_check
 def check_trial_once(scenario, history, model):
     """A job has at most one trial restore, which is no failure and needs the replay check."""
-    failed_generations = {event["generation"] for event in select_logged(history, "failure")}
+    failed_generations = {
+        event["generation"]
+        for event in select_logged(history, "failure")
+        if event["cause"] != "coordinator"  # That one is logged by the next generation.
+    }
     job_indexes = set()
     for event in select_logged(history, "trial"):
         job_index = event["generation"] // GENERATION_STRIDE

@@ -64,6 +64,7 @@ class Checker:
         self.live_objects: dict[ObjectKey, StoredObject] = {}
         self.write_times: dict[tuple[int, FragmentId], float] = {}
         self.max_record_bytes = 0
+        """Without the timeline, which has its own bound."""
         self.accepts_lost_output = False
         self.start_steps: dict[int, int] = {}
         """By generation."""
@@ -320,7 +321,7 @@ class Checker:
                 raise Violation("output", f"rank {rank} in {record.version} is no prefix")
 
     def _check_bounds(self, record: ControlRecord, size: int) -> None:
-        self.max_record_bytes = max(self.max_record_bytes, size)
+        self.max_record_bytes = max(self.max_record_bytes, size - len(record.timeline))
         segment_count = max(map(len, record.outputs.values()), default=0)
         node_ids = {*record.voters, *record.next_voters, *record.witnesses, *record.next_witnesses}
         node_ids.update(node for stored in record.iterate_objects() for node in stored.holders)

@@ -26,8 +26,8 @@ class CoordinatorNode(Node):
         )
         self.call_periodically(config.retry_seconds, self._probe_silent_agents)
 
-    def get_status(self) -> JobStatus:
-        return self.machine.get_status(self.read_clock(), include_nodes=False)
+    def get_status(self, include_nodes: bool = False) -> JobStatus:
+        return self.machine.get_status(self.read_clock(), include_nodes)
 
     def handle_message(self, source, message) -> None:
         if self.machine.handle_message(self.read_clock(), message):
@@ -56,6 +56,7 @@ class CoordinatorNode(Node):
 
     def _advance(self) -> None:
         self._is_advance_scheduled = False
+        self.machine.context.unix_time_offset = self.loop.now - self.read_clock()
         try:
             actions = self.machine.advance(self.read_clock())
         finally:  # A wrong commit is reported as such, also if the leader then crashes on it.

@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from stepmark.protocol.control import Command
+from stepmark.protocol.timeline import decode_timeline
 from stepmark.protocol.worker import WorkerLoaded
 from tests.simulation.cluster import Cluster, Settings, StepError
 from tests.simulation.scenario_steps import find_agent, start_cluster
@@ -14,7 +15,11 @@ FAILING_STEP = 12
 
 
 def get_status(cluster):
-    return cluster.find_leader().get_status()
+    return cluster.find_leader().get_status(include_nodes=True)
+
+
+def count_stored_failures(cluster):
+    return decode_timeline(cluster.checker.newest.timeline).count_events("failure")
 
 
 def has_state(cluster, state):
@@ -142,7 +147,7 @@ def test_drain_of_the_leader_and_a_stop_count_as_no_failure():
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     cluster.relaunch()
     cluster.run_to_end()
-    assert cluster.checker.newest.failure_log.total_count == 0
+    assert count_stored_failures(cluster) == 0
 
 
 @pytest.mark.parametrize("cause", CAUSES)
@@ -169,14 +174,15 @@ def test_attempts_are_counted_across_leaders_and_start_again_in_a_new_launch():
     cluster.step_errors.append(
         StepError("exception", lambda _, rank, step: (rank, step) == (1, 13))
     )
-    cluster.run_until(lambda: cluster.checker.newest.failure_log.total_count == 2)
+    cluster.run_until(lambda: count_stored_failures(cluster) == 2)
     replace_leader(cluster)
     cluster.run_until(lambda: has_state(cluster, "failed"))
-    assert len(cluster.list_events("failure")) == 3
+    causes = [event["cause"] for event in cluster.list_events("failure")]
+    assert causes == ["exception", "exception", "coordinator", "exception"]
     cluster.relaunch()
     cluster.run_until(lambda: not cluster.checker.newest.outcome)
     cluster.run_until(lambda: has_state(cluster, "failed"))
-    assert len(cluster.list_events("failure")) == 6
+    assert len(cluster.list_events("failure")) == len(causes) + 3
 
 
 @pytest.mark.parametrize("spares", [0, 2])
@@ -190,7 +196,15 @@ def test_step_that_the_kernel_kills_on_every_machine_fails_the_job(spares):
 
 def test_crashes_at_random_that_allow_no_checkpoint_fail_the_job():
     cluster = Cluster(Settings(workers=4, step_count=1000, options={"checkpoint_steps": 1000}))
-    cluster.step_errors.append(StepError("exit", lambda *_: cluster.rng.random() < 0.02))
+    failed_steps = set()
+
+    def should_crash(host, rank, step):
+        """Three crashes at one step would fail the job by another rule."""
+        is_crashing = cluster.rng.random() < 0.02 and step not in failed_steps
+        failed_steps.update([step] * is_crashing)
+        return is_crashing
+
+    cluster.step_errors.append(StepError("exit", should_crash))
     cluster.run_until(lambda: cluster.checker.newest and cluster.checker.newest.outcome, 2000)
     assert "failures without a new checkpoint" in get_status(cluster).message
 

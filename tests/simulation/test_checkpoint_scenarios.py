@@ -207,7 +207,7 @@ def test_hung_worker_is_killed_when_its_generation_ends():
     cluster.crash(cluster.find_leader())
     cluster.run_until(lambda: not worker.is_alive, 2 * FAILURE_TIMEOUT)
     cluster.run_to_end()
-    assert not cluster.list_events("failure")
+    assert [event["cause"] for event in cluster.list_events("failure")] == ["coordinator"]
 
 
 def test_manifest_carries_the_digests_of_steps_that_ran_during_the_upload():

@@ -5,8 +5,7 @@ import os
 import re
 import sys
 import time
-from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from typing import TextIO
 
@@ -77,13 +76,32 @@ def warn_of_lost_variables(variables: Collection[LostVariable]) -> None:
 
 
 def format_failures(status: JobStatus) -> list[str]:
-    counts = Counter(status.failures_by_machine).most_common(MAX_LISTED_NAMES)
-    machines = ", ".join(f"{count} on {machine}" for machine, count in counts)
-    lines = [f"failures: {status.failure_count} ({machines})"] if status.failure_count else []
+    lines = []
+    if status.failure_count:
+        machines = _list_largest(status.failures_by_machine, "on", str)
+        lines.append(f"failures: {status.failure_count} ({machines})")
+    if (lost := status.lost_time) and lost.seconds > 0:
+        lines.append(
+            f"lost time: {format_seconds(lost.seconds)}, {lost.seconds / lost.active_seconds:.2%} "
+            f"({_list_largest(lost.by_cause, 'by', format_seconds)})"
+        )
+        if machines := _list_largest(lost.by_machine, "on", format_seconds):
+            lines.append(f"lost to failures: {machines}")
+    if status.dead_machines:
+        lines.append(f"dead machines: {join_names(status.dead_machines)}")
     return lines + [
         f"quarantined: {machine} for {format_duration(seconds)}"
         for machine, seconds in status.quarantined.items()
     ]
+
+
+def _list_largest(
+    values: Mapping[str, float], preposition: str, format_value: Callable[[float], str]
+) -> str:
+    names = sorted(filter(values.get, values), key=values.__getitem__, reverse=True)
+    items = [f"{format_value(values[n])} {preposition} {n}" for n in names[:MAX_LISTED_NAMES]]
+    excess = len(names) - len(items)
+    return ", ".join(items) + (f"; --json lists {excess} more" if excess else "")
 
 
 def format_profile(profile: TimeProfile) -> list[str]:
@@ -110,6 +128,8 @@ def format_profile(profile: TimeProfile) -> list[str]:
 
 
 def format_seconds(seconds: float) -> str:
+    if seconds >= 120:
+        return format_duration(seconds)
     return f"{seconds * 1000:.1f} ms" if seconds < 1 else f"{seconds:.2f} s"
 
 

@@ -21,6 +21,10 @@ from stepmark.transport.sockets import Address, check_host
 DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
 DEFAULTS = JobConfig()
+RunDirectory = Annotated[Path | None, Option("--dir", help="The run directory.")]
+JoinedHosts = Annotated[
+    str | None, Option(help="Coordinator hosts of a job on many machines: HOST[:PORT],...")
+]
 
 
 def use_options(**builders: Callable[..., Any]) -> Callable[[Any], Any]:
@@ -255,13 +259,8 @@ def parse_hosts(hosts: str, default_port: int = DEFAULT_PORT) -> tuple[Address, 
     return tuple(dict.fromkeys(addresses))
 
 
-@use_options(credentials=create_credentials)
-def open_job(
-    credentials: Credentials | None,
-    run_dir: Annotated[Path | None, Option("--dir", help="The run directory.")] = None,
-    join: Annotated[
-        str | None, Option(help="Coordinator hosts of a job on many machines: HOST[:PORT],...")
-    ] = None,
+def connect_job(
+    credentials: Credentials | None, run_dir: RunDirectory = None, join: JoinedHosts = None
 ) -> Job:
     if run_dir and not join:
         return Job.open_directory(run_dir)
@@ -272,3 +271,6 @@ def open_job(
     if credentials is None:
         raise UsageError("--join needs --token-file")
     return Job(parse_hosts(join), credentials, None)
+
+
+open_job = use_options(credentials=create_credentials)(connect_job)

@@ -8,7 +8,15 @@ from typing import Annotated
 from typer import Argument, Exit, Option
 
 from stepmark.cli.display import ProgressDisplay, escape_controls, warn_of_lost_variables
-from stepmark.cli.options import MAX_WORKERS, open_job, use_options
+from stepmark.cli.options import (
+    MAX_WORKERS,
+    JoinedHosts,
+    RunDirectory,
+    connect_job,
+    create_credentials,
+    open_job,
+    use_options,
+)
 from stepmark.cli.run import TARGET_HELP, Arguments
 from stepmark.errors import UsageError
 from stepmark.files import write_private_file
@@ -16,6 +24,7 @@ from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.text import join_names
 from stepmark.reader.job import Job
+from stepmark.transport.handshake import Credentials
 
 Destination = Annotated[
     str, Argument(help="A directory or an fsspec URL, such as s3://bucket/run.")
@@ -101,35 +110,55 @@ def serve_metrics(
     thread.join()
 
 
+@use_options(credentials=create_credentials)
 def write_report(
+    credentials: Credentials | None,
     output: Annotated[Path, Option(dir_okay=False, help="The HTML file to write.")],
-    run_dir: Annotated[Path | None, Option("--dir", help="The run directory.")] = None,
+    run_dir: RunDirectory = None,
+    join: JoinedHosts = None,
     events: Annotated[
         list[Path] | None, Option(help="The event log of another coordinator. Repeatable.")
     ] = None,
     more_events: Annotated[list[Path] | None, Argument(hidden=True)] = None,
 ) -> None:
     """Write an HTML page with a timeline of steps, commits and failures, and the lost time."""
-    from stepmark.monitoring.events import read_events
     from stepmark.monitoring.report import render_report
-    from stepmark.monitoring.timeline import build_timeline
+    from stepmark.protocol.timeline_builder import load_timeline
 
     paths = [*(events or ()), *(more_events or ())]  # `--events logs/*` gives several values.
+    if join is None:
+        page = _render_event_logs(paths, run_dir, output)
+    elif paths:
+        raise UsageError("--join and --events exclude each other")
+    else:
+        view = connect_job(credentials, run_dir, join).get_view()
+        timeline = load_timeline(view.live_timeline or view.record.timeline)
+        if not timeline.launch_count:
+            raise UsageError(f"the job at {join} has no stored history yet; use --events")
+        if outcome := view.record.outcome:
+            timeline.message = outcome.message
+        page = render_report(timeline, join, 0, view.record.failure_log.list_dead_machines())
+    write_private_file(output, page.encode(errors="replace"))
+    print(escape_controls(f"wrote {output}"))
+
+
+def _render_event_logs(paths: list[Path], run_dir: Path | None, output: Path) -> str:
+    from stepmark.monitoring.events import read_events
+    from stepmark.monitoring.report import render_report
+    from stepmark.protocol.timeline_builder import build_timeline
+
     # The run directory of a machine whose coordinator never led has no event log.
     if run_dir and (not paths or not run_dir.is_dir() or (run_dir / EVENT_LOG_NAME).exists()):
         paths.append(run_dir / EVENT_LOG_NAME)
     if not paths:
-        raise UsageError("pass --dir, --events or both")
+        raise UsageError("pass --dir, --events or both, or else --join")
     if output.resolve() in map(Path.resolve, paths):
         raise UsageError(f"--output {output} is one of the event logs")
     entries, invalid_line_count = read_events(paths)
     timeline = build_timeline(entries)
     if not timeline.launch_count:
         raise UsageError(f"no event in {join_names(paths)} shows a job that has started")
-    name = (run_dir or paths[0]).resolve().name
-    page = render_report(timeline, name, invalid_line_count)
-    write_private_file(output, page.encode(errors="replace"))
-    print(escape_controls(f"wrote {output}"))
+    return render_report(timeline, (run_dir or paths[0]).resolve().name, invalid_line_count)
 
 
 def check_job(

@@ -3,8 +3,11 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec import to_builtins
+
 from stepmark.coordinator.checkpoint.intervals import CheckpointCosts
 from stepmark.coordinator.checkpoint.upload_mode import UploadModes
+from stepmark.coordinator.live_timeline import LiveTimeline
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.actions import Send
 from stepmark.protocol.config import JobConfig
@@ -29,6 +32,9 @@ class CoordinatorContext:
     registry: Registry
     unix_time_offset: float = 0.0
     """Added to `now` to label checkpoints. No decision depends on it."""
+    unix_time: float = 0.0
+    """Of the message or decision in progress."""
+    live_timeline: LiveTimeline = field(default_factory=LiveTimeline)
     generation: int = 0
     """The last generation that this coordinator led."""
     actions: list[CoordinatorAction] = field(default_factory=list)
@@ -52,4 +58,6 @@ class CoordinatorContext:
 
     def log_event(self, name: str, **fields: object) -> None:
         self.event_counts[name] += 1
-        self.actions.append(LogEvent(name, {"generation": self.generation, **fields}))
+        fields = {"generation": self.generation, **fields}
+        self.live_timeline.add_event(self.unix_time, name, fields)
+        self.actions.append(LogEvent(name, to_builtins(fields)))

@@ -3,7 +3,6 @@
 import enum
 from typing import Literal
 
-from msgspec import to_builtins
 from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.committer import Committer
@@ -13,6 +12,7 @@ from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.group import RankGroup
+from stepmark.coordinator.live_timeline import EventFields
 from stepmark.coordinator.membership import Membership, update_node_names
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
@@ -21,6 +21,7 @@ from stepmark.coordinator.recovery.lost_variables import (
     are_variables_recorded,
     record_lost_variables,
 )
+from stepmark.coordinator.recovery.outages import OutageLog
 from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import (
     is_launch_recorded,
@@ -37,7 +38,7 @@ from stepmark.errors import StepmarkError
 from stepmark.protocol.lost_variables import describe_inexact_result
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.proposer import Proposer
-from stepmark.quorum.record import Outcome
+from stepmark.quorum.record import ControlRecord, Outcome
 
 
 class LeaderDecision(enum.Enum):
@@ -76,6 +77,7 @@ class Leader:
         self._directives = Directives(context)
         self._storage_view = StorageView(context)
         self._profile_log = ProfileLog(context)
+        self._outage_log = OutageLog(context)
         self._next_attempt = 1
         self._must_stop = False
         self._outcome: Outcome | None = None
@@ -106,6 +108,7 @@ class Leader:
         decision = LeaderDecision.CONTINUE
         try:
             if self._outcome is None and self.record.outcome is None:
+                self.recorder.observe_machines(self.record, self.draining)
                 decision = self._advance_job(now)
             if decision is LeaderDecision.CONTINUE:
                 self._advance_rewrites(now)
@@ -115,6 +118,8 @@ class Leader:
         if self.group and self.group.is_running:
             ends = decision is not LeaderDecision.CONTINUE or self._outcome is not None
             self._profile_log.advance(now, self.group.reports, self.moves.speeds.weights, ends)
+            if not ends:
+                self._outage_log.observe_reports(self.group.reports, self.group.step)
         if decision is not LeaderDecision.RELEASE_LEADERSHIP:
             self._send_directives(now, is_last=decision is LeaderDecision.START_GENERATION)
         return decision
@@ -172,7 +177,7 @@ class Leader:
         elif self._must_stop and (is_held or not group.is_running):
             self._end_job("stopped")
         elif is_held:
-            if moves := to_builtins(self.moves.batch):
+            if moves := self.moves.batch:
                 context.log_event("move", step=group.step, moves=moves)
             if is_moving or not moves:
                 context.log_event("drain", step=group.step)
@@ -296,7 +301,25 @@ class Leader:
         record = replace(
             record, next_attempt=self._next_attempt, open_attempts=tuple(open_attempts)
         )
+        record = replace(record, timeline=self._encode_timeline(record))
         proposer.propose(update_node_names(record, nodes), nodes)
+
+    def _encode_timeline(self, record: ControlRecord) -> bytes:
+        """Include the events that record's commit causes, because no later write may follow."""
+        context, attempt = self._context, self._get_committer().attempt
+        events: dict[str, EventFields] = {}
+        newest = record.get_newest_checkpoint()
+        if (
+            attempt
+            and newest
+            and (newest.generation, newest.attempt) == (self.generation, attempt.number)
+        ):
+            fields = attempt.describe_commit(context.unix_time - context.unix_time_offset)
+            events["commit"] = fields | {"on_demand": self.group is None}
+        if record.outcome and record.outcome != self.record.outcome:
+            events["outcome"] = {"state": record.outcome.state}
+        step = self.group.step if self.group and self.group.is_running else 0
+        return context.live_timeline.encode(context.unix_time, step, **events)
 
     def _list_restores(self, now: float, is_last: bool) -> dict[int, int]:
         group = self.group

@@ -26,6 +26,7 @@ from stepmark.protocol.control import (
     JobStatus,
     RecordReply,
 )
+from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent, StorageReport
 from stepmark.quorum.proposer import Proposer, ProposerPhase
@@ -136,7 +137,11 @@ class CoordinatorMachine:
             return RecordReply(b"", (), False, self.proposer.coordinators)
         holders = leader.storage.resolve_holders(record, record.node_names)
         return RecordReply(
-            encode_envelope(record), holders, self._has_quorum(now), self.proposer.coordinators
+            encode_envelope(record),
+            holders,
+            self._has_quorum(now),
+            self.proposer.coordinators,
+            self.context.live_timeline.encode(self.context.unix_time),
         )
 
     def get_status(self, now: float, include_nodes: bool) -> JobStatus:
@@ -146,7 +151,8 @@ class CoordinatorMachine:
         missing_quorum = campaign.describe_missing_quorum()
         state: JobState = "waiting" if missing_quorum else "recovering" if record else "starting"
         counters = {f"{name}_count": float(n) for name, n in context.event_counts.items()}
-        counters["failure_count"] = self._recorder.log.total_count
+        failure_count = context.live_timeline.timeline.count_events("failure")
+        counters["failure_count"] = failure_count
         status = JobStatus(
             state="failed" if campaign.is_unrecoverable else state,
             message=campaign.message,
@@ -157,8 +163,7 @@ class CoordinatorMachine:
             last_commit_age_seconds=(
                 now + context.unix_time_offset - checkpoint.unix_time if checkpoint else None
             ),
-            failure_count=self._recorder.log.total_count,
-            failures_by_machine=self._recorder.log.counts_by_machine,
+            failure_count=failure_count,
             record_sequence=record.version.sequence if record else 0,
             is_leader=self.proposer.is_proven(),
             has_quorum=self._has_quorum(now),
@@ -168,6 +173,9 @@ class CoordinatorMachine:
             nodes=list_nodes(context, self.leader) if include_nodes else (),
         )
         status = status.add_variables(record) if record else status
+        if include_nodes and status.is_leader:  # The launchers' polls need none of this.
+            encoded = context.live_timeline.encode(context.unix_time)
+            status = add_failure_history(status, encoded, self._recorder.log)
         if self.leader is None or not status.is_leader:
             return status
         if include_nodes:
@@ -199,6 +207,7 @@ class CoordinatorMachine:
             if now - self._clock > self.context.config.failure_timeout / 2:
                 self.proposer.require_proof()
         self._clock = now
+        self.context.unix_time = now + self.context.unix_time_offset
 
     def _announce_coordinators(self, now: float) -> None:
         """A restarted node knows only its seed addresses, which may not include the leader's."""
@@ -228,9 +237,9 @@ class CoordinatorMachine:
             self.leader = Leader(
                 context, proposer, self._history, self.membership, self._operations, self._recorder
             )
-            self._recorder.start_generation(now, self.leader.record)
             self.registry.job_id = self.leader.record.job_id
             context.generation = proposer.generation
+            self._recorder.start_generation(now, self.leader.record)
             context.log_event(
                 "generation",
                 leader=context.info.name,

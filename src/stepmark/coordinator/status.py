@@ -4,13 +4,13 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.leader import Leader
+from stepmark.coordinator.recovery.outages import list_stalled_readers
 from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.config import Role
 from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfile
 from stepmark.protocol.text import get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
 
-STORE_STALL_SECONDS = 1.0
 REPORTED_FAILURE_COUNT = 3
 
 
@@ -92,10 +92,7 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         return (
             ("waiting", leader.formation.message) if leader.formation.message else (preparing, "")
         )
-    stalled = [
-        r for r in group.reports if r.store_error and r.stalled_seconds >= STORE_STALL_SECONDS
-    ]
-    if stalled:
+    if stalled := list_stalled_readers(group.reports):
         machines = join_names({report.info.machine for report in stalled})
         return "waiting", f"waiting for the dataset's store on {machines}: {stalled[0].store_error}"
     if not group.is_running:

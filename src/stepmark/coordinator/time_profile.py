@@ -3,7 +3,6 @@
 import statistics
 from collections.abc import Collection, Sequence
 
-from msgspec import to_builtins
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
@@ -71,4 +70,4 @@ class ProfileLog:
             else:
                 profile = replace(profile, ranks=())
             self._event_time, self._has_ended = now, ends
-            self._context.log_event("profile", seconds=seconds, profile=to_builtins(profile))
+            self._context.log_event("profile", seconds=seconds, profile=profile)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 from html import escape
 
-from stepmark.monitoring.timeline import RELAUNCH, Timeline
+from stepmark.protocol.timeline import RELAUNCH, Timeline
 
 WIDTH = 960
 LEFT, RIGHT, TOP, BOTTOM = 84, 940, 24, 250
@@ -37,9 +37,9 @@ def draw_timeline(timeline: Timeline) -> str:
     points = dict.fromkeys(f"{get_x(time)},{get_y(step)}" for time, step in timeline.points)
     shapes.append(f'<polyline class="steps" points="{" ".join(points)}"/>')
     rows: dict[str, Iterable[float]] = {
-        "commits": (time for time, _ in timeline.commits),
-        "aborts": (time for time, _ in timeline.aborts),
-        "failures": (time for time, _ in timeline.failures),
+        "commits": (commit.time for commit in timeline.commits),
+        "aborts": timeline.abort_times,
+        "failures": timeline.failure_times,
         "relaunches": (i.start_time for i in timeline.interruptions if i.cause == RELAUNCH),
     }
     y = BOTTOM + 10

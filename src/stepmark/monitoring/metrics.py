@@ -1,7 +1,7 @@
 """A job's status as Prometheus metrics."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import get_args
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -9,7 +9,7 @@ from prometheus_client.registry import Collector, CollectorRegistry
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.config import Role
-from stepmark.protocol.control import JobState, JobStatus, TimeProfile
+from stepmark.protocol.control import JobState, JobStatus, LostTime, TimeProfile
 
 _STATUS_GAUGES = {
     "step": ("step", "Completed steps."),
@@ -37,7 +37,6 @@ _COMMIT_GAUGES = {
 _EVENT_COUNTERS = {
     "commit": "Committed checkpoints.",
     "abort": "Aborted checkpoint attempts.",
-    "failure": "Failures that ended a generation.",
     "move": "Batches of slow ranks that moved to spares.",
 }
 
@@ -72,24 +71,42 @@ def _convert_status(status: JobStatus) -> Iterator[Metric]:
     yield _create_gauge("lagging_ranks", "Ranks that others wait for.", lagging_count)
     quarantined_count = len(status.quarantined)
     yield _create_gauge("quarantined_machines", "Machines that get no rank.", quarantined_count)
-    states = GaugeMetricFamily("stepmark_state", "1 for the job's state.", labels=["state"])
-    for state in get_args(JobState):
-        states.add_metric([state], state == status.state)
-    yield states
-    nodes = GaugeMetricFamily("stepmark_live_nodes", "Live nodes by role.", labels=["role"])
+    yield _create_gauge("dead_machines", "Machines that are silent.", len(status.dead_machines))
+    dead = dict.fromkeys(status.dead_machines, 1)
+    yield _create_family("machine_dead", "1 for a machine that is silent.", "machine", dead)
+    yield _create_family(
+        "machine_quarantine_seconds", "Remaining quarantine.", "machine", status.quarantined
+    )
+    states = {state: state == status.state for state in get_args(JobState)}
+    yield _create_family("state", "1 for the job's state.", "state", states)
     counts = Counter(node.role for node in status.nodes)
-    for role in get_args(Role):
-        nodes.add_metric([role], counts[role])
-    yield nodes
+    nodes = {role: counts[role] for role in get_args(Role)}
+    yield _create_family("live_nodes", "Live nodes by role.", "role", nodes)
     for name, description in _COMMIT_GAUGES.items():
         if name in status.counters:
             yield _create_gauge(name, description, status.counters[name])
     if status.profile:
         yield from _convert_profile(status.profile)
+    if status.lost_time:
+        yield from _convert_failures(status, status.lost_time)
     if status.is_leader:
         for event, description in _EVENT_COUNTERS.items():
             count = status.counters.get(f"{event}_count", 0)
             yield CounterMetricFamily(f"stepmark_{event}s", description, count)
+
+
+def _convert_failures(status: JobStatus, lost: LostTime) -> Iterator[Metric]:
+    """Lost times are gauges: a rollback moves time from checkpoints to repeated steps."""
+    description = "Failures that ended a generation."
+    yield CounterMetricFamily("stepmark_failures", description, status.failure_count)
+    yield _create_family(
+        "machine_failures", description, "machine", status.failures_by_machine, CounterMetricFamily
+    )
+    yield _create_gauge("active_seconds", "Duration of all launches.", lost.active_seconds)
+    yield _create_family("lost_seconds", "Lost time by cause.", "cause", lost.by_cause)
+    yield _create_family(
+        "machine_lost_seconds", "Time lost to a machine's failures.", "machine", lost.by_machine
+    )
 
 
 def _convert_profile(profile: TimeProfile) -> Iterator[Metric]:
@@ -104,16 +121,27 @@ def _convert_profile(profile: TimeProfile) -> Iterator[Metric]:
             seconds = getattr(times, f"{phase}_seconds")
             ranks.add_metric([str(times.rank), times.machine, phase], seconds)
     yield ranks
-    delays = GaugeMetricFamily(
-        "stepmark_machine_delay_seconds",
+    yield _create_family(
+        "machine_delay_seconds",
         "Work per step of the slowest machines beyond that of the median rank.",
-        labels=["machine"],
+        "machine",
+        {slow.machine: slow.delay_seconds for slow in profile.slowest_machines},
     )
-    for slow in profile.slowest_machines:
-        delays.add_metric([slow.machine], slow.delay_seconds)
-    yield delays
     fraction = max((slow.delay_fraction for slow in profile.slowest_machines), default=0.0)
     yield _create_gauge("delay_ratio", "Share of a step lost to the slowest machine.", fraction)
+
+
+def _create_family(
+    name: str,
+    description: str,
+    label: str,
+    values: Mapping[str, float],
+    family_type: type[GaugeMetricFamily | CounterMetricFamily] = GaugeMetricFamily,
+) -> Metric:
+    family = family_type(f"stepmark_{name}", description, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family
 
 
 def _create_gauge(name: str, description: str, value: float) -> Metric:

@@ -2,15 +2,15 @@
 
 import datetime
 import statistics
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
 from html import escape
 from importlib.resources import files
 
 from rich import filesize
 
 from stepmark.monitoring.chart import draw_timeline
-from stepmark.monitoring.timeline import Interruption, Timeline
+from stepmark.protocol.timeline import STARTUP, Interruption, Losses, Timeline
 
 MAX_LISTED_INTERRUPTIONS = 100
 MAX_LISTED_ABORT_REASONS = 10
@@ -23,11 +23,14 @@ _CAUSE_LABELS = {
     "coordinator": "coordinator failover",
     "move": "move to faster machines",
     "trial": "trial restore",
+    "outage": "dataset store outage",
 }
 _LOSS_COLUMNS = ("Detection", "Recovery", "Repeated steps", "Lost")
 
 
-def render_report(timeline: Timeline, name: str, invalid_line_count: int) -> str:
+def render_report(
+    timeline: Timeline, name: str, invalid_line_count: int = 0, dead_machines: Collection[str] = ()
+) -> str:
     note = f"Started {_format_time(timeline.start_unix_time)} UTC with {timeline.workers} workers."
     if invalid_line_count:
         note += f" Torn or invalid lines ignored: {invalid_line_count}."
@@ -35,9 +38,10 @@ def render_report(timeline: Timeline, name: str, invalid_line_count: int) -> str
         "Timeline": draw_timeline(timeline)
         + "<p>No steps ran in the shaded periods. Downtime between launches is left out.</p>",
         "Lost time by cause": _render_losses(timeline),
+        "Failed machines": _render_machines(timeline, dead_machines),
         "Where the time goes": _render_delays(timeline) + _render_profile(timeline),
         "Checkpoints": _render_checkpoints(timeline),
-        "Interruptions": _render_interruptions(timeline.interruptions),
+        "Interruptions": _render_interruptions(timeline),
     }
     body = "".join(f"<h2>{title}</h2><section>{s}</section>\n" for title, s in sections.items())
     return f"""<!doctype html>
@@ -55,12 +59,12 @@ def render_report(timeline: Timeline, name: str, invalid_line_count: int) -> str
 def _render_summary(timeline: Timeline) -> str:
     metrics = {
         "Outcome": timeline.state or "none yet",
-        "Last commit": f"step {timeline.commits[-1][1].step:,}" if timeline.commits else "none",
+        "Last commit": f"step {timeline.commits[-1].step:,}" if timeline.commits else "none",
         "Active time": _format_seconds(timeline.active_seconds),
         "Lost time": _format_share(timeline.get_lost_seconds(), timeline),
         "Waiting for slow ranks": _format_share(sum(timeline.delay_seconds.values()), timeline),
-        "Commits": f"{len(timeline.commits):,}",
-        "Failures": f"{len(timeline.failures):,}",
+        "Commits": f"{timeline.count_events('commit'):,}",
+        "Failures": f"{timeline.count_events('failure'):,}",
         "Launches": f"{timeline.launch_count:,}",
     }
     items = (f"<div><dt>{k}</dt><dd>{escape(value)}</dd></div>" for k, value in metrics.items())
@@ -72,26 +76,41 @@ def _render_losses(timeline: Timeline) -> str:
         total = [_format_seconds(seconds), _format_share(seconds, timeline)]
         return _render_row([_CAUSE_LABELS.get(cause, cause), count, *cells, *total])
 
-    startup, *interruptions = timeline.interruptions
-    by_cause: defaultdict[str, list[Interruption]] = defaultdict(list)
-    for interruption in interruptions:
-        by_cause[interruption.cause].append(interruption)
-    totals = {c: sum(i.get_lost_seconds() for i in items) for c, items in by_cause.items()}
-    commit_count = f"{len(timeline.commits):,}"
-    if timeline.snapshot_count:
-        commit_count += f" and {timeline.snapshot_count:,} local"
+    by_cause = dict(timeline.losses_by_cause)
+    startup = by_cause.pop(STARTUP)
+    commit_count = f"{timeline.count_events('commit'):,}"
+    if snapshot_count := timeline.count_events("snapshot"):
+        commit_count += f" and {snapshot_count:,} local"
     rows = [render_cause("checkpoints", commit_count, [""] * 3, timeline.checkpoint_seconds)]
-    for cause in sorted(totals, key=totals.__getitem__, reverse=True):
-        items = by_cause[cause]
-        rows.append(render_cause(cause, len(items), _format_losses(items), totals[cause]))
-    rows.append(
-        render_cause("Total", "", _format_losses(interruptions), timeline.get_lost_seconds())
-    )
+    for cause, losses in sorted(by_cause.items(), key=lambda item: -item[1].get_lost_seconds()):
+        cells = _format_losses([losses])
+        rows.append(render_cause(cause, losses.count, cells, losses.get_lost_seconds()))
+    cells = _format_losses(by_cause.values())
+    rows.append(render_cause("Total", "", cells, timeline.get_lost_seconds()))
     return _render_table(("Cause", "Count", *_LOSS_COLUMNS, "Of active time"), rows) + (
         f"<p>Not counted as lost: {_format_seconds(timeline.useful_seconds)} of useful steps, "
         f"{_format_seconds(startup.get_lost_seconds())} of startup, and "
         f"{_format_seconds(timeline.downtime_seconds)} of downtime between launches.</p>"
     )
+
+
+def _render_machines(timeline: Timeline, dead_machines: Collection[str]) -> str:
+    rows = []
+    for name, history in sorted(timeline.machines.items(), key=lambda item: -item[1].lost_seconds):
+        counts = Counter(history.failure_counts)
+        causes = ", ".join(f"{n} {_CAUSE_LABELS.get(c, c)}" for c, n in counts.most_common())
+        states = ["dead"] if name in dead_machines else []
+        if (seconds := history.quarantine_end_time - timeline.active_seconds) > 0:
+            states.append(f"quarantined for {_format_seconds(seconds)}")
+        failures = [f"{counts.total()} ({causes})", _format_time(history.last_failure_unix_time)]
+        lost = _format_seconds(history.lost_seconds)
+        rows.append(
+            _render_row([name, ", ".join(states), *failures, history.quarantine_count, lost])
+        )
+    others = (name for name in dead_machines if name not in timeline.machines)
+    rows += [_render_row([name, "dead", 0, "", 0, "0 s"]) for name in others]
+    columns = ("Machine", "State", "Failures", "Last failure (UTC)", "Quarantines", "Lost")
+    return _render_folded_table(columns, rows, "more machines") if rows else "<p>None.</p>"
 
 
 def _render_delays(timeline: Timeline) -> str:
@@ -108,28 +127,24 @@ def _render_delays(timeline: Timeline) -> str:
 
 
 def _render_profile(timeline: Timeline) -> str:
-    if (profile := timeline.profile) is None:
+    if not timeline.rank_times:
         return "<p>The log has no times of ranks yet.</p>"
     columns, rows = ("Machine", "Rank", "Compute", "Input", "Exchange"), []
-    for times in sorted(profile.ranks, key=lambda times: times.work_seconds, reverse=True):
+    for times in timeline.rank_times:
         phases = (times.compute_seconds, times.input_seconds, times.exchange_seconds)
         cells = (f"{seconds * 1000:,.1f} ms" for seconds in phases)
         rows.append(_render_row([times.machine, times.rank, *cells]))
     html = "<p>The mean step of each rank when last recorded, the slowest first:</p>"
-    html += _render_table(columns, rows[:MAX_LISTED_RANKS])
-    if others := rows[MAX_LISTED_RANKS:]:
-        summary = f"<summary>{len(others):,} faster ranks</summary>"
-        html += f"<details>{summary}{_render_table(columns, others)}</details>"
-    return html
+    return html + _render_folded_table(columns, rows, "faster ranks")
 
 
 def _render_checkpoints(timeline: Timeline) -> str:
-    commits = [event for _, event in timeline.commits]
+    commits = timeline.commits
     if not commits:
         return "<p>No checkpoint was committed.</p>" + _render_aborts(timeline)
     series = {
         "Snapshot pause": ([c.pause_seconds for c in commits], _format_seconds),
-        "Commit latency": ([c.commit_latency_seconds for c in commits], _format_seconds),
+        "Commit latency": ([c.latency_seconds for c in commits], _format_seconds),
         "Size": ([float(c.part_bytes) for c in commits], lambda size: filesize.decimal(int(size))),
     }
     rows = [
@@ -137,33 +152,37 @@ def _render_checkpoints(timeline: Timeline) -> str:
         for name, (v, format_value) in series.items()
     ]
     table = _render_table(("Per commit", "Minimum", "Median", "Maximum"), rows)
+    if len(commits) < timeline.count_events("commit"):
+        table += f"<p>These figures are of a sample of {len(commits):,} commits.</p>"
     return table + _render_aborts(timeline)
 
 
 def _render_aborts(timeline: Timeline) -> str:
-    if not timeline.aborts:
+    if not timeline.abort_counts:
         return ""
-    reasons = Counter(event.message for _, event in timeline.aborts)
-    return f"<p>Aborted attempts: {len(timeline.aborts):,}. Most frequent reasons:</p>" + "".join(
+    reasons, total = Counter(timeline.abort_counts), timeline.count_events("abort")
+    return f"<p>Aborted attempts: {total:,}. Most frequent reasons:</p>" + "".join(
         _render_message(f"{count} x {message}")
         for message, count in reasons.most_common(MAX_LISTED_ABORT_REASONS)
     )
 
 
-def _render_interruptions(interruptions: list[Interruption]) -> str:
-    by_loss = sorted(interruptions, key=Interruption.get_lost_seconds, reverse=True)
+def _render_interruptions(timeline: Timeline) -> str:
+    by_loss = sorted(timeline.interruptions, key=Interruption.get_lost_seconds, reverse=True)
     rows = []
     for item in sorted(by_loss[:MAX_LISTED_INTERRUPTIONS], key=lambda item: item.start_time):
         cause = _CAUSE_LABELS.get(item.cause, item.cause)
         cells = [_format_time(item.unix_time), cause, item.generation, f"{item.step:,}"]
         lost = _format_seconds(item.get_lost_seconds())
         rows.append(_render_row([*cells, *_format_losses([item]), lost]))
-        if message := _render_message("\n".join(item.messages)):
+        machines = item.machine_names and _render_message(f"on {item.machine_names}")
+        if message := machines + _render_message("\n".join(item.messages)):
             rows.append(f'<tr class="detail"><td colspan="8">{message}</td></tr>')
     table = _render_table(("Time (UTC)", "Cause", "Generation", "Step", *_LOSS_COLUMNS), rows)
-    if len(interruptions) <= MAX_LISTED_INTERRUPTIONS:
+    listed_count = min(len(by_loss), MAX_LISTED_INTERRUPTIONS)
+    if listed_count == (count := sum(item.count for item in timeline.losses_by_cause.values())):
         return table
-    return f"<p>The {MAX_LISTED_INTERRUPTIONS} longest of {len(interruptions):,}.</p>{table}"
+    return f"<p>The {listed_count} longest of {count:,}.</p>{table}"
 
 
 def _render_message(message: str) -> str:
@@ -180,6 +199,14 @@ def _render_message(message: str) -> str:
     return f"<details><summary>{escape(lines[-1][:_SUMMARY_CHARACTERS])}</summary>{text}</details>"
 
 
+def _render_folded_table(columns: Sequence[str], rows: Sequence[str], label: str) -> str:
+    html = _render_table(columns, rows[:MAX_LISTED_RANKS])
+    if others := rows[MAX_LISTED_RANKS:]:
+        summary = f"<summary>{len(others):,} {label}</summary>"
+        html += f"<details>{summary}{_render_table(columns, others)}</details>"
+    return html
+
+
 def _render_table(columns: Sequence[str], rows: Iterable[str]) -> str:
     return f"<table><thead>{_render_row(columns, 'th')}</thead>{''.join(rows)}</table>"
 
@@ -188,7 +215,7 @@ def _render_row(cells: Iterable[object], tag: str = "td") -> str:
     return f"<tr>{''.join(f'<{tag}>{escape(str(cell))}</{tag}>' for cell in cells)}</tr>\n"
 
 
-def _format_losses(items: list[Interruption]) -> list[str]:
+def _format_losses(items: Collection[Losses]) -> list[str]:
     repeated = _format_seconds(sum(item.repeated_seconds for item in items))
     return [
         _format_seconds(sum(item.detection_seconds for item in items)),

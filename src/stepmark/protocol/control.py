@@ -72,6 +72,13 @@ class TimeProfile(Struct, frozen=True):
     ranks: tuple[RankTimes, ...]
 
 
+class LostTime(Struct, frozen=True):
+    seconds: float
+    active_seconds: float
+    by_cause: dict[str, float]
+    by_machine: dict[str, float]
+
+
 class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """docs/commands.md describes the fields."""
 
@@ -91,6 +98,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     waiting_for_ranks: tuple[int, ...] = ()
     failure_count: int = 0
     failures_by_machine: dict[str, int] = field(default_factory=dict)
+    lost_time: LostTime | None = None
+    dead_machines: tuple[str, ...] = ()
     quarantined: dict[str, float] = field(default_factory=dict)
     """The remaining seconds of each machine."""
     record_sequence: int = 0
@@ -153,3 +162,5 @@ class RecordReply(Struct, frozen=True, tag=True):
     holders: tuple[Holder, ...]
     has_quorum: bool = False
     coordinators: tuple[Address, ...] = ()
+    timeline: bytes = b""
+    """Unlike the record's, it extends to the present."""

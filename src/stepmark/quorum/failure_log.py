@@ -36,6 +36,9 @@ class FailureLog(Struct, frozen=True, omit_defaults=True):
     """running_seconds at the last failures that interrupted running ranks."""
     entries: tuple[FailureEntry, ...] = ()
     """The recent failures, oldest first."""
-    total_count: int = 0
-    counts_by_machine: dict[str, int] = field(default_factory=dict)
-    """In the order of each machine's last failure."""
+    launch_generation: int = 0
+    liveness: dict[str, bool] = field(default_factory=dict)
+    """Whether each machine of that launch reports. A drained machine is left out."""
+
+    def list_dead_machines(self) -> tuple[str, ...]:
+        return tuple(name for name, is_live in self.liveness.items() if not is_live)

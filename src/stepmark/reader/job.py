@@ -14,6 +14,7 @@ from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.transfer import TransferError
 from stepmark.protocol.control import Command, JobState, JobStatus
 from stepmark.protocol.text import join_names
+from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
@@ -61,7 +62,7 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
     """Return the status of a job that is not running."""
     checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
     state: JobState = "finished" if record.finished else outcome.state if outcome else "interrupted"
-    return JobStatus(
+    status = JobStatus(
         state=state,
         message=outcome.message if outcome and state == outcome.state else "",
         generation=record.version.generation,
@@ -69,10 +70,9 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
         committed_step=record.get_committed_step(),
         workers=record.world_size,
         last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
-        failure_count=record.failure_log.total_count,
-        failures_by_machine=record.failure_log.counts_by_machine,
         record_sequence=record.version.sequence,
     ).add_variables(record)
+    return add_failure_history(status, record.timeline, record.failure_log)
 
 
 class Job:
@@ -210,7 +210,7 @@ class Job:
             return self._view
         self._remote_source.job_id = record.job_id
         self._remote_source.update_holders(reply.holders)
-        return CommittedView(record, self._remote_source)
+        return CommittedView(record, self._remote_source, reply.timeline)
 
     def _wait_for_leader(self, status: JobStatus, deadline: float) -> None:
         if time.monotonic() > deadline:

@@ -17,6 +17,8 @@ class CommittedView:
 
     record: ControlRecord
     source: FragmentSource | Archive
+    live_timeline: bytes = b""
+    """The leader's, which is newer than the record's."""
 
     def find_checkpoint(self, step: int | None = None) -> Checkpoint:
         return find_checkpoint(self.record, step)

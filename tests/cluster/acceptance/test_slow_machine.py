@@ -3,7 +3,7 @@
 import pytest
 
 from stepmark.monitoring.events import read_events
-from stepmark.monitoring.timeline import build_timeline
+from stepmark.protocol.timeline_builder import build_timeline
 from tests.cluster.acceptance.machines import Machines
 from tests.cluster.acceptance.speed_jobs import STEP_COUNT
 from tests.cluster.acceptance.support import WORKERS

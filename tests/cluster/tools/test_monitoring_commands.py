@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing
 from prometheus_client.parser import text_string_to_metric_families
 
 from stepmark.monitoring.events import read_events
-from stepmark.monitoring.timeline import build_timeline
+from stepmark.protocol.timeline_builder import build_timeline
 from tests.cluster.harness import COMMAND, read_command_output, run_command, signal_node, wait_until
 from tests.cluster.tools.support import OPTIONS, STEP_COUNT, TARGET, WORKERS
 

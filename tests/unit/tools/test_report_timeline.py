@@ -4,11 +4,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.cli.tools import write_report
 from stepmark.errors import UsageError
-from stepmark.monitoring.events import Event, read_events
+from stepmark.monitoring.events import read_events
 from stepmark.monitoring.report import render_report
-from stepmark.monitoring.timeline import build_timeline
+from stepmark.protocol.events import Event
+from stepmark.protocol.timeline_builder import build_timeline
+from tests.cluster.harness import read_command_output
 from tests.unit.tools.event_logs import START_TIME, EventLog, create_long_log
 
 
@@ -24,6 +25,10 @@ class Page(HTMLParser):
 
     def handle_data(self, data):
         self.text += data
+
+
+def write_report(output, run_dir=None):
+    read_command_output("report", "--output", output, *["--dir", run_dir] * bool(run_dir))
 
 
 def load_timeline(log, tmp_path):
@@ -96,6 +101,7 @@ def test_logs_of_two_coordinators_merge_despite_torn_lines_and_duplicates(tmp_pa
 
 SECONDS = st.floats(0, 100)
 NAMES = "generation assignment running progress commit abort failure drain outcome future"
+NAMES += " outage outage_end"
 
 
 @settings(derandomize=True, max_examples=100, deadline=None)
@@ -181,4 +187,4 @@ def test_trial_restore_is_its_own_cause_and_no_failure(tmp_path):
     log.add(60, "trial", step=50, restored_step=20)
     log.start_generation(60, 62, step=20)
     timeline = load_timeline(log, tmp_path)
-    assert (list_losses(timeline)[1:], timeline.failures) == ([("trial", 0, 2, 30, 30)], [])
+    assert (list_losses(timeline)[1:], timeline.failure_times) == ([("trial", 0, 2, 30, 30)], [])

@@ -155,23 +155,27 @@ class CheckpointAttempt:
             "snapshot_cost_seconds": statistics.median(s.local_cost_seconds for s in snapshots),
         }
 
-    def log_commit(self, now: float, **fields: float) -> dict[str, float]:
-        """Return the figures of the event."""
+    def describe_commit(self, now: float) -> dict[str, float]:
         assert self.snapshot_time is not None
         prepared = [upload.prepared for upload in self.uploads if upload.prepared]
-        metrics = {
+        first = self.uploads[0].snapshot
+        return {
+            "step": first.step,
+            "attempt": self.number,
+            "held": first.held,
             "commit_latency_seconds": now - self.snapshot_time,
             **self.compute_snapshot_metrics(),
             "part_bytes": sum(upload.snapshot.part_size for upload in self.uploads),
             "sent_bytes": sum(part.sent_bytes for part in prepared),
             "stored_bytes": sum(part.stored_bytes for part in prepared),
             "gated_bytes": sum(part.gated_bytes for part in prepared),
-            **fields,
         }
-        first = self.uploads[0].snapshot
-        self._context.log_event(
-            "commit", step=first.step, attempt=self.number, held=first.held, **metrics
-        )
+
+    def log_commit(self, now: float, **fields: float) -> dict[str, float]:
+        """Return the figures of the event."""
+        metrics = self.describe_commit(now) | fields
+        self._context.log_event("commit", **metrics)
+        del metrics["step"], metrics["attempt"], metrics["held"]
         return metrics
 
     def is_held(self, report: AgentReport) -> bool:

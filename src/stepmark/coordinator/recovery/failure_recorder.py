@@ -1,13 +1,16 @@
 """Maintains the failure log. Nothing else writes it."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.live_timeline import LiveTimeline
 from stepmark.coordinator.recovery.attribution import Attribution, is_single_host
 from stepmark.coordinator.recovery.failures import FailureDiagnosis
+from stepmark.coordinator.scheduling.launches import is_launch_recorded
+from stepmark.protocol.timeline import FAILOVER
 from stepmark.quorum.failure_log import FailedRank, FailureEntry, FailureLog
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
@@ -18,7 +21,9 @@ ENTRY_LIMIT_FACTOR = 16
 """Entries per attempt of restart_limit. It exceeds the factors in attribution.py."""
 MAX_RANKS_PER_ENTRY = 32
 MAX_INTERRUPTIONS = 16
-MAX_COUNTED_MACHINES = 256
+STORED_EVENTS = ("failure", "running", "outage", "outage_end")
+"""Each starts a write, because a new leader could not infer it."""
+MAX_DEAD_MACHINES = 1024
 
 
 class FailureRecorder:
@@ -27,13 +32,18 @@ class FailureRecorder:
         """It is ahead of the record's until the next write."""
         self._context = context
         self._clock = 0.0
+        self._stored_event_count = self._count_stored_events()
 
     def start_generation(self, now: float, record: ControlRecord) -> None:
-        """Continue the record's log if another leader has written it."""
+        """Continue the record's log and timeline if another leader has written them."""
         if record.failure_log.generation > self.log.generation:
             self.log = record.failure_log
+            self._context.live_timeline = LiveTimeline(record.timeline)
+            self._stored_event_count = self._count_stored_events()
             if self.log.leader_machine:
-                self._count_failure([self.log.leader_machine])
+                self._add_interruption_time()
+                if is_launch_recorded(self._context, record):
+                    self._log_lost_leader(self.log.leader_machine)
         self.log, self._clock = replace(self.log, generation=record.version.generation), now
 
     def advance_clock(self, now: float, record: ControlRecord, is_running: bool) -> None:
@@ -51,6 +61,17 @@ class FailureRecorder:
             ),
         )
 
+    def observe_machines(self, record: ControlRecord, draining: Collection[int]) -> None:
+        context, log = self._context, self.log
+        processes = [context.info, *context.registry.list_processes()]
+        live = dict.fromkeys((info.machine for info in processes), True)
+        known = log.liveness if log.launch_generation == record.launch_generation else {}
+        dead = [name for name in known if name not in live][-MAX_DEAD_MACHINES:]
+        for name in {info.machine for info in processes if info.process_id in draining}:
+            del live[name]
+        liveness = dict.fromkeys(dead, False) | live
+        self.log = replace(log, launch_generation=record.launch_generation, liveness=liveness)
+
     def add_failure(
         self,
         record: ControlRecord,
@@ -67,7 +88,7 @@ class FailureRecorder:
         machines = list(dict.fromkeys(nodes[rank].machine for rank in diagnosis.ranks))
         if diagnosis.cause == "input" and is_single_host(context.registry.agents.values()):
             diagnosis = dataclasses.replace(diagnosis, cause="fatal", stops_job=True)
-        self._count_failure(machines)
+        self._add_interruption_time()
         if diagnosis.is_evidence:
             self._add_entry(diagnosis, nodes, step, record.get_committed_step())
         attribution = self.create_attribution(record)
@@ -80,6 +101,7 @@ class FailureRecorder:
             step=step,
             detection_seconds=detection_seconds,
             cause=diagnosis.cause,
+            error_type=next((failure.error_type for failure in diagnosis.failures.values()), ""),
             ranks=diagnosis.ranks,
             machines=machines,
             message=diagnosis.message,
@@ -101,15 +123,16 @@ class FailureRecorder:
         log, stored = self.log, record.failure_log
         running_seconds = log.running_seconds - stored.running_seconds
         idle_seconds = log.elapsed_seconds - stored.elapsed_seconds - running_seconds
-        return log.total_count != stored.total_count or (
-            idle_seconds > self._context.config.failure_timeout
-            and any(
-                q.is_blocking for q in self.create_attribution(record).list_quarantines().values()
-            )
+        has_new_events = self._count_stored_events() != self._stored_event_count
+        if has_new_events or not stored.liveness.keys() <= log.liveness.keys():
+            return True
+        return idle_seconds > self._context.config.failure_timeout and any(
+            q.is_blocking for q in self.create_attribution(record).list_quarantines().values()
         )
 
     def update_record(self, record: ControlRecord, is_ending: bool) -> ControlRecord:
         """is_ending says that this leader's end is planned."""
+        self._stored_event_count = self._count_stored_events()
         leader_machine = "" if is_ending else self._context.info.machine
         return replace(record, failure_log=replace(self.log, leader_machine=leader_machine))
 
@@ -130,15 +153,33 @@ class FailureRecorder:
         entry_limit = ENTRY_LIMIT_FACTOR * self._context.config.restart_limit
         self.log = replace(log, entries=(*log.entries, entry)[-entry_limit:])
 
-    def _count_failure(self, machines: Sequence[str]) -> None:
-        """A failure during a recovery interrupts no step, so it adds no interruption time."""
-        log, counts = self.log, dict(self.log.counts_by_machine)
-        for machine in machines:
-            counts[machine] = counts.pop(machine, 0) + 1
-        times = sorted({*log.interruption_times, log.running_seconds})
-        self.log = replace(
-            log,
-            total_count=log.total_count + 1,
-            counts_by_machine=dict(list(counts.items())[-MAX_COUNTED_MACHINES:]),
-            interruption_times=tuple(times[-MAX_INTERRUPTIONS:]),
+    def _add_interruption_time(self) -> None:
+        """A failure during a recovery interrupts no step, so it adds no time."""
+        times = sorted({*self.log.interruption_times, self.log.running_seconds})
+        self.log = replace(self.log, interruption_times=tuple(times[-MAX_INTERRUPTIONS:]))
+
+    def _count_stored_events(self) -> int:
+        return sum(map(self._context.live_timeline.timeline.count_events, STORED_EVENTS))
+
+    def _log_lost_leader(self, machine: str) -> None:
+        """The ranks are not fenced yet, so their reports show how far they got, and when."""
+        context, registry = self._context, self._context.registry
+        state = context.live_timeline.timeline.builder_state
+        step, detection_seconds = 0, max(0.0, context.unix_time - state.last_unix_time)
+        for key, report in registry.agents.items():
+            position = report.failure or report.progress
+            if position.step and position.generation >= state.generation:
+                step = max(step, position.step)
+                seconds = report.stalled_seconds + registry.get_silence_seconds(self._clock, key)
+                detection_seconds = min(detection_seconds, max(0.0, seconds))
+        context.log_event(
+            "failure",
+            step=step or state.step,
+            detection_seconds=detection_seconds,
+            cause=FAILOVER,
+            error_type="",
+            ranks=(),
+            machines=[machine],
+            message=f"the leading coordinator on {machine} exited or is silent",
+            stops_job=False,
         )

@@ -1,0 +1,50 @@
+"""`status`, `metrics` and `report --join` after the loss of the leader's machine and its files."""
+
+import re
+import shutil
+
+from tests.cluster.acceptance.test_bad_machines import Deployment
+from tests.cluster.harness import kill_launchers, read_command_output
+from tests.cluster.tools.test_monitoring_commands import parse_metrics
+
+
+def test_failures_and_their_cost_outlast_the_leaders_machine(tmp_path, request):
+    def read_output(*arguments):
+        return read_command_output(*arguments, *deployment.connection_options)
+
+    deployment = Deployment(tmp_path)
+    request.addfinalizer(deployment.kill)
+    deployment.write_datasets()
+    deployment.launch_with_spares("--checkpoint-steps", 100)
+    for step in (120, 140):
+        deployment.set_flag(f"kill-3-{step}")
+    deployment.hold_at("step-150")
+    before = deployment.wait_for_status(lambda status: status["step"] == 150)
+    leader = next(node["machine"] for node in before["nodes"] if node["leader"])
+    bad, index = deployment.names[3], deployment.names.index(leader)
+    kill_launchers([deployment.processes.pop(index)])
+    shutil.rmtree(tmp_path / deployment.hosts[index])
+    deployment.wait_for_status(lambda status: status["generation"] > before["generation"])
+    deployment.hold_at(None)
+    status = deployment.check_exact_end()
+
+    assert deployment.list_failures() == [("coordinator", [leader])]
+    count, lost_time = before["failures_by_machine"][bad], status["lost_time"]
+    assert status["failures_by_machine"] == {bad: count, leader: 1}
+    assert lost_time["by_machine"][bad] == before["lost_time"]["by_machine"][bad] > 0
+    assert lost_time["by_machine"][leader] == lost_time["by_cause"]["coordinator"] > 0
+    text = read_output("status").decode()
+    assert f"failures: {count + 1} ({count} on {bad}, 1 on {leader})" in text
+    assert f"dead machines: {leader}\n" in text and "lost time: " in text
+    metrics = parse_metrics(read_output("metrics"))
+    assert (metrics["failures_total"], metrics[f"machine_failures_total:{bad}"]) == (
+        count + 1,
+        count,
+    )
+    assert metrics[f"machine_dead:{leader}"] == metrics["dead_machines"] == 1
+    assert metrics[f"machine_lost_seconds:{leader}"] == lost_time["by_machine"][leader]
+    read_output("report", "--output", tmp_path / "report.html")
+    page = (tmp_path / "report.html").read_text()
+    assert f"<td>{leader}</td><td>dead</td><td>1 (1 coordinator failover)</td>" in page
+    assert f"<td>{count} ({count} worker exit)</td>" in page and "<dd>finished</dd>" in page
+    assert re.search(r"<tr><td>coordinator failover</td>.*\(50\)</td>", page)  # Repeated steps.

@@ -1,0 +1,136 @@
+"""The stored timeline against the ranks' own times. No test reads an event log."""
+
+import pytest
+
+from stepmark.protocol.control import Command
+from stepmark.protocol.timeline_builder import load_timeline
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings, StepError
+from tests.simulation.scenario_steps import find_agent, start_cluster
+from tests.simulation.worker_model import Session
+
+STEP_COUNT = 150
+STEP_SECONDS = 0.3
+
+
+class MeasuredCluster(Cluster):
+    """Records when rank 0 starts and completes each step."""
+
+    def __init__(self, monkeypatch, seed=0, options=None, **settings):
+        self.step_times = []
+        run_step = Session._run_step
+
+        def run_measured_step(session):
+            step, start_time = session._machine.step, self.loop.now
+            yield from run_step(session)
+            if session._rank == 0:
+                self.step_times.append((step, start_time, self.loop.now))
+
+        monkeypatch.setattr(Session, "_run_step", run_measured_step)
+        options = {"checkpoint_steps": 25, "trial_restore_seconds": None, **(options or {})}
+        settings |= {"step_count": STEP_COUNT, "step_seconds": STEP_SECONDS, "step_noise": 0.02}
+        sizes = {"workers": 3, "spares": 3, "storage_nodes": 6, "coordinators": 4}
+        super().__init__(Settings(**sizes, **settings, options=options), seed)
+
+    def run_until_completed(self, step):
+        self.run_until(lambda: self.step_times and self.step_times[-1][0] >= step)
+
+    def measure_lost_seconds(self):
+        """Only the last execution of a step is useful."""
+        useful = {step: end - start for step, start, end in self.step_times}
+        return self.step_times[-1][2] - self.step_times[0][1] - sum(useful.values())
+
+
+def get_status(cluster):
+    return cluster.find_leader().get_status(include_nodes=True)
+
+
+@pytest.mark.parametrize("colocated", [False, True])
+@pytest.mark.parametrize("snapshot_seconds", [None, 2.0])
+def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated, snapshot_seconds):
+    options = {"snapshot_seconds": snapshot_seconds}
+    cluster, names = MeasuredCluster(monkeypatch, options=options, colocated=colocated), []
+    cluster.run_until_completed(35)
+    (agent := find_agent(cluster, 2)).kill_worker(-9)
+    for step in (45, 115):
+        cluster.run_until_completed(step)
+        cluster.destroy(host := cluster.find_leader().host)
+        names.append(host.name)
+    cluster.run_to_end()
+    status, expected = get_status(cluster), cluster.measure_lost_seconds()
+    assert bool(snapshot_seconds) == any("on_demand" in e for e in cluster.list_events("commit"))
+    assert expected > 2 * FAILURE_TIMEOUT
+    lost = status.lost_time
+    assert lost.seconds - lost.by_cause["checkpoints"] == pytest.approx(expected, abs=STEP_SECONDS)
+    assert sum(lost.by_machine.values()) == pytest.approx(expected, abs=STEP_SECONDS)
+    assert status.failure_count == sum(status.failures_by_machine.values()) == 3
+    assert status.failures_by_machine.keys() == {agent.host.name, *names}
+    assert status.dead_machines == tuple(names)
+    failures = [(event["cause"], event["machines"]) for event in cluster.list_events("failure")]
+    assert failures[1:] == [("coordinator", [name]) for name in names]
+    stored = load_timeline(cluster.checker.newest.timeline)
+    assert (stored.state, stored.commits[-1].step) == ("finished", STEP_COUNT)
+    assert stored.count_events("commit") == len(cluster.list_events("commit"))
+
+
+@pytest.mark.parametrize("loses_leader", [False, True])
+def test_store_outage_is_lost_time_and_no_failure(monkeypatch, loses_leader):
+    cluster = MeasuredCluster(monkeypatch, upload_seconds=2.0)
+    cluster.run_until_completed(51)
+    cluster.store_outages.append(list(cluster.hosts))
+    cluster.run_for(20)
+    if loses_leader:
+        cluster.destroy(cluster.find_leader().host)
+    cluster.run_for(20)
+    assert get_status(cluster).lost_time.by_cause["outage"] > 36
+    cluster.store_outages.clear()
+    cluster.run_to_end()
+    status, times = get_status(cluster), cluster.step_times
+    step_seconds = (times[19][2] - times[0][1]) / 20
+    expected = times[-1][2] - times[0][1] - STEP_COUNT * step_seconds
+    assert status.lost_time.by_cause["outage"] == pytest.approx(expected, rel=0.03)
+    assert status.failure_count == loses_leader
+
+
+def test_quarantine_and_its_cost_outlast_the_leader(monkeypatch):
+    cluster = MeasuredCluster(monkeypatch)
+    cluster.run_until_completed(30)
+    host = find_agent(cluster, 1).host
+    cluster.step_errors.append(
+        StepError("exit", lambda other, _, step: other is host and step > 32)
+    )
+    cluster.run_until_completed(34)
+    before = get_status(cluster)
+    cluster.destroy(cluster.find_leader().host)
+    cluster.run_until(cluster.find_leader)
+    after = get_status(cluster)
+    assert list(after.quarantined) == list(before.quarantined) == [host.name]
+    assert after.lost_time.by_machine[host.name] == before.lost_time.by_machine[host.name] > 4
+    history = load_timeline(cluster.checker.newest.timeline).machines[host.name]
+    assert (history.failure_counts, history.quarantine_count) == ({"exit": 2}, 1)
+
+
+def test_dead_spare_is_listed_until_it_returns_and_a_drained_one_is_not():
+    cluster = start_cluster(spares=2, coordinators=1, step_count=1000)
+    busy = {find_agent(cluster, rank).host for rank in range(2)}
+    dead, drained = (host for host in cluster.list_hosts("agent") if host not in busy)
+    cluster.send_command(Command("drain", machine=drained.name))
+    cluster.run_until(lambda: drained.name in get_status(cluster).drained)
+    cluster.cut_power(dead, drained)
+    cluster.crash(leader := cluster.find_leader())
+    cluster.start(leader.host)  # Its successor has never heard from either.
+    cluster.run_until_step(cluster.get_committed_step() + 4)
+    assert get_status(cluster).dead_machines == (dead.name,)
+    cluster.start(dead)
+    cluster.run_until(lambda: not get_status(cluster).dead_machines)
+
+
+def test_killed_launch_is_no_failure_of_the_leaders_machine():
+    cluster = start_cluster()
+    cluster.cut_power(*cluster.hosts)
+    cluster.run_for(100)
+    cluster.relaunch()
+    cluster.run_to_end()
+    timeline = load_timeline(cluster.checker.newest.timeline)
+    assert (timeline.launch_count, timeline.machines) == (2, {})
+    assert timeline.downtime_seconds == pytest.approx(100, abs=1)
+    assert timeline.get_lost_seconds() < 3
