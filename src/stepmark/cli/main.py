@@ -2,6 +2,7 @@
 
 import gc
 import sys
+from typing import Annotated
 
 import typer
 
@@ -45,6 +46,23 @@ COMMANDS = {
 for panel, commands in COMMANDS.items():
     for name, command in commands.items():
         app.command(name, cls=PanelCommand, rich_help_panel=panel)(command)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version  # Slow to import.
+
+        print(f"stepmark {version('stepmark')}")
+        raise typer.Exit
+
+
+@app.callback()
+def parse_global_options(
+    _version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:

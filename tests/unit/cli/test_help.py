@@ -1,4 +1,5 @@
 import re
+from importlib.metadata import version
 
 import pytest
 import typer.main
@@ -14,6 +15,10 @@ def read_help_panels(*arguments):
     _, *parts = re.split(r"(?m)^(\w[\w ]*):$", read_command_output(*arguments, "--help").decode())
     names = (re.findall(r"(?m)^  (\S+)", text) for text in parts[1::2])
     return dict(zip(parts[::2], names, strict=True))
+
+
+def test_version_is_that_of_the_package():
+    assert read_command_output("--version").decode() == f"stepmark {version('stepmark')}\n"
 
 
 def test_help_lists_every_command_and_starts_with_run():
