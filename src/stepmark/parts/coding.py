@@ -23,14 +23,16 @@ def choose_data_count(size: int, node_count: int, parity_count: int, maximum: in
     return min(node_count - parity_count, maximum, max(1, size // MINIMUM_FRAGMENT_BYTES))
 
 
+def compute_share_size(size: int, data_count: int) -> int:
+    return size if data_count == 1 else -(-size // (data_count * CHUNK_BYTES)) * CHUNK_BYTES
+
+
 class ErasureCode:
     def __init__(self, view: BlockView, data_count: int, parity_count: int) -> None:
         self.view = view
         self.data_count = data_count
         self.parity_count = parity_count
-        self.share_size = view.size
-        if data_count > 1:
-            self.share_size = -(-view.size // (data_count * CHUNK_BYTES)) * CHUNK_BYTES
+        self.share_size = compute_share_size(view.size, data_count)
 
     def is_parity(self, number: int) -> bool:
         return number >= self.data_count > 1

@@ -3,7 +3,7 @@
 import mmap
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from functools import partial
 
@@ -155,7 +155,7 @@ def _read_enough_fragments(
             ranges = [workspace.get_parity_buffer(number - code.data_count, code.share_size)]
         else:
             ranges = code.list_data_ranges(number, 0, code.share_size)
-        read_fragment(source, stored, number, ranges, transfer, begin_chunk)
+        ranges = list(iterate_fragment(source, stored, number, ranges, transfer, begin_chunk))
         durations.append(time.monotonic() - start_time)
         return ranges
 
@@ -179,15 +179,15 @@ def _read_enough_fragments(
     return complete
 
 
-def read_fragment(
+def iterate_fragment(
     source: FragmentSource,
     stored: StoredObject,
     number: int,
     ranges: list[memoryview],
     transfer: Transfer,
     begin_chunk: Callable[[], None] = lambda: None,
-) -> None:
-    """Fill ranges with one fragment and verify it. Raises OSError or TransferError."""
+) -> Generator[memoryview]:
+    """Fill and yield each range, then verify the fragment. Raises OSError or TransferError."""
     fragment, node_id = stored.list_fragments()[number]
     hasher = xxhash.xxh3_64()
     with source.open(fragment, node_id) as (header, read_into):
@@ -201,6 +201,7 @@ def read_fragment(
                 read_into(chunk)
                 hasher.update(chunk)
                 transfer.total_bytes += len(chunk)
+            yield target
     if hasher.intdigest() != header.digest:
         source.report_corruption(fragment, node_id)
         raise RefusedError(Refusal("lost", "fragment does not match its digest"))

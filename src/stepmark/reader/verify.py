@@ -8,12 +8,9 @@ from pathlib import Path
 
 from stepmark.errors import CorruptionError
 from stepmark.parts.archive import Archive
-from stepmark.parts.blocks import BlockView, combine_digests
-from stepmark.parts.coding import ErasureCode
-from stepmark.parts.download import allocate_buffer, describe_object, is_lost, read_fragment
+from stepmark.parts.download import describe_object, is_lost
 from stepmark.parts.fragment_source import RemoteFragmentSource
-from stepmark.parts.streams import ROUND_BYTES
-from stepmark.parts.stripe_copy import StripeCopy
+from stepmark.parts.object_check import check_object
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import StoredObject
@@ -77,50 +74,17 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     if not stored.holders:
         problem = f"{describe_object(stored)} is not yet imported"
         return ObjectHealth(stored, -1, [problem], unreachable_count=1)
-    blocks = BlockView(allocate_buffer(stored.size))
-    code = ErasureCode(blocks, stored.data_count, len(stored.holders) - stored.data_count)
-    intact: dict[int, list[memoryview]] = {}
-    problems, unreachable_count = [], 0
-    for number, node_id in enumerate(stored.holders):
-        ranges = code.list_data_ranges(number, 0, code.share_size)
-        if code.is_parity(number) or (stored.data_count == 1 and intact):
-            ranges = [allocate_buffer(code.share_size)]
-        try:
-            read_fragment(view.source, stored, number, ranges, Transfer(view.record.job_id))
-        except OSError as error:
-            unreachable_count += not is_lost(error)
-            problems.append(
-                f"{describe_object(stored)} on {view.source.get_name(node_id)}: {error}"
-            )
-        else:
-            intact[number] = ranges
-    redundancy = len(intact) - stored.data_count
-    if redundancy < 0:
-        return ObjectHealth(stored, redundancy, problems, unreachable_count)
-    missing = [number for number in range(stored.data_count) if number not in intact]
-    if missing and stored.data_count > 1:
-        parity = [(n, ranges[0]) for n, ranges in intact.items() if code.is_parity(n)]
-        code.reconstruct(missing, dict(parity[: len(missing)]))
-    if combine_digests(blocks.compute_block_digests()) != stored.digest:
-        problem = f"{describe_object(stored)} does not match the manifest's digest"
-        return ObjectHealth(stored, -1, [*problems, problem])
-    for number in _find_inconsistent_fragments(code, intact):
-        name = view.source.get_name(stored.holders[number])
-        problems.append(f"{describe_object(stored)} on {name}: fragment does not match the object")
-        redundancy -= 1
-    return ObjectHealth(stored, redundancy, problems, unreachable_count)
-
-
-def _find_inconsistent_fragments(
-    code: ErasureCode, fragments: dict[int, list[memoryview]]
-) -> list[int]:
-    """A fragment's own digest shows that it is unchanged, not that it was encoded correctly."""
-    inconsistent, copy = set(), StripeCopy(code, ROUND_BYTES)
-    numbers = [number for number in fragments if code.data_count == 1 or code.is_parity(number)]
-    for start in range(0, code.share_size, ROUND_BYTES):
-        copy.load_ranges(start)
-        for number in numbers:
-            data = fragments[number][0][start : start + ROUND_BYTES]
-            if bytes(data) != bytes(copy.read_range(number)):
-                inconsistent.add(number)
-    return sorted(inconsistent)
+    errors, matches_digest, inconsistent = check_object(
+        view.source, stored, Transfer(view.record.job_id)
+    )
+    redundancy = len(stored.holders) - len(errors) - stored.data_count
+    subject, names = describe_object(stored), list(map(view.source.get_name, stored.holders))
+    problems = [f"{subject} on {names[number]}: {errors[number]}" for number in sorted(errors)]
+    if redundancy >= 0:
+        if not matches_digest:
+            problems.append(f"{subject} does not match the manifest's digest")
+            return ObjectHealth(stored, -1, problems)
+        for number in sorted(inconsistent):
+            problems.append(f"{subject} on {names[number]}: fragment does not match the object")
+            redundancy -= 1
+    return ObjectHealth(stored, redundancy, problems, sum(not is_lost(e) for e in errors.values()))

@@ -1,9 +1,12 @@
 import io
 import itertools
 import random
+import re
 import socket
 import time
 from contextlib import closing, contextmanager
+from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 import xxhash
@@ -16,6 +19,7 @@ from stepmark.parts.blocks import BLOCK_BYTES, BlockView, encode_bitmap, find_ch
 from stepmark.parts.coding import CHUNK_BYTES
 from stepmark.parts.download import allocate_buffer, download_object, download_part, get_buffer_size
 from stepmark.parts.extents import ExtentList
+from stepmark.parts.object_check import check_object
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, Part
@@ -102,6 +106,36 @@ def test_delta_restores_a_part_that_grew_or_shrank(storage, base_size, size, blo
     source = storage.create_source([unreachable + 1, 1])
     download_part(source, part, buffer, Transfer(JOB_ID))
     assert xxhash.xxh3_64_digest(buffer[:size]) == xxhash.xxh3_64_digest(new)
+
+
+def read_peak_memory_bytes():
+    return int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1]) << 10
+
+
+@pytest.mark.parametrize(("size", "data_count"), [(708_000_000, 8), (100_000_000, 1)])
+def test_verify_holds_only_stripes_of_a_large_object(storage, size, data_count):
+    stored = storage.upload(allocate_buffer(size), storage.holders[: data_count + 1], 1)
+    Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
+    baseline_bytes = read_peak_memory_bytes()
+    health = verify_object(storage, stored)
+    used_bytes = read_peak_memory_bytes() - baseline_bytes
+    for path in storage.list_paths(stored):
+        path.unlink()
+    assert (health.redundancy, health.problems) == (1, [])
+    assert used_bytes < 90_000_000
+
+
+@pytest.mark.parametrize("data_count", [1, 3])
+def test_verify_finds_an_intact_fragment_of_other_content(storage, data_count):
+    holders = storage.holders[: data_count + 2]
+    stored, other = (storage.upload(data, holders, 2) for data in (DATA, DATA[::-1]))
+    source = storage.create_source()
+    replaced = {}
+    open_fragment = source.open
+    source.open = lambda *location: open_fragment(*replaced.get(location, location))
+    for number, expected in [(data_count + 1, (True, {data_count + 1})), (0, (False, ANY))]:
+        replaced[stored.list_fragments()[number]] = other.list_fragments()[number]
+        assert check_object(source, stored, Transfer(JOB_ID)) == ({}, *expected)
 
 
 def test_unreachable_is_not_lost(storage):
