@@ -31,6 +31,8 @@ from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import Address
 
 READ_TIMEOUT_SECONDS = 10.0
+FAILOVER_SECONDS = 30.0
+"""Once a coordinator has answered, a command waits this long for its next answer."""
 MAX_LATE_READ_FAILURES = 5
 """After the timeout, this many failures end a read even if the job keeps committing."""
 WRITE_BACK_TIMEOUT_SECONDS = 2.0
@@ -121,6 +123,19 @@ class Job:
         status = merge_status(status, self._get_stored_status(self.local_dir))
         return replace(status, storage_nodes_per_disk=count_nodes_per_disk(self.local_dir))
 
+    def wait_for_status(self, timeout_seconds: float = FAILOVER_SECONDS) -> JobStatus:
+        """Like get_status, but wait out a pause or a restart of a job that has answered before."""
+        start_time = time.monotonic()
+        while True:
+            try:
+                return self.get_status()
+            except UnreachableError:
+                has_exited = self._client.are_coordinators_refusing(excluded=())
+                limit = FAILOVER_SECONDS if has_exited else timeout_seconds
+                if not (self._leader_status or self._view) or time.monotonic() - start_time > limit:
+                    raise
+            time.sleep(0.1)
+
     def get_leader_status(self) -> JobStatus:
         """Like get_status, but never a status whose progress is unknown."""
         deadline = time.monotonic() + READ_TIMEOUT_SECONDS
@@ -199,9 +214,11 @@ class Job:
         return CommittedView(record, DiskFragmentSource(run_dir, record))
 
     def _fetch_view(self) -> CommittedView:
-        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        deadline = 0.0
         while not (replies := self._client.get_records()):
-            self._wait_for_leader(self.get_status(), deadline)
+            status = self.wait_for_status()
+            deadline = deadline or time.monotonic() + READ_TIMEOUT_SECONDS
+            self._wait_for_leader(status, deadline)
         decoded = [
             (decode_envelope(reply.encoded_record, ControlRecord), reply) for reply in replies
         ]

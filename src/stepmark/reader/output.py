@@ -14,6 +14,7 @@ from stepmark.reader.job import Job
 from stepmark.reader.view import CommittedView
 
 POLL_SECONDS = 0.5
+SILENCE_TIMEOUT_SECONDS = 600.0
 READ_THREAD_COUNT = 16
 MAX_PENDING_COUNT = 4 * READ_THREAD_COUNT
 MAX_PENDING_BYTES = 64 << 20
@@ -28,7 +29,8 @@ class _Range(NamedTuple):
 
 def follow_views(job: Job) -> Iterator[CommittedView]:
     """Yield the committed view every POLL_SECONDS, the last time after the job has ended."""
-    while (status := job.get_status()).state not in (*FINAL_STATES, "interrupted"):
+    end_states = (*FINAL_STATES, "interrupted")
+    while (status := job.wait_for_status(SILENCE_TIMEOUT_SECONDS)).state not in end_states:
         newest = job.get_view().record.get_newest_checkpoint()
         yield job.get_view(refresh=status.committed_step != (newest.step if newest else 0))
         time.sleep(POLL_SECONDS)

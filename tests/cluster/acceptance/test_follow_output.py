@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from contextlib import contextmanager
 
 from tests.cluster.acceptance.machines import Machines
@@ -50,14 +51,23 @@ def test_each_commit_is_written_once_until_the_job_is_killed(job, tmp_path, expe
     assert output_path.read_bytes() == expected
 
 
-def test_one_rank_is_followed_over_the_network_to_the_end(tmp_path, expected_output):
+def test_one_rank_is_followed_over_the_network_through_a_pause_to_the_end(
+    tmp_path, expected_output
+):
     output_path, machines = tmp_path / "followed", Machines(tmp_path)
+    machines.connection_options[1] = machines.hosts[0]
     try:
         machines.hold_at("step-6")
-        machines.start(range(3), "--create", "--checkpoint-steps", 5)
+        machines.start(range(3), "--create", "--storage-nodes", 3, "--checkpoint-steps", 5)
         machines.wait_for_arrivals(describe=machines.read_logs)
         with follow_output(output_path, *machines.connection_options, "--rank", 1) as follower:
             wait_for_output(output_path, select_steps(expected_output, 0, 5, ranks=[1]))
+            nodes = machines.wait_for_status(lambda status: status["has_readers"])["nodes"]
+            [pid] = (node["pid"] for node in nodes if node["role"] == "coordinator")
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(4)
+            os.kill(pid, signal.SIGCONT)
+            machines.wait_for_status(lambda status: status["has_readers"])
             machines.hold_at(None)
             assert wait_for_exit_code(follower) == 0, output_path.read_text()
         machines.wait(0)
