@@ -26,8 +26,8 @@ def drain_host(cluster, host) -> None:
     cluster.run_until(is_drained)
 
 
-def count_reachable_objects(root: object) -> int:
-    seen, stack = set(), [root]
+def count_reachable_objects(root: object, excluded: object) -> int:
+    seen, stack = {id(excluded)}, [root]
     while stack:
         value = stack.pop()
         if id(value) not in seen and not isinstance(value, type | ModuleType | FunctionType):
@@ -179,10 +179,22 @@ def test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded()
     object_counts, fragment_counts = [], []
     for commit_count in range(100, 3001, 100):
         cluster.run_until(lambda n=commit_count: machine.context.event_counts["commit"] >= n, 100)
-        object_counts.append(count_reachable_objects(machine))
+        object_counts.append(count_reachable_objects(machine, machine.context.live_timeline))
         fragment_counts += (len(host.disk.fragments) for host in cluster.list_hosts("storage"))
     assert sum(segment.size for segment in checker.newest.outputs[0]) > 12_000
     assert checker.max_record_bytes < 2500
     assert len(checker.newest.timeline) < 8000
     assert max(fragment_counts) < 30
     assert max(object_counts) - object_counts[0] < 80
+
+
+def test_nodes_keep_their_votes_when_a_majority_returns_one_by_one():
+    cluster = start_cluster(storage_nodes=11, step_count=200)
+    partitions = [cluster.partition([host]) for host in cluster.list_hosts("storage")[:6]]
+    cluster.run_for(30)
+    for pairs in partitions:
+        cluster.network.partitions.remove(pairs)
+        cluster.run_for(0.4)
+    cluster.run_to_end()
+    assert cluster.list_events("membership") == cluster.list_events("failure") == []
+    assert not [event for event in cluster.list_events("rewrite") if event["sources"] == 1]

@@ -9,7 +9,7 @@ from stepmark.coordinator.registry import MAX_WITNESSES
 from stepmark.protocol.config import MINIMUM_VOTERS
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import LiveNodes
-from stepmark.quorum.record import NO_VERSION, ControlRecord
+from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority
 
 ABSENCE_TIMEOUTS = 3
 """A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
@@ -27,6 +27,9 @@ class Membership:
         self._absence_times: dict[int, float] = {}
 
     def observe(self, now: float, record: ControlRecord, nodes: LiveNodes) -> None:
+        """An absence counts only while a majority is live: a partition heals node by node."""
+        if not has_majority(record, nodes):
+            self._absence_times = {}
         absent = record.node_names.keys() - nodes.keys()
         self._absence_times = {node: self._absence_times.get(node, now) for node in absent}
         live_names = {report.info.name for report in nodes.values()} if absent else set()
