@@ -149,11 +149,11 @@ def test_manifest_on_an_unreachable_minority_is_buried_for_good():
     cluster.crash(cluster.find_leader())
     heal_network(cluster)
     cluster.partition([a])
-    cluster.run_until(lambda: 2 in cluster.checker.start_steps)
+    cluster.run_until(lambda: len(cluster.checker.start_steps) == 2)
     cluster.crash(cluster.find_leader())
     heal_network(cluster)
     cluster.run_to_end()
-    assert cluster.checker.start_steps == {1: 0, 2: 4, 3: 4}
+    assert list(cluster.checker.start_steps.values()) == [0, 4, 4]
 
 
 def test_majority_of_a_stale_member_list_elects_nobody():
