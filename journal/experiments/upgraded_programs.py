@@ -1,6 +1,6 @@
 """Interrupts each program of `tests/programs` under a release, and resumes it on this version.
 
-    python -m journal.experiments.upgraded_programs RELEASE_PYTHON DIRECTORY [NAME_OR_GLOB...]
+    python -m journal.experiments.upgraded_programs RELEASE_CHECKOUT DIRECTORY [NAME_OR_GLOB...]
 
 A refused program gets its correction, and then each declaration and option that a message
 offers. Each result is compared with an uninterrupted run. DIRECTORY caches those and the
@@ -24,6 +24,32 @@ from tests.programs import runs
 from tests.programs.comparison import complete_run, read_results
 from tests.programs.program import CASE_DIRECTORY, list_programs
 
+UPGRADE_EDITS = {
+    "numpy_molecular_dynamics_with_mapped_trajectory": {
+        '"forces": forces}': '"forces": forces, "first": None, "second": None}',
+        'state["pairs"]': 'state["first"], state["second"]',
+    },
+    "sklearn_estimator_attributes_in_state": {
+        '"scaler": scaler, "pca": pca': '"scaler": vars(scaler), "pca": vars(pca)',
+        "create_loader())": 'create_loader(), process_local=["scaler", "pca"])',
+    },
+    "variable_average_meter": {"np.zeros(4)}": 'np.zeros(4), "meter": None}'},
+    "variable_event_queue_late": {'"deliveries"': '"queue"'},
+    "variable_lru_cache_of_random_vectors_late": {'"vectors"': '"get_vector"'},
+    "variable_mutable_default_argument": {
+        "deque(maxlen=200)": "smooth_loss.__defaults__[0]",
+        "loss, window)": "loss, window=deque(maxlen=200))",
+    },
+    "variable_sqlite_deduplication_late": {
+        '"keys": []': '"connection": {}',
+        'connection.executemany("INSERT INTO seen VALUES (?)", [[key] for key in state["keys"]])': (
+            'list(map(connection.deserialize, state["connection"].values()))'
+        ),
+        'state["keys"].append(key)': 'state["connection"]["<database>"] = connection.serialize()',
+    },
+}
+"""Where a correction gives a variable another name and another object, these keep one of them."""
+
 
 class ReleasedRun(runs.InterruptedRun):
     def run_to_end(self):
@@ -36,17 +62,19 @@ def copy_program(program, directory, is_corrected, declared_names=()):
     shutil.rmtree(directory, ignore_errors=True)
     if is_corrected:
         program = program.create_corrected_copy(directory)
+        for old, new in UPGRADE_EDITS.get(program.name, {}).items():
+            program.path.write_text(program.path.read_text().replace(old, new))
     else:
         shutil.copytree(CASE_DIRECTORY / "project", directory / "project")
         program = replace(program, path=Path(shutil.copy(program.path, directory)))
-    if declared_names:
-        tree = ast.parse(program.path.read_text())
+    for path in directory.rglob("*.py") if declared_names else ():
+        tree = ast.parse(path.read_text())
         declaration = ast.keyword("process_local", ast.Constant(tuple(declared_names)))
         for node in ast.walk(tree):
             if isinstance(node, ast.Call) and getattr(node.func, "attr", "") == "steps":
                 node.keywords = [k for k in node.keywords if k.arg != declaration.arg]
                 node.keywords.append(declaration)
-        program.path.write_text(ast.unparse(tree))
+        path.write_text(ast.unparse(tree))
     return program
 
 
@@ -78,15 +106,21 @@ def resume_program(program, directory, is_corrected, declared_names, changes):
     return f"DIFFERENT: {names[:6]}" if names else "identical"
 
 
-def check_upgrade(program, directory, release_python):
+def check_upgrade(program, directory, release):
     """Yield the name and the outcome of each attempt."""
     shutil.rmtree(directory / "job", ignore_errors=True)
     if not (directory / "released").exists():
         with (
-            mock.patch.object(runs, "COMMAND", [release_python, "-m", "stepmark"]),
+            mock.patch.object(runs, "COMMAND", [release / ".venv/bin/python", "-m", "stepmark"]),
             mock.patch.dict(os.environ, PYTHONPATH=""),
         ):
-            copy = copy_program(program, directory / "source", False)
+            path = release / "tests/programs/cases" / program.path.name
+            if not path.exists():
+                yield "release", "it lacks this program"
+                return
+            copy = copy_program(replace(program, path=path), directory / "source", False)
+            expected = run_program(copy, directory / "job")  # A new job may have another order.
+            (directory / "expected-False.pickle").write_bytes(pickle.dumps(expected))
             if outcome := complete_run(run := ReleasedRun(copy, directory / "job")):
                 yield "release", outcome.detail
                 return
@@ -98,21 +132,22 @@ def check_upgrade(program, directory, release_python):
         outcome = resume_program(program, directory, is_corrected, names, changes)
         label = "corrected" if is_corrected else "unchanged"
         yield f"{label} {names + changes[1:] or ''}".strip(), outcome
-        match = re.search(r"\.{3}, process_local=(\[.*\])", outcome)
+        match = re.search(r"steps\(\.{3}, process_local=(\[.*\])", outcome)
+        offered = set(re.findall(r"--allow-change (state|dataset)", outcome)).difference(changes)
         if outcome != "identical" and not is_corrected and program.patch_path.exists():
             is_corrected = True
         elif match and json.loads(match[1]) != names:
             names = json.loads(match[1])
-        elif "--allow-change state" in outcome and "state" not in changes:
-            changes.append("state")
+        elif offered:
+            changes += offered
         else:
             return
 
 
-def report_upgrade(program, directory, release_python):
+def report_upgrade(program, directory, release):
     attempts = []
     try:
-        attempts += check_upgrade(program, directory, release_python)
+        attempts += check_upgrade(program, directory, release)
     except Exception as error:
         attempts.append(("harness", repr(error)))
     print(json.dumps([program.name, attempts]) + "\n", end="", flush=True)
@@ -120,7 +155,7 @@ def report_upgrade(program, directory, release_python):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("release_python")
+    parser.add_argument("release", type=Path)
     parser.add_argument("directory", type=Path)
     parser.add_argument("names", nargs="*", default=["*"])
     parser.add_argument("--jobs", type=int, default=4)
@@ -129,4 +164,4 @@ if __name__ == "__main__":
     with ProcessPoolExecutor(arguments.jobs) as pool:
         for program in programs:
             directory = arguments.directory.resolve() / program.name
-            pool.submit(report_upgrade, program, directory, arguments.release_python)
+            pool.submit(report_upgrade, program, directory, arguments.release)

@@ -64,8 +64,23 @@ class ReleasedCursorResume(LoaderResume):
         if self._context.is_input_changed:
             if self._has_digests and not self._uses_state:
                 yield replace(attempt, compares_variables=False)
+                return
+            unverified = replace(attempt, compares_batches=False, compares_variables=False)
+            # Unlike a seek, reading again also fills the variables that the state_dict omits.
+            trial = partial(self._reaches_saved_position, unverified)
+            if self._uses_state and run_trial(trial, self._report_trial) is True:
+                yield unverified
             elif can_seek(end.loader_state):
-                yield Attempt(end, compares_batches=False, compares_variables=False)
+                yield replace(unverified, position=end)
+
+    def _reaches_saved_position(self, attempt: Attempt, report_progress: ReportProgress) -> bool:
+        """Whether the attempt ends with the saved state_dict, and leaves the state unchanged."""
+        with closing(self._reader) as reader:
+            return (
+                not self._run_attempt(attempt, report_progress)
+                and reader.monitor.compute_state_digests() == self._state_digests
+                and self._has_saved_state_dict()
+            )
 
     def _read_with_other_draws(
         self, attempt: Attempt, report_progress: ReportProgress
@@ -83,11 +98,16 @@ class ReleasedCursorResume(LoaderResume):
         names = [n for n, digest in self._expected_digests.items() if digests.get(n) != digest]
         if names or self._has_digests:
             return describe_differences(names or self._find_unreproduced_paths(digests))
+        return (
+            "" if self._has_saved_state_dict() else "reading from step 0 gives another state_dict"
+        )
+
+    def _has_saved_state_dict(self) -> bool:
         expected, actual = (
             compute_value_digest(_select_component_states(state))
             for state in (self._saved.loader_state, self._reader.save_loader_state())
         )
-        return "" if expected == actual else "reading from step 0 gives another state_dict"
+        return expected == actual
 
     def _find_unreproduced_paths(self, digests: Digests) -> Iterator[str]:
         """0.2.0 stored the digest of a changed scalar, and a summary of another changed value."""

@@ -33,7 +33,8 @@ from stepmark.state.variables.scopes import Variable
 
 _VARIABLE_ORIGIN = re.compile(r"<before (?:steps|loop)>(.*)", re.DOTALL)
 _SEGMENT = re.compile(
-    r"""\.\w+|\[(?:-?\d+|<key \d+>|'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")\]|<member>\d+|.+""",
+    r"""\.\w+|\.<cache>|\[(?:-?\d+|<key \d+>|'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")\]|"""
+    r"<member>\d+|.+",
     re.DOTALL,
 )
 _BINDING_SUFFIX = "<binding>"
@@ -64,6 +65,7 @@ class SavedVariables:
         self._keys_by_id: dict[int, Any] = {}
         """For each object that only such an entry holds, its key."""
         self._filled_keys: set[Any] = set()
+        self._rebound_keys: set[Any] = set()
         self._prefixes: dict[str, str] = {}
         self._initial_objects: dict[str, Any] = {}
         self._assignments: list[tuple[Any, Value, Change]] = []
@@ -109,9 +111,11 @@ class SavedVariables:
             raise MismatchError(
                 f"this checkpoint of release 0.2.0 holds variables outside `state`: "
                 f"{', '.join(names)}. A variable that moves into `state` under the same name "
-                f"resumes with its value. {describe_remedy(names, self._declarations.names)}"
+                f"resumes with its value. {''.join(map(_describe_counter, changes))}"
+                f"{describe_remedy(names, self._declarations.names)}"
             )
         self._check_moved_values(structure)
+        self._assign_instance_targets(structure)
         callables = structure.callables.items()
         structure.callables = {
             p: d for p, d in callables if "()." not in p or not self._is_declared(p)
@@ -149,6 +153,17 @@ class SavedVariables:
                     "needs a new job. To start it afresh instead, list it in process_local."
                 )
 
+    def _assign_instance_targets(self, structure: Structure) -> None:
+        """Refill the initial instance of a rebound variable, which may remain as its alias."""
+        for owner, key, change in self._assignments:
+            index = get_node_index(change.value)
+            is_new = index > get_node_index(structure.state) and index not in structure.origins
+            if owner is self._state and is_new and structure.nodes[index].kind == "instance":
+                paths = [path for path, v in self._initial_objects.items() if v is owner[key]]
+                if len(paths) == 1:
+                    structure.origins[index] = paths[0]
+                    self._rebound_keys.add(key)
+
     def apply_changes(self, get_object: Callable[[Value], Any]) -> None:
         """Call after the restore, which has removed the keys that the snapshot lacks."""
         for name, value in self._added_values.items():
@@ -175,7 +190,15 @@ class SavedVariables:
         for key, value in self._added_values.items():
             is_constant = is_immutable(value) or isinstance(value, enum.Enum)
             is_replaced = self._state[key] is not value and not is_constant
-            if is_replaced and (names := list_referring_names([value])):
+            names = (
+                list_referring_names([value]) if is_replaced or key in self._rebound_keys else []
+            )
+            if not is_replaced and (others := sorted({*names} - {key})):
+                raise MismatchError(
+                    f"this checkpoint of release 0.2.0 has a new object for {key}, so "
+                    f"{', '.join(others)} would lose its initial value; give it a copy"
+                )
+            if is_replaced and names:
                 raise MismatchError(
                     f"this checkpoint of release 0.2.0 replaces state[{key!r}], so "
                     f"{', '.join(names)} would keep its initial value; use state[{key!r}] "
@@ -297,6 +320,13 @@ def _describe_unfilled_keys(keys: dict[Any, bool], dropped_names: list[str]) -> 
     return []
 
 
+def _describe_counter(change: Change) -> str:
+    """The state cannot hold an itertools.count, and the snapshot lacks its step."""
+    if (change.action, change.key) != ("advance", "count") or change.path.startswith("<loop"):
+        return ""
+    return f"The next value of {_get_name(change.path)} is {change.value} times its step. "
+
+
 def _list_names(paths: Iterable[str]) -> list[str]:
     names = set(map(_get_name, paths))
     return sorted(name for name in names if name.rpartition(".")[0] not in names)
@@ -352,6 +382,8 @@ def _list_locations(path: str) -> list[_Location]:
 
 def _follow_segments(value: Any, segments: list[str]) -> Any:
     for segment in segments:
+        if segment == ".<cache>" and type(value) is dict:  # It replaces a functools.cache.
+            continue
         if segment[0] == ".":
             value = getattr(value, segment[1:], _NOT_FOUND)
         elif type(value) is memoryview:
