@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.checkpoint.placement import choose_parity_count
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.text import join_names
+from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ArchiveState, ControlRecord, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_wiped_members
@@ -75,6 +75,15 @@ class Campaign:
         record, nodes = self._proposer.known, self._registry.get_acceptors()
         if record is None:
             return ""
+        errors = {r.info.name: r.disk_error for r in nodes.values() if r.disk_error}
+        healthy = {node: report for node, report in nodes.items() if report.disk_is_healthy}
+        proposer = self._proposer
+        if (
+            errors
+            and proposer.has_quorum(record, nodes)
+            and not proposer.has_quorum(record, healthy)
+        ):
+            return f"waiting for a quorum of storage nodes; {describe_disk_errors(errors)}"
         is_behind = record.version.sequence < self._proposer.minimum_sequence
         if self._proposer.has_quorum(record, nodes) and not is_behind:
             return ""

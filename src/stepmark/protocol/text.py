@@ -1,7 +1,7 @@
 """Text for status and error messages."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 MAX_LISTED_NAMES = 8
 
@@ -16,3 +16,7 @@ def join_names(names: Iterable[object]) -> str:
     text = ", ".join(ordered[:MAX_LISTED_NAMES]) or "none"
     excess = len(ordered) - MAX_LISTED_NAMES
     return f"{text} and {excess} more" if excess > 0 else text
+
+
+def describe_disk_errors(errors_by_node: Mapping[str, str]) -> str:
+    return f"{join_names(errors_by_node)} cannot write: {min(errors_by_node.values())}"

@@ -37,12 +37,17 @@ class StorageReport(Struct, frozen=True, tag=True):
     accepted: Version
     probe: int
     leader_is_silent: bool
-    disk_is_healthy: bool = True
+    disk_error: str = ""
+    """Why the last write of the node's state failed."""
     missing_keys: tuple[ObjectKey, ...] = ()
     is_witness: bool = False
     shutdown_version: Version = NO_VERSION
     capacity_bytes: int = 0
     """The free space of the disk, plus what the node's fragments use."""
+
+    @property
+    def disk_is_healthy(self) -> bool:
+        return not self.disk_error
 
 
 class StorageDirective(Struct, frozen=True, tag=True):

@@ -79,7 +79,7 @@ class StorageMachine:
         self._announced_commit = self._applied = NO_VERSION
         self._leader_time = float("-inf")
         self._persisting = False
-        self._disk_is_healthy = True
+        self._disk_error = ""
         self._report_count = 0
 
     def handle_message(self, now: float, message: MessageToStorage) -> list[StorageAction]:
@@ -99,10 +99,12 @@ class StorageMachine:
                 return self._confirm_fragments(message)
         return []
 
-    def handle_persisted(self, now: float, state: AcceptorState | None) -> list[StorageAction]:
+    def handle_persisted(
+        self, now: float, state: AcceptorState | None, error: str = "unknown error"
+    ) -> list[StorageAction]:
         """Finish a PersistState action. state is None if it failed; the next tick retries."""
         self._persisting = False
-        self._disk_is_healthy = state is not None
+        self._disk_error = error if state is None else ""
         if state is None:
             return []
         self.acceptor.durable = state
@@ -237,7 +239,7 @@ class StorageMachine:
                 durable.accepted,
                 probe=acceptor.probe if acceptor.state.promised_to == durable.promised_to else 0,
                 leader_is_silent=now - self._leader_time > self._failure_timeout,
-                disk_is_healthy=self._disk_is_healthy,
+                disk_error=self._disk_error,
                 missing_keys=tuple(sorted(f.key for f in self._expected - self.inventory)),
                 is_witness=self._is_witness,
                 shutdown_version=durable.shutdown_version,

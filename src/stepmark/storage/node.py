@@ -166,22 +166,24 @@ class StorageNode:
                     future.add_done_callback(Future.result)
 
     async def _persist(self, state: AcceptorState) -> None:
-        persisted = await asyncio.wrap_future(self._state_writer.submit(self._write_state, state))
-        self._dispatch(partial(self._machine.handle_persisted, state=persisted))
+        error = await asyncio.wrap_future(self._state_writer.submit(self._write_state, state))
+        persisted = None if error else state
+        self._dispatch(partial(self._machine.handle_persisted, state=persisted, error=error))
 
     async def _verify(self, request: ConfirmFragments, sender: Channel | None) -> None:
         if await self._server.verifier.verify(request):
             self._dispatch(partial(self._machine.handle_verified, request=request), sender)
 
-    def _write_state(self, state: AcceptorState) -> AcceptorState | None:
+    def _write_state(self, state: AcceptorState) -> str:
+        """Return the error, or an empty string."""
         try:
             control_files.write_state(self._data_dir, state, self._staging_dir)
         except OSError as error:
             self._exit_if_wiped()
             self._warnings.log("cannot write the control record: %s", error)
             self._store.release_free_files()
-            return None
-        return state
+            return str(error) or repr(error)
+        return ""
 
     def _apply_commit(self, action: ApplyCommit) -> None:
         try:
