@@ -21,7 +21,7 @@ from stepmark.cli.display import (
     warn_of_lost_variables,
 )
 from stepmark.cli.options import open_job, use_options
-from stepmark.protocol.text import join_names
+from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
@@ -69,6 +69,8 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
             f"{counts['storage']} storage nodes, {counts['coordinator']} coordinators "
             f"(leader: {leaders})"
         )
+    if errors := {node.name: node.disk_error for node in status.nodes if node.disk_error}:
+        lines.append(f"disks: {describe_disk_errors(errors)}")
     lines += format_failures(status)
     if status.profile:
         lines += format_profile(status.profile)

@@ -2,7 +2,6 @@
 
 import math
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Annotated
@@ -16,6 +15,7 @@ from stepmark.launch.launcher import SilentObserver, run_launch
 from stepmark.launch.plan import plan_local_cluster
 from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
+from stepmark.protocol.drains import find_shortages
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 from stepmark.reader.job import Job
@@ -142,13 +142,12 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
 def check_can_drain(status: JobStatus, machine: str) -> None:
     """Refuse a drain that the coordinator could only answer by stopping the job."""
     leaving = {machine, *status.draining, *status.drained}
-    remaining = Counter(node.role for node in status.nodes if node.machine not in leaving)
-    required = {"agent": status.workers, "coordinator": 1, "storage": MINIMUM_VOTERS - 1}
-    for role in (node.role for node in status.nodes if node.machine == machine):
-        if remaining[role] < required[role]:
+    remaining = [(n.role, n.failure_domain) for n in status.nodes if n.machine not in leaving]
+    shortages = find_shortages(remaining, status.workers, status.parity_count)
+    for node in status.nodes:
+        if node.machine == machine and (shortage := shortages.get(node.role)):
             raise UsageError(
-                f"without {machine}, {remaining[role]} {role} nodes remain and the job needs "
-                f"{required[role]}; add a spare first, or use `stepmark stop`"
+                f"without {machine}, {shortage}; add a spare first, or use `stepmark stop`"
             )
 
 

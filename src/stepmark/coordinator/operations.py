@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.checkpoint.placement import count_domains
 from stepmark.coordinator.registry import Registry
-from stepmark.protocol.config import MINIMUM_VOTERS
+from stepmark.protocol.config import Role
 from stepmark.protocol.control import Command
+from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Outcome
 
@@ -82,15 +82,15 @@ class Operations:
 
     def _can_continue_without(self, process_ids: set[int], record: ControlRecord) -> bool:
         registry = self._registry
-        storage = [r for r in registry.storage.values() if r.info.process_id not in process_ids]
-        coordinators = {self._info.process_id, *registry.coordinators} - process_ids
-        loses_agent = not process_ids.isdisjoint(registry.agents)
-        return (
-            bool(coordinators)
-            and (len(registry.agents.keys() - process_ids) >= record.world_size or not loses_agent)
-            and count_domains(storage) > record.parity_count
-            and len(storage) >= MINIMUM_VOTERS - 1
-        )
+        nodes: list[tuple[Role, NodeInfo]] = [("coordinator", self._info)]
+        nodes += [("coordinator", report.info) for report in registry.coordinators.values()]
+        nodes += [("storage", report.info) for report in registry.storage.values()]
+        nodes += [("agent", report.info) for report in registry.agents.values()]
+        remaining = [
+            (role, i.failure_domain) for role, i in nodes if i.process_id not in process_ids
+        ]
+        workers = 0 if process_ids.isdisjoint(registry.agents) else record.world_size
+        return not find_shortages(remaining, workers, record.parity_count)
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Apply the queued edits of checkpoints. The caller must propose the result."""

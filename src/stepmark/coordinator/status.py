@@ -41,6 +41,7 @@ def add_leader_status(
         checkpoint_interval_seconds=intervals.checkpoint_seconds if intervals else None,
         snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
         redundancy=None if leader.rewrites.import_count else leader.rewrites.redundancy,
+        parity_count=leader.record.parity_count,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
         draining=tuple(sorted(busy_machines)),
@@ -60,7 +61,8 @@ def list_nodes(context: CoordinatorContext, leader: Leader | None) -> tuple[Node
     nodes = [_describe_node("coordinator", context.info, leader=leader is not None)]
     nodes += [_describe_node("coordinator", r.info) for r in registry.coordinators.values()]
     nodes += [
-        _describe_node("storage", r.info, voter=n in voters) for n, r in registry.storage.items()
+        _describe_node("storage", r.info, voter=n in voters, disk_error=r.disk_error)
+        for n, r in registry.storage.items()
     ]
     nodes += [
         _describe_node("agent", report.info, assignments[key].rank if key in assignments else None)
@@ -70,10 +72,25 @@ def list_nodes(context: CoordinatorContext, leader: Leader | None) -> tuple[Node
 
 
 def _describe_node(
-    role: Role, info: NodeInfo, rank: int | None = None, leader: bool = False, voter: bool = False
+    role: Role,
+    info: NodeInfo,
+    rank: int | None = None,
+    leader: bool = False,
+    voter: bool = False,
+    disk_error: str = "",
 ) -> NodeStatus:
     return NodeStatus(
-        role, info.name, info.machine, info.pid, info.data_dir, info.address, rank, leader, voter
+        role,
+        info.name,
+        info.machine,
+        info.pid,
+        info.data_dir,
+        info.address,
+        rank,
+        leader,
+        voter,
+        info.failure_domain,
+        disk_error,
     )
 
 

@@ -37,6 +37,8 @@ class NodeStatus(Struct, frozen=True):
     rank: int | None = None
     leader: bool = False
     voter: bool = False
+    failure_domain: str = ""
+    disk_error: str = ""
 
 
 class RankTimes(Struct, frozen=True):
@@ -94,6 +96,7 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     checkpoint_interval_seconds: float | None = None
     snapshot_interval_seconds: float | None = None
     redundancy: int | None = None
+    parity_count: int = 1
     storage_nodes_per_disk: int | None = None
     waiting_for_ranks: tuple[int, ...] = ()
     failure_count: int = 0

@@ -2,7 +2,7 @@ import pytest
 
 from stepmark.storage.control_files import read_state
 from tests.cluster.faults.scenario import SHORT_TIMEOUT_SECONDS
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import read_command_output, wait_until
 
 NAMES = [f"storage-{index}" for index in range(5)]
 
@@ -30,6 +30,8 @@ def test_node_whose_fsync_fails_loses_its_vote_until_it_recovers(scenario):
     scenario.launch_and_commit()
     scenario.set_disk_fault(NAMES[4], "failing_fsync")
     scenario.wait_for_voters(NAMES[:4])
+    text = read_command_output("status", "--dir", scenario.run_dir).decode()
+    assert f"{NAMES[4]} cannot write: [Errno 5]" in text
     scenario.wait_for_commits()
     scenario.set_disk_fault(NAMES[4], "")
     scenario.wait_for_voters(NAMES)
@@ -47,6 +49,19 @@ def test_steps_continue_while_no_checkpoint_can_be_stored(scenario, fault):
     later = scenario.wait_for_status(lambda s: s.step > status.step + 20)
     assert (later.generation, later.committed_step) == (before.generation, status.committed_step)
     for name in NAMES[:2]:
+        scenario.set_disk_fault(name, "")
+    scenario.wait_for_commits()
+    scenario.stop_and_check(redundancy=1)
+
+
+def test_status_names_the_full_disks_that_block_an_election(scenario):
+    scenario.launch_and_commit(storage_nodes=3)
+    for name in NAMES[:3]:
+        scenario.set_disk_fault(name, "entirely_full")
+    scenario.kill_node(leader=True)
+    expected = f"{', '.join(NAMES[:3])} cannot write: [Errno 28] No space left on device"
+    assert scenario.wait_for_status(lambda status: expected in status.message).state == "waiting"
+    for name in NAMES[:3]:
         scenario.set_disk_fault(name, "")
     scenario.wait_for_commits()
     scenario.stop_and_check(redundancy=1)

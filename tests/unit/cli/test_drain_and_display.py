@@ -16,7 +16,7 @@ STATUS = JobStatus(
     state="running",
     workers=2,
     nodes=tuple(
-        NodeStatus(role, role, machine, 1, "", (machine, 1))
+        NodeStatus(role, role, machine, 1, "", (machine, 1), failure_domain=machine)
         for machine, roles in ROLES.items()
         for role in roles
     ),

@@ -39,8 +39,8 @@ def test_unreachable_job_is_reported_at_once():
 def create_status(pids, **fields):
     nodes = [NodeStatus("storage", "storage", "a", pid, "", ("a", 1)) for pid in pids]
     nodes += [
-        NodeStatus(role, role, "b", 1, "", ("b", 1))
-        for role in ("agent", "coordinator", "storage", "storage")
+        NodeStatus(role, role, "b", 1, "", ("b", 1), failure_domain=str(index))
+        for index, role in enumerate(("agent", "coordinator", "storage", "storage"))
     ]
     return JobStatus(state="running", workers=1, is_leader=True, nodes=tuple(nodes), **fields)
 

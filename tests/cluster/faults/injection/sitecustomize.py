@@ -14,6 +14,7 @@ FAULTS = {
     "failing_fsync": ("fsync", "", errno.EIO),
     "failing_fragment_fsync": ("fsync", "/incoming/", errno.EIO),
     "full": ("pwrite", "/incoming/", errno.ENOSPC),
+    "entirely_full": ("fsync", "", errno.ENOSPC),
     "stalled": ("pwrite", "/incoming/", None),
     "logged_reads": ("preadv", "/fragments/", 0),
 }
