@@ -3,7 +3,6 @@
 import threading
 from collections.abc import Iterator, Set
 from concurrent.futures import CancelledError
-from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -28,8 +27,7 @@ from stepmark.errors import UsageError
 _NO_NAMES: Set[str] = frozenset()
 
 
-@dataclass(frozen=True)
-class Schedule:
+class Schedule(msgspec.Struct, frozen=True):
     """An opened dataset, and the Loader's arguments that turn its records into batches."""
 
     source: RecordSource
@@ -47,8 +45,7 @@ class Schedule:
         return max(cursor.step, total if self.max_steps is None else min(total, self.max_steps))
 
 
-@dataclass(slots=True)
-class _Item:
+class _Item(msgspec.Struct):
     """A prefetched batch, the stream's state after it, and the generators that changed."""
 
     epoch: int

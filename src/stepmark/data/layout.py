@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 IntArray = NDArray[np.int64]
@@ -22,8 +23,7 @@ MAX_WINDOW_BYTES = 32 * 2**20
 MAX_WINDOW_RECORDS = 2**20
 
 
-@dataclass(frozen=True)
-class Segment:
+class Segment(Struct, frozen=True):
     """The records that one batch takes from one window.
 
     `blocks` is the same object for consecutive segments of a window. `offsets` index the

@@ -2,10 +2,10 @@
 
 import importlib
 import sys
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from stepmark.errors import UsageError
@@ -18,8 +18,7 @@ _X87_MANTISSA_BITS = 63
 _X87_VALUE_BYTES = 10
 
 
-@dataclass(frozen=True)
-class ArrayType:
+class ArrayType(Struct, frozen=True):
     """What restore_value needs besides the elements."""
 
     container: str  # "array", "scalar", "python", "tensor" or "jax"

@@ -6,7 +6,8 @@ the same decision at the next boundary, with no barrier of its own.
 
 import enum
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from stepmark.protocol.agent import Permit
 from stepmark.protocol.config import JobConfig
@@ -36,13 +37,11 @@ class WorkerPhase(enum.Enum):
     FINISHED = "The final checkpoint has committed."
 
 
-@dataclass(frozen=True)
-class RunBarrier:
+class RunBarrier(Struct, frozen=True):
     control: int = 0
 
 
-@dataclass(frozen=True)
-class TakeSnapshot:
+class TakeSnapshot(Struct, frozen=True):
     attempt: int
     step: int
     output_size: int
@@ -51,8 +50,7 @@ class TakeSnapshot:
     local: bool
 
 
-@dataclass(frozen=True)
-class WaitForDirective:
+class WaitForDirective(Struct, frozen=True):
     """Block until a directive meets condition. Without a timeout, the rank is holding."""
 
     condition: Callable[[WorkerDirective], object]

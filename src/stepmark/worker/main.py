@@ -14,6 +14,10 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+# msgspec loads typing_extensions, whose patches of `typing` slow down the import of NumPy.
+import numpy  # noqa: F401
+
+# isort: split
 import msgspec
 
 from stepmark.data.order.sampler_version import select_sampler_version

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import xxhash
+from msgspec import Struct
 
 from stepmark.data.files.shard_files import Ranges, ShardFile, ShardFiles
 from stepmark.data.index.shard_index import Block, Shard
@@ -65,8 +66,7 @@ class FileReader:
         return data
 
 
-@dataclass(slots=True)
-class LoadedBlock:
+class LoadedBlock(Struct):
     """A block's verified bytes, their origin, and the `details` from FileDataset.locate_block."""
 
     reader: FileReader

@@ -3,7 +3,6 @@
 import json
 import re
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -28,8 +27,7 @@ _MAY_START_PADDING = np.isin(np.arange(256), list(b" \t\r\n\xef"))
 _decode_strict_json = msgspec.json.Decoder().decode
 
 
-@dataclass(frozen=True)
-class _Window:
+class _Window(msgspec.Struct, frozen=True):
     """Blocks, and one row (index in `blocks`, start, end) for each of their records."""
 
     blocks: list[LoadedBlock]

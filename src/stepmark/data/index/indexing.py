@@ -7,7 +7,6 @@ import functools
 import shutil
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass
 from itertools import chain, compress, zip_longest
 from pathlib import Path
 
@@ -59,8 +58,7 @@ class _Plan(msgspec.Struct, array_like=True):
     pending: list[ShardFile]
 
 
-@dataclass(frozen=True)
-class Indexer:
+class Indexer(msgspec.Struct, frozen=True):
     """Obtains the index of `files`, with the FileDataset methods of the same names."""
 
     context: InputContext

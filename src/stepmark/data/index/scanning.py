@@ -5,7 +5,6 @@ import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -22,8 +21,7 @@ _FILE_COST_BYTES = 64 * 1024  # Opening a file costs about as much as reading th
 _PROGRESS_INTERVAL_SECONDS = 0.1
 
 
-@dataclass(frozen=True)
-class Scanner:
+class Scanner(msgspec.Struct, frozen=True):
     """`directory` has one file for each finished shard, until the whole index is cached."""
 
     files: ShardFiles

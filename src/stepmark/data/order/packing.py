@@ -11,11 +11,11 @@ from array import array
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 import xxhash
+from msgspec import Struct
 from msgspec.structs import replace
 
 from stepmark.data.compositions import PackedDataset
@@ -53,8 +53,7 @@ class PackedSource(RecordSource):
         return _PackedStream(self, start, cursor or {}, cancelled)
 
 
-@dataclass(slots=True)
-class _Document:
+class _Document(Struct):
     """`end` counts the stream's tokens up to and including this document's."""
 
     position: int
