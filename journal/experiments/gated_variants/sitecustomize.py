@@ -1,7 +1,7 @@
-"""On PYTHONPATH, gates every upload, and rotates through GATED_SCHEDULES, such as "6:6,3:12".
+"""On PYTHONPATH, gates every upload, and rotates through GATED_VARIANTS, such as "32:1,24:0".
 
-A schedule gives the steps without a minimum rate, and the steps that the minimum rate takes. Without
-the variable it only traces the rounds that each agent sends. See journal/gated-uploads.md.
+A variant gives the longest duration in seconds, and 0 if no sender observes its guard. Without the
+variable it only traces the rounds that each agent sends. See journal/gated-uploads.md.
 """
 
 import array
@@ -9,8 +9,7 @@ import os
 import sys
 import time
 
-SCHEDULES = [text.split(":") for text in os.environ.get("GATED_SCHEDULES", "").split(",") if text]
-STEP_SECONDS = 2.15
+VARIANTS = [text.split(":") for text in os.environ.get("GATED_VARIANTS", "").split(",") if text]
 STORED_BYTES = 500e6
 
 
@@ -22,7 +21,7 @@ def force_gating():
     spares.UPLOAD_INTERVAL_FRACTION = 1.0
 
 
-def rotate_schedules():
+def rotate_variants():
     from stepmark.agent.node import AgentNode
 
     plan_upload = AgentNode._plan_upload
@@ -30,9 +29,11 @@ def rotate_schedules():
     def plan_variant(self, action):
         rate, gating = plan_upload(self, action)
         if gating:
-            grace_steps, rate_steps = map(int, SCHEDULES[action.snapshot.attempt % len(SCHEDULES)])
-            gating.due_time = time.monotonic() + grace_steps * STEP_SECONDS
-            rate = STORED_BYTES / rate_steps / STEP_SECONDS
+            seconds, has_guard = map(int, VARIANTS[action.snapshot.attempt % len(VARIANTS)])
+            vars(gating.gate).pop("get_open_seconds", None)
+            if not has_guard:
+                gating.gate.get_open_seconds = lambda: 1 - 2 * gating.gate.is_any_rank_working()
+            rate = 2 * STORED_BYTES / seconds
         return rate, gating
 
     AgentNode._plan_upload = plan_variant
@@ -44,12 +45,11 @@ def trace_rounds():
     send_round, send_fragments = ObjectSender._send_round, ObjectSender.send_fragments
     values = array.array("d")
 
-    def send_traced_round(self, group, is_open):
-        start_time, gated_bytes = time.time(), self._transfer.gated_bytes
-        is_working = not self._gating or self._gating.gate.is_any_rank_working()
-        send_round(self, group, is_open)
-        is_free = self._transfer.gated_bytes > gated_bytes
-        values.extend((start_time, time.time(), len(group.streams), is_open, is_working, is_free))
+    def send_traced_round(self, group, is_free):
+        start_time, gate = time.time(), self._gating and self._gating.gate
+        state = (gate.get_open_seconds() > 0, gate.is_any_rank_working()) if gate else (0, 1)
+        send_round(self, group, is_free)
+        values.extend((start_time, time.time(), len(group.streams), *state, is_free))
 
     def send_traced_fragments(self, *arguments):
         digest = send_fragments(self, *arguments)
@@ -62,9 +62,9 @@ def trace_rounds():
 
 
 if "stepmark.launch.node_main" in sys.orig_argv:
-    if "coordinator" in sys.orig_argv[-1] and SCHEDULES:
+    if "coordinator" in sys.orig_argv[-1] and VARIANTS:
         force_gating()
     if "agent" in sys.orig_argv[-1]:
         trace_rounds()
-        if SCHEDULES:
-            rotate_schedules()
+        if VARIANTS:
+            rotate_variants()

@@ -5,34 +5,13 @@ upload costs less, but adds its duration to every rollback. Without a spare core
 so it is not paced. See journal/upload-pacing.md.
 """
 
-from stepmark.parts.transfer import Gating
 from stepmark.protocol.agent import Snapshot
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.gate import Gate
-from stepmark.protocol.progress import StepTimes
 
 UPLOAD_FRACTION = 0.1
 """The share of the interval that an upload takes. It adds at most this share to the lost time."""
 MINIMUM_BYTES_PER_SECOND = 20e6
 WIRE_OVERHEAD = 1.25
-GRACE_STEPS = 3
-SLOW_RANK_BYTES_PER_SECOND = 150e6
-"""A rank that would need a higher rate while its gate is open also sends during its guard."""
-
-
-def create_gating(
-    config: JobConfig, gate: Gate, now: float, times: StepTimes, bytes_per_second: float
-) -> Gating:
-    """A rank that waits may first move ahead of the rate. Another starts at once.
-
-    The delay stays below the leader's timeout for an attempt without progress.
-    """
-    step_seconds = min(times.step_seconds, config.failure_timeout)
-    grace_seconds = GRACE_STEPS * step_seconds if times.idle_seconds else 0.0
-    is_slow = (
-        times.idle_seconds * SLOW_RANK_BYTES_PER_SECOND < bytes_per_second * times.step_seconds
-    )
-    return Gating(gate, now + grace_seconds, uses_every_wait=is_slow)
 
 
 class UploadPacer:

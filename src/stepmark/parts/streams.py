@@ -88,6 +88,7 @@ class ObjectSender:
         self._groups = [_StreamGroup([stream for stream in streams if stream not in separate])]
         self._groups += (_StreamGroup([stream]) for stream in separate)
         self._start_time = max(time.monotonic(), self._gating.due_time if self._gating else 0.0)
+        self._allowed_lag_bytes = code.share_size if self._gating and self._gating.may_lag else 0
 
     def send_fragments(self, slow_stream_seconds: float | None) -> bytes:
         """Return the digest of the object as it was read. At most one slow stream is dropped."""
@@ -100,37 +101,38 @@ class ObjectSender:
             while groups := [g for g in self._groups if g.offset < self._code.share_size]:
                 self._read_credits(poller.wait_for_event(delay))
                 self._transfer.check_cancelled()
-                delay, is_open = CANCELLATION_SECONDS, gate.get_open_seconds() > 0
+                delay = CANCELLATION_SECONDS
                 # The group that is furthest behind has the fewest chances, so it goes first.
                 for group in sorted(groups, key=attrgetter("offset")):
-                    if (delay := min(delay, self._get_delay(group, is_open))) <= 0:
-                        self._send_round(group, is_open)
+                    is_free = self._is_free(group)
+                    seconds = self._get_deadline(group.offset) - time.monotonic()
+                    if (delay := min(delay, 0.0 if is_free else seconds)) <= 0:
+                        self._send_round(group, is_free)
                         break
                 if slow_stream_seconds and self._drop_slow_stream(slow_stream_seconds):
                     slow_stream_seconds = None
         if self._gating:
-            self._gating.due_time = self._get_due_time(self._code.share_size)
+            self._gating.due_time = self._get_deadline(self._code.share_size)
         return self._copy.hasher.compute_digest()
 
     def _get_due_time(self, offset: int) -> float:
         rate = self._transfer.bytes_per_second
         return self._start_time + offset * len(self._streams) / rate if rate else time.monotonic()
 
-    def _get_delay(self, group: _StreamGroup, is_open: bool) -> float:
-        """Return the seconds until the group's next round may be sent, unless a gate opens."""
-        if self._gating and self._are_ends_waiting(group, is_open):
-            return 0.0
-        return self._get_due_time(group.offset) - time.monotonic()
+    def _get_deadline(self, offset: int) -> float:
+        """Return when the round at offset is sent even if neither end waits."""
+        return self._get_due_time(offset + self._allowed_lag_bytes)
 
-    def _are_ends_waiting(self, group: _StreamGroup, is_open: bool) -> bool:
-        if self._gating and self._gating.uses_every_wait:
-            return not self._gating.gate.is_any_rank_working()
+    def _is_free(self, group: _StreamGroup) -> bool:
+        """Whether both ends wait. The guard is for the exchange, unless the round is due."""
+        if self._gating is None or self._gating.gate.is_any_rank_working():
+            return False
         now = time.monotonic()
-        return is_open and all(
+        return all(
             group.offset < stream.granted_bytes and now < stream.credit_deadline
             for stream in group.streams
             if stream.connection
-        )
+        ) and (now >= self._get_due_time(group.offset) or self._gating.gate.get_open_seconds() > 0)
 
     def _read_credits(self, descriptors: list[int]) -> None:
         for stream in self._streams if self._gating else ():
@@ -142,10 +144,9 @@ class ObjectSender:
             except OSError as error:
                 stream.fail(error)
 
-    def _send_round(self, group: _StreamGroup, is_open: bool) -> None:
+    def _send_round(self, group: _StreamGroup, is_free: bool) -> None:
         start, end, transfer = group.offset, group.offset + ROUND_BYTES, self._transfer
-        is_free = self._gating and self._are_ends_waiting(group, is_open)
-        self._start_time += max(0.0, time.monotonic() - self._get_due_time(start) - MAX_LAG_SECONDS)
+        self._start_time += max(0.0, time.monotonic() - self._get_deadline(start) - MAX_LAG_SECONDS)
         group.offset = end
         if is_first := group is self._groups[0]:
             self._copy.load_ranges(start)

@@ -16,9 +16,9 @@ class Gating:
 
     gate: Gate
     due_time: float
-    """When the next object's first bytes are sent even if neither end waits."""
-    uses_every_wait: bool = False
-    """For a rank that seldom waits. The holders' ranks are faster, so they are waiting then too."""
+    """When the schedule of the next object starts."""
+    may_lag: bool = False
+    """Whether an object may take twice its scheduled time, so that more of it falls into waits."""
 
 
 @dataclass

@@ -45,7 +45,7 @@ class Gate:
                 start_time,
                 end_time,
             )
-            if not start_time <= time.monotonic() < end_time:
+            if start_time or not end_time:
                 os.write(descriptors.event, _EVENT)
 
     def open(self) -> None:

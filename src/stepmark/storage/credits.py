@@ -9,6 +9,8 @@ from stepmark.protocol.gate import Gate, GatePoller
 from stepmark.transport.sockets import has_buffered_input, receive_batches, send_message
 
 MAX_CREDIT_SECONDS = 2.0
+GUARD_CREDIT_SECONDS = 0.1
+"""The wait may end at any time during the guard, so a credit must not last into the next step."""
 FENCE_CHECK_SECONDS = 1.0
 
 
@@ -41,14 +43,15 @@ class GatedReceiver:
         """TCP's keepalive ends the wait for a sender that has vanished."""
         while not has_buffered_input(self._connection):
             self._grant_credit()
-            if self._connection.fileno() in self._poller.wait_for_event(FENCE_CHECK_SECONDS):
+            seconds = max(0.0, self._renewal_time - time.monotonic()) or FENCE_CHECK_SECONDS
+            if self._connection.fileno() in self._poller.wait_for_event(seconds):
                 return
             self._check_fence()
 
     def _grant_credit(self) -> None:
-        now, open_seconds = time.monotonic(), self._gate.get_open_seconds()
-        end = self._received_bytes + CREDIT_BYTES
-        if open_seconds > 0 and (end > self._granted_bytes or now >= self._renewal_time):
-            self._granted_bytes = end
-            self._renewal_time = now + min(open_seconds, FENCE_CHECK_SECONDS)
-            send_message(self._connection, Credit(end, min(open_seconds, MAX_CREDIT_SECONDS)))
+        now, end = time.monotonic(), self._received_bytes + CREDIT_BYTES
+        is_needed = end > self._granted_bytes or now >= self._renewal_time
+        if is_needed and not self._gate.is_any_rank_working():
+            seconds = max(GUARD_CREDIT_SECONDS, self._gate.get_open_seconds())
+            self._granted_bytes, self._renewal_time = end, now + min(seconds, FENCE_CHECK_SECONDS)
+            send_message(self._connection, Credit(end, min(seconds, MAX_CREDIT_SECONDS)))

@@ -64,7 +64,7 @@ class GatingWaiter(Waiter):
             has_event = bool(poller.poll(None if is_job_thread else SILENCE_MILLISECONDS))
             self._wake_time = time.monotonic()
             if is_idle:
-                self._timer.add_idle_interval(start_time, min(self._wake_time, guard_start))
+                self._timer.add_idle_interval(start_time, self._wake_time)
         close_gate(self._gate, self._timer)
 
     def end_collective(self) -> None:

@@ -13,13 +13,16 @@ from stepmark.coordinator.checkpoint.receivers import compute_receiver_weights
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.progress import StepTotals
 
-IDLE_BYTES_PER_SECOND = 55e6
-"""The minimum rate for each second that the median rank waits. Most ranks stay well ahead of it."""
-MAX_GATED_SECONDS = 60.0
+IDLE_BYTES_PER_SECOND = 150e6
+"""What a machine both sends and receives in each second that its rank waits."""
+MAX_GATED_SECONDS = 36.0
+"""Between 30 and 45 s, the longer rollback and the shorter delay of the steps about cancel."""
+MAX_DURATION_RATIO = 4
+"""The slowest rank gets at most this multiple of the time that the median rank needs."""
 MINIMUM_GATED_SHARE = 0.5
 """If the waits cannot take this share of the bytes, gating is not tried."""
-FIXED_STEP_COUNT = 5
-"""The steps of a gated commit apart from its upload: the grace period and the read-back."""
+FIXED_STEP_COUNT = 2
+"""The steps of a gated commit apart from its upload: until the first wait, and the read-back."""
 INTERVAL_SHARE = 0.8
 """Of a fixed interval, so that no checkpoint is skipped."""
 EXPECTED_DELAY_SHARE = 0.25
@@ -95,7 +98,7 @@ class UploadModes:
         self._commit_count += 1
 
     def choose_gated_rate(self, model: LossModel) -> float:
-        """Return the minimum bytes per second of the next upload, or 0 if it is not gated."""
+        """Return the next upload's rate, or 0 if it is not gated. It may take twice that time."""
         if not (self.step_seconds and self._rank_bytes and self._samples[False]):
             return 0.0
         idle_rate = IDLE_BYTES_PER_SECOND * self._idle_seconds / self.step_seconds
@@ -103,9 +106,9 @@ class UploadModes:
         max_seconds = model.get_max_latency_seconds() - fixed_seconds
         if idle_rate * max_seconds < MINIMUM_GATED_SHARE * self._rank_bytes:
             return 0.0
-        rate = max(idle_rate, self._rank_bytes / max_seconds)
+        upload_seconds = min(max_seconds, MAX_DURATION_RATIO * self._rank_bytes / idle_rate)
         paced = _estimate_costs(self._samples[False])
-        latency_seconds = self._rank_bytes / rate + fixed_seconds
+        latency_seconds = upload_seconds + fixed_seconds
         gated = EXPECTED_DELAY_SHARE * paced[0], latency_seconds
         if self._samples[True]:
             gated = _estimate_costs(self._samples[True])
@@ -113,7 +116,7 @@ class UploadModes:
         is_better = model.compute_lost_fraction(*gated) < paced_fraction
         may_gain = is_better or model.compute_lost_fraction(0.0, latency_seconds) < paced_fraction
         is_probe = may_gain and self._commit_count % PROBE_PERIOD == 0
-        return rate if is_better != is_probe else 0.0
+        return 2 * self._rank_bytes / upload_seconds if is_better != is_probe else 0.0
 
 
 def _create_sample(cycle: StepTotals, rank_count: int, latency_seconds: float) -> _Sample:
