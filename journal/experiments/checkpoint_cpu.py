@@ -112,7 +112,7 @@ def measure_phases(pipe):
     for _ in range(1 + REPEAT_COUNT):
         with measure_phase("seal"):
             digest = fragment_cluster.compute_digest(view)
-        gated = Transfer(JOB_ID, 1e6, Gating(gate, time.monotonic() + 1e6, 0.0))
+        gated = Transfer(JOB_ID, 1e6, Gating(gate, time.monotonic() + 1e6))
         for name, transfer in (("ungated", Transfer(JOB_ID)), ("gated", gated)):
             send_command("delete")
             with measure_phase(name):

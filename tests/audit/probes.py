@@ -164,7 +164,7 @@ def install_storage_probes():
         return f"{node_id:x}/{get_fragment_path(Path(), fragment).name}"
 
     @observe_method(FragmentVerifier, "_verify_batch")
-    def log_confirmation(has_ended, verifier, _request, fragments, check_data, _deadline):
+    def log_confirmation(has_ended, verifier, _request, fragments, check_data):
         inventory, node_id = verifier._machine.inventory, verifier._machine.acceptor.state.node_id
         names = [format_fragment(f, node_id) for f in fragments if f in inventory]
         if has_ended and names:
@@ -178,7 +178,7 @@ def install_storage_probes():
 
     @observe_method(GatedReceiver, "_grant_credit")
     def log_closed_gate(_result, receiver):
-        if receiver._received_bytes and receiver._gate.get_open_seconds() < 0:
+        if receiver._received_bytes and receiver._gate.is_any_rank_working():
             log_probe("path", name="credit withheld")
 
     def log_record(state):

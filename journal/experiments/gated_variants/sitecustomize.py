@@ -1,10 +1,12 @@
-"""On PYTHONPATH, gates every upload, and rotates through GATED_VARIANTS, such as "32:1,24:0".
+"""On PYTHONPATH, gates every upload, and rotates through GATED_VARIANTS, such as "32:0.8,24:0".
 
-A variant gives the longest duration in seconds, and 0 if no sender observes its guard. Without the
-variable it only traces the rounds that each agent sends. See journal/gated-uploads.md.
+A variant gives the longest duration in seconds, and GUARD_SCHEDULE_SHARE. Without the
+variable it only traces the rounds that each agent sends.
+With SLOW_FROM_STEP, this machine then does 40% more work. See journal/gated-uploads.md.
 """
 
 import array
+import itertools
 import os
 import sys
 import time
@@ -23,17 +25,16 @@ def force_gating():
 
 def rotate_variants():
     from stepmark.agent.node import AgentNode
+    from stepmark.parts import streams
 
     plan_upload = AgentNode._plan_upload
 
     def plan_variant(self, action):
         rate, gating = plan_upload(self, action)
         if gating:
-            seconds, has_guard = map(int, VARIANTS[action.snapshot.attempt % len(VARIANTS)])
-            vars(gating.gate).pop("get_open_seconds", None)
-            if not has_guard:
-                gating.gate.get_open_seconds = lambda: 1 - 2 * gating.gate.is_any_rank_working()
-            rate = 2 * STORED_BYTES / seconds
+            variant = VARIANTS[action.snapshot.attempt % len(VARIANTS)]
+            seconds, streams.GUARD_SCHEDULE_SHARE = map(float, variant)
+            rate = STORED_BYTES / seconds
         return rate, gating
 
     AgentNode._plan_upload = plan_variant
@@ -61,6 +62,20 @@ def trace_rounds():
     ObjectSender._send_round, ObjectSender.send_fragments = send_traced_round, send_traced_fragments
 
 
+def add_work(first_step):
+    from stepmark.bench import workload
+
+    run_work, steps = workload.run_work, itertools.count()
+
+    def run_more_work(spec):
+        workload.run_hash_rounds(int(0.4 * spec.hash_rounds) * (next(steps) >= first_step))
+        return run_work(spec)
+
+    workload.run_work = run_more_work
+
+
+if "stepmark.worker.main" in sys.orig_argv and "SLOW_FROM_STEP" in os.environ:
+    add_work(int(os.environ["SLOW_FROM_STEP"]))
 if "stepmark.launch.node_main" in sys.orig_argv:
     if "coordinator" in sys.orig_argv[-1] and VARIANTS:
         force_gating()

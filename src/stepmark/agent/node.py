@@ -27,7 +27,7 @@ from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.cpu_activity import CpuActivity
 from stepmark.agent.machine import AgentMachine
 from stepmark.agent.memory_reserve import MemoryReserve
-from stepmark.agent.pacing import UploadPacer, create_gating
+from stepmark.agent.pacing import UploadPacer
 from stepmark.agent.transfers import Transfers
 from stepmark.agent.worker_supervisor import WorkerSupervisor
 from stepmark.errors import CorruptionError
@@ -185,9 +185,7 @@ class AgentNode:
         rate = self._pacer.choose_rate(now, action.snapshot, limit)
         permit, times = self._machine.directive.permit, self._machine.get_step_times()
         if permit and permit.gated_bytes_per_second and times and not action.snapshot.held:
-            return permit.gated_bytes_per_second, create_gating(
-                self._config.job, self._gate, now, times, permit.gated_bytes_per_second
-            )
+            return permit.gated_bytes_per_second, Gating(self._gate, now, times.idle_seconds > 0)
         return rate, None
 
     def _resize_reserve(self, directive: WorkerDirective) -> None:

@@ -32,6 +32,11 @@ class StorageView:
         )
         if inputs != self._map_inputs:
             self._map_inputs = inputs
+            if weights and spares:  # A spare too receives only while its senders wait.
+                machines = (
+                    r.info.machine for n, r in registry.storage.items() if n in spares.nodes
+                )
+                weights, spares = weights | dict.fromkeys(machines, max(weights.values())), None
             self._map = StorageMap(
                 registry.storage,
                 draining,

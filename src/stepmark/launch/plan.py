@@ -1,5 +1,6 @@
 """Decides which nodes run on this machine, and reserves their directory and ports."""
 
+import errno
 import os
 import resource
 import secrets
@@ -8,6 +9,7 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import tenacity
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
@@ -29,6 +31,8 @@ from stepmark.transport.sockets import Address, create_listener
 
 LOOPBACK = "127.0.0.1"
 MAX_COPY_THREADS = 4
+PORT_TIMEOUT_SECONDS = 10.0
+"""The workers of a killed launcher hold its ports until the kernel has freed their memory."""
 
 
 @dataclass
@@ -49,8 +53,16 @@ class LaunchPlan:
     def add_node(
         self, role: Role, name: str, directory: str, bind: Address, host: str, domain: str | None
     ) -> Address:
+        retry = tenacity.Retrying(
+            retry=tenacity.retry_if_exception(
+                lambda error: isinstance(error, OSError) and error.errno == errno.EADDRINUSE
+            ),
+            stop=tenacity.stop_after_delay(PORT_TIMEOUT_SECONDS),
+            wait=tenacity.wait_fixed(0.05),
+            reraise=True,
+        )
         try:
-            listener = self.resources.enter_context(create_listener(*bind))
+            listener = self.resources.enter_context(retry(create_listener, *bind))
         except OSError as error:
             raise UsageError(f"cannot listen on {bind[0]}:{bind[1]} for {name}: {error}") from error
         config = NodeConfig(

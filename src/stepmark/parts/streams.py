@@ -21,6 +21,8 @@ ROUND_BYTES = CREDIT_BYTES
 CANCELLATION_SECONDS = 0.1
 MAX_LAG_SECONDS = 0.25
 """After a longer stall the schedule is shifted, because a burst costs more than the delay."""
+GUARD_SCHEDULE_SHARE = 0.8
+"""A sender uses its guard, which delays the exchange, only to finish in this share of its time."""
 _REPLY_DECODER: msgspec.msgpack.Decoder[Accepted | Refusal | Credit] = msgspec.msgpack.Decoder(
     Accepted | Refusal | Credit
 )
@@ -88,7 +90,6 @@ class ObjectSender:
         self._groups = [_StreamGroup([stream for stream in streams if stream not in separate])]
         self._groups += (_StreamGroup([stream]) for stream in separate)
         self._start_time = max(time.monotonic(), self._gating.due_time if self._gating else 0.0)
-        self._allowed_lag_bytes = code.share_size if self._gating and self._gating.may_lag else 0
 
     def send_fragments(self, slow_stream_seconds: float | None) -> bytes:
         """Return the digest of the object as it was read. At most one slow stream is dropped."""
@@ -112,27 +113,29 @@ class ObjectSender:
                 if slow_stream_seconds and self._drop_slow_stream(slow_stream_seconds):
                     slow_stream_seconds = None
         if self._gating:
-            self._gating.due_time = self._get_deadline(self._code.share_size)
+            self._gating.due_time = self._get_due_time(self._code.share_size)
         return self._copy.hasher.compute_digest()
 
-    def _get_due_time(self, offset: int) -> float:
+    def _get_due_time(self, offset: float) -> float:
         rate = self._transfer.bytes_per_second
         return self._start_time + offset * len(self._streams) / rate if rate else time.monotonic()
 
     def _get_deadline(self, offset: int) -> float:
         """Return when the round at offset is sent even if neither end waits."""
-        return self._get_due_time(offset + self._allowed_lag_bytes)
+        may_lag = self._gating and self._gating.may_lag
+        return self._get_due_time((offset + self._code.share_size) / 2 if may_lag else offset)
 
     def _is_free(self, group: _StreamGroup) -> bool:
-        """Whether both ends wait. The guard is for the exchange, unless the round is due."""
+        """Whether the next round may be sent because the ranks at both ends wait."""
         if self._gating is None or self._gating.gate.is_any_rank_working():
             return False
         now = time.monotonic()
-        return all(
+        is_late = now >= self._get_due_time(GUARD_SCHEDULE_SHARE * group.offset)
+        return (is_late or self._gating.gate.get_open_seconds() > 0) and all(
             group.offset < stream.granted_bytes and now < stream.credit_deadline
             for stream in group.streams
             if stream.connection
-        ) and (now >= self._get_due_time(group.offset) or self._gating.gate.get_open_seconds() > 0)
+        )
 
     def _read_credits(self, descriptors: list[int]) -> None:
         for stream in self._streams if self._gating else ():

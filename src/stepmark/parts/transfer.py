@@ -18,7 +18,7 @@ class Gating:
     due_time: float
     """When the schedule of the next object starts."""
     may_lag: bool = False
-    """Whether an object may take twice its scheduled time, so that more of it falls into waits."""
+    """If so, an object uses only waits for half of its time, and then needs twice the rate."""
 
 
 @dataclass

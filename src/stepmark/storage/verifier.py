@@ -46,10 +46,7 @@ class FragmentVerifier:
         """Discard the damaged fragments of request. Return whether every check has ended."""
         batches: list[tuple[tuple[FragmentId, ...], bool]] = [(request.presence_only, False)]
         batches += (((fragment,), True) for fragment in request.fragments)
-        deadline = time.monotonic() + request.wait_seconds
-        futures = [
-            self._readers.submit(self._verify_batch, request, *batch, deadline) for batch in batches
-        ]
+        futures = [self._readers.submit(self._verify_batch, request, *batch) for batch in batches]
         return all(await asyncio.gather(*map(asyncio.wrap_future, futures)))
 
     def scrub_periodically(self) -> None:
@@ -83,14 +80,9 @@ class FragmentVerifier:
             get_fragment_path(self._store.data_dir, fragment).unlink(missing_ok=True)
 
     def _verify_batch(
-        self,
-        request: ConfirmFragments,
-        fragments: tuple[FragmentId, ...],
-        check_data: bool,
-        deadline: float,
+        self, request: ConfirmFragments, fragments: tuple[FragmentId, ...], check_data: bool
     ) -> bool:
         def begin_read() -> None:
-            self._gate.wait_until_open(deadline - time.monotonic())
             with self._lock:
                 self._machine.read_count += 1
                 if request.generation < self._machine.acceptor.state.promised_generation:

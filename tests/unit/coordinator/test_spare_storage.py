@@ -11,6 +11,7 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.registry import Registry
 from stepmark.coordinator.scheduling.spares import plan_spare_storage
+from stepmark.coordinator.storage_view import StorageView
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import (
@@ -25,7 +26,7 @@ from stepmark.quorum.record import (
 RANK_COUNT, PART_BYTES, FRAGMENT_BYTES, DISK_BYTES = 512, 400_000_000, 50_000_000, 8 << 30
 
 
-def list_placements(spare_count, interval_seconds):
+def create_job(spare_count, interval_seconds):
     """The last spare machine runs the leader."""
     registry = Registry(5.0)
     for node in range(RANK_COUNT + spare_count):
@@ -41,8 +42,13 @@ def list_placements(spare_count, interval_seconds):
         reports=[registry.storage[rank] for rank in range(RANK_COUNT)],
         checkpoints=SimpleNamespace(get_intervals=lambda _: Intervals(interval_seconds, None)),
     )
-    plan = plan_spare_storage(CoordinatorContext(info, JobConfig(), registry), record, group, 2.0)
-    storage = StorageMap(registry.storage, (), 2, 8, spare_storage=plan)
+    return CoordinatorContext(info, JobConfig(), registry), record, group
+
+
+def list_placements(spare_count, interval_seconds):
+    context, record, group = create_job(spare_count, interval_seconds)
+    plan = plan_spare_storage(context, record, group, 2.0)
+    storage = StorageMap(context.registry.storage, (), 2, 8, spare_storage=plan)
     return [storage.get_paced_placement(f"m{r}", r, RANK_COUNT) for r in range(RANK_COUNT)]
 
 
@@ -70,3 +76,16 @@ def test_spares_take_what_disk_and_time_allow(spare_count, interval_seconds, exp
 
 def test_frequent_checkpoints_stay_spread_over_all_machines():
     assert set(list_placements(88, interval_seconds=5)) == {None}
+
+
+def test_spare_takes_as_much_of_a_gated_upload_as_the_fastest_rank():
+    context, record, group = create_job(10, 120)
+    times = SimpleNamespace(step_seconds=2.0)
+    group.reports = [SimpleNamespace(info=r.info, step_times=times) for r in group.reports]
+    context.receiver_weights = {f"m{rank}": 1 + rank % 2 for rank in range(RANK_COUNT)}
+    storage = StorageView(context).get_map(record, group, set())
+    assert storage.get_paced_placement("m0", 0, RANK_COUNT) is None
+    placements = [storage.get_placement(f"m{rank}", 0.0) for rank in range(RANK_COUNT)]
+    counts = Counter(holder.node_id for p in placements for holder in p.candidates[1:10])
+    assert counts[RANK_COUNT] == pytest.approx(counts[1], abs=2)
+    assert RANK_COUNT + 9 not in counts

@@ -1,9 +1,10 @@
 """Gated uploads to real fragment servers. Only the gates or the schedule let bytes move."""
 
+import asyncio
 import math
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from dataclasses import replace
 from types import SimpleNamespace
@@ -15,8 +16,9 @@ from stepmark.parts import streams
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import allocate_buffer, download_object
 from stepmark.parts.transfer import Gating, Transfer, TransferError
-from stepmark.protocol.gate import Gate, create_gate
+from stepmark.protocol.gate import Gate, GatePoller, create_gate
 from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.messages import ConfirmFragments
 from tests.cluster.harness import wait_until
 from tests.tls_files import create_tls_files
 from tests.unit.storage.fragment_cluster import CREDENTIALS, GENERATION, JOB_ID, FragmentCluster
@@ -110,13 +112,46 @@ def test_ranks_that_never_wait_upload_at_the_minimum_rate(upload):
     assert upload.transfer.gated_bytes == 0
 
 
+def test_sender_ahead_of_its_schedule_pauses_in_its_guard(upload):
+    upload.gate.close_between(time.monotonic(), math.inf)
+    upload.start()
+    assert not wait([upload.future], 0.3).done and upload.transfer.total_bytes == 0
+    upload.gate.open()
+    upload.check_result()
+
+
+def test_late_sender_gets_credits_from_holders_in_their_guards(upload, monkeypatch):
+    monkeypatch.setattr(streams, "GUARD_SCHEDULE_SHARE", 0.0)
+    upload.transfer = Transfer(JOB_ID, 1.0, Gating(upload.gate, 0.0, may_lag=True))
+    for gate in upload.gates:
+        gate.close_between(time.monotonic(), math.inf)
+    upload.start()
+    upload.check_result()
+    assert upload.transfer.gated_bytes == 5 * FRAGMENT_BYTES
+
+
+def test_rank_that_begins_to_wait_within_its_guard_wakes_the_pollers():
+    gate = Gate(create_gate(1))
+    with GatePoller(gate) as poller:
+        gate.close_between(0, math.inf)
+        assert not poller.wait_for_event(0)
+        gate.close_between(time.monotonic(), math.inf)
+        assert poller.wait_for_event(0)
+
+
+@pytest.mark.parametrize("may_lag", [False, True])
 @pytest.mark.parametrize("bytes_per_second", [1e5, 1e6, 1e7])
-def test_upload_behind_closed_gates_keeps_its_schedule(upload, monkeypatch, bytes_per_second):
-    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+def test_upload_behind_closed_gates_keeps_its_schedule(
+    upload, monkeypatch, bytes_per_second, may_lag
+):
+    clock = SimpleNamespace(now=0.0, start_time=0.0, monotonic=lambda: clock.now)
+    upload.transfer.gating.may_lag = may_lag
 
     class SimulatedPoller(streams.GatePoller):
         def wait_for_event(self, timeout_seconds):
             clock.now += max(1e-6, timeout_seconds)
+            if not upload.transfer.total_bytes:
+                clock.start_time = clock.now
             return []
 
     monkeypatch.setattr(streams, "time", clock)
@@ -125,6 +160,18 @@ def test_upload_behind_closed_gates_keeps_its_schedule(upload, monkeypatch, byte
     upload.start(range(6))
     upload.check_result()
     assert 0.8 < clock.now * bytes_per_second / upload.transfer.total_bytes <= 1
+    assert clock.start_time / clock.now == pytest.approx(0.5 * may_lag, abs=0.05)
+
+
+def test_read_back_ignores_a_closed_gate_but_not_a_fence(upload):
+    upload.start()
+    fragment, node_id = upload.future.result().list_fragments()[0]
+    server = upload.storage.servers[node_id]
+    server.gate.close_between(0, math.inf)
+    request = ConfirmFragments(GENERATION, 1, (fragment,))
+    assert asyncio.run(server.verifier.verify(request))
+    server.machine.acceptor.state = AcceptorState(node_id, JOB_ID, GENERATION + 1)
+    assert not asyncio.run(server.verifier.verify(request))
 
 
 def test_hold_ends_the_gating_of_a_running_upload(upload):

@@ -80,7 +80,7 @@ def test_short_wait_belongs_to_the_exchange(rank):
 
 def test_guard_closes_the_gate_before_the_expected_end(rank):
     idle_seconds = rank.run_steps((10, STEP_SECONDS))
-    assert 80 < idle_seconds <= 90 - waits.GUARD_SECONDS
+    assert idle_seconds == pytest.approx(90 - waits.SILENCE_MILLISECONDS / 1000)
     sample_seconds = [50, STEP_SECONDS - waits.GUARD_SECONDS / 2]
     assert rank.run_collective(10, STEP_SECONDS, sample_seconds) == [True, False]
 

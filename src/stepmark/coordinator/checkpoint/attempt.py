@@ -37,18 +37,17 @@ class CheckpointAttempt:
         self.is_local = False
         """Unless the job requested the snapshot, the attempt ends once every rank has sealed it."""
         self.sharing = SharingPlanner()
-        self.gated_bytes_per_second = self.read_back_wait_seconds = 0.0
+        self.gated_bytes_per_second = 0.0
         self._context = context
         self._generation = generation
         self._timeout = timeout
         self._progress: tuple[int, ...] = ()
         self._progress_time = 0.0
 
-    def enable_gating(self, bytes_per_second: float, read_back_wait_seconds: float) -> None:
+    def enable_gating(self, bytes_per_second: float) -> None:
         """An upload that is ahead of its schedule may pause until the schedule ends."""
         self._timeout += MAX_GATED_SECONDS
         self.gated_bytes_per_second = bytes_per_second
-        self.read_back_wait_seconds = read_back_wait_seconds
 
     def advance(
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
@@ -189,11 +188,7 @@ class CheckpointAttempt:
     def _create_confirmation(self) -> HolderConfirmation:
         """Only the final checkpoint reads all output: in each one it would take quadratic time."""
         confirmation = HolderConfirmation(
-            self._context,
-            self._generation,
-            self.number,
-            self._list_objects(),
-            self.read_back_wait_seconds,
+            self._context, self._generation, self.number, self._list_objects()
         )
         if not self._context.config.accept_lost_output:
             confirmation.checks_output = True

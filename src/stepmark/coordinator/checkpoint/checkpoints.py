@@ -29,7 +29,6 @@ from stepmark.protocol.agent import AgentReport, Permit, Snapshot, Upload
 from stepmark.quorum.record import ControlRecord
 
 PROGRESS_TIMEOUTS = 4
-READ_BACK_STEPS = 2
 STOP_TIMEOUTS = 4
 """In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
 
@@ -118,8 +117,6 @@ class Checkpoints(Committer):
             attempt = self.attempt = self._next_attempt or self._create_attempt(self._get_timeout())
             self.permit, self._next_attempt = self.get_next_permit(), None
             self._plan_gating(attempt, record)
-        if hold:
-            attempt.read_back_wait_seconds = 0.0
         if self._is_reference_overdue(now, reports, hold):
             self.waive_references()
         permit, may_overlap = self.permit, is_local_due and not (due or hold)
@@ -197,8 +194,7 @@ class Checkpoints(Committer):
             mean_seconds /= estimate_machine_loss_share(record)
         model = LossModel(self._context.costs.snapshot_seconds, mean_seconds, interval_seconds)
         if rate := modes.choose_gated_rate(model):
-            wait_seconds = min(READ_BACK_STEPS * modes.step_seconds, config.failure_timeout)
-            attempt.enable_gating(rate, wait_seconds)
+            attempt.enable_gating(rate)
             self._context.receiver_weights = modes.receiver_weights
 
     def _is_reference_overdue(self, now: float, reports: list[AgentReport], hold: bool) -> bool:

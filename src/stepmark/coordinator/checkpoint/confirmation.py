@@ -25,10 +25,8 @@ class HolderConfirmation:
         generation: int,
         attempt: int,
         objects: Iterable[StoredObject],
-        wait_seconds: float = 0.0,
     ) -> None:
-        """Every fragment of objects must be intact. Only the first read-back waits for gates."""
-        self._wait_seconds = wait_seconds
+        """Every fragment of objects must be intact."""
         self.checks_output = self.reads_output = False
         """Whether the presence check, and the read-back, also cover the committed output."""
         self._context = context
@@ -95,10 +93,7 @@ class HolderConfirmation:
     def _create_round(self, now: float, check_data: bool) -> ConfirmationRound:
         self._round_count += 1
         round_id = (*self._id, self._round_count)
-        wait_seconds, self._wait_seconds = self._wait_seconds, 0.0
-        return ConfirmationRound(
-            self._context, now, round_id, self._objects, check_data, wait_seconds
-        )
+        return ConfirmationRound(self._context, now, round_id, self._objects, check_data)
 
     def _compute_deadline(
         self, now: float, timeout_count: int, expired: list[ConfirmationRound]

@@ -34,7 +34,6 @@ class ConfirmationRound:
         round_id: tuple[int, int, int],
         objects: Iterable[StoredObject],
         check_data: bool,
-        wait_seconds: float,
     ) -> None:
         """round_id is a generation, an attempt and a round number."""
         self.start_time = now
@@ -43,7 +42,7 @@ class ConfirmationRound:
         self.error: str | None = None
         self._context = context
         self._id = round_id
-        self._check_data, self._wait_seconds = check_data, wait_seconds
+        self._check_data = check_data
         self._checks: dict[int, _NodeCheck] = defaultdict(_NodeCheck)
         for stored in objects:
             for fragment, node_id in stored.list_fragments():
@@ -151,6 +150,4 @@ class ConfirmationRound:
         generation, attempt, round_number = self._id
         fragments = (*check.fragments, *check.output_fragments)
         read, presence_only = (fragments, ()) if self._check_data else ((), fragments)
-        return ConfirmFragments(
-            generation, attempt, read, presence_only, round_number, self._wait_seconds
-        )
+        return ConfirmFragments(generation, attempt, read, presence_only, round_number)

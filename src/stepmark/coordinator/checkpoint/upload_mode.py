@@ -19,10 +19,8 @@ MAX_GATED_SECONDS = 36.0
 """Between 30 and 45 s, the longer rollback and the shorter delay of the steps about cancel."""
 MAX_DURATION_RATIO = 4
 """The slowest rank gets at most this multiple of the time that the median rank needs."""
-MINIMUM_GATED_SHARE = 0.5
-"""If the waits cannot take this share of the bytes, gating is not tried."""
 FIXED_STEP_COUNT = 2
-"""The steps of a gated commit apart from its upload: until the first wait, and the read-back."""
+"""The steps of a gated commit apart from its upload: the seal, the first wait and the read-back."""
 INTERVAL_SHARE = 0.8
 """Of a fixed interval, so that no checkpoint is skipped."""
 EXPECTED_DELAY_SHARE = 0.25
@@ -98,13 +96,13 @@ class UploadModes:
         self._commit_count += 1
 
     def choose_gated_rate(self, model: LossModel) -> float:
-        """Return the next upload's rate, or 0 if it is not gated. It may take twice that time."""
+        """Return the least mean bytes per second of the next upload, or 0 if it is not gated."""
         if not (self.step_seconds and self._rank_bytes and self._samples[False]):
             return 0.0
         idle_rate = IDLE_BYTES_PER_SECOND * self._idle_seconds / self.step_seconds
         fixed_seconds = FIXED_STEP_COUNT * self.step_seconds
         max_seconds = model.get_max_latency_seconds() - fixed_seconds
-        if idle_rate * max_seconds < MINIMUM_GATED_SHARE * self._rank_bytes:
+        if idle_rate * max_seconds < self._rank_bytes:
             return 0.0
         upload_seconds = min(max_seconds, MAX_DURATION_RATIO * self._rank_bytes / idle_rate)
         paced = _estimate_costs(self._samples[False])
@@ -116,7 +114,7 @@ class UploadModes:
         is_better = model.compute_lost_fraction(*gated) < paced_fraction
         may_gain = is_better or model.compute_lost_fraction(0.0, latency_seconds) < paced_fraction
         is_probe = may_gain and self._commit_count % PROBE_PERIOD == 0
-        return 2 * self._rank_bytes / upload_seconds if is_better != is_probe else 0.0
+        return self._rank_bytes / upload_seconds if is_better != is_probe else 0.0
 
 
 def _create_sample(cycle: StepTotals, rank_count: int, latency_seconds: float) -> _Sample:
