@@ -94,8 +94,6 @@ class ConfirmFragments(Struct, frozen=True, tag=True):
     """Checked only for their name and size."""
     round_number: int = 0
     """Each round checks the disk again."""
-    wait_seconds: float = 0.0
-    """For this long, the node reads only while the rank on its machine waits."""
 
 
 class FragmentsConfirmed(Struct, frozen=True, tag=True):
