@@ -39,6 +39,7 @@ def create_job(spare_count, interval_seconds):
     checkpoint = Checkpoint(1, 1, 1, 0.0, tuple(Part(PART_BYTES, b"", o) for o in objects))
     record = ControlRecord(1, NO_VERSION, RANK_COUNT, (), parity_count=2, checkpoints=(checkpoint,))
     group = SimpleNamespace(
+        is_running=True,
         reports=[registry.storage[rank] for rank in range(RANK_COUNT)],
         checkpoints=SimpleNamespace(get_intervals=lambda _: Intervals(interval_seconds, None)),
     )
