@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from stepmark.agent.actions import (
     CancelTransfer,
     KillWorker,
+    StartArchiveTask,
     StartRestore,
     StartRewrite,
     StartSeal,
@@ -16,6 +17,7 @@ from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.machine import AgentMachine
 from stepmark.protocol.actions import Publish
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective
+from tests.simulation.archive_model import run_archive_task
 from tests.simulation.network import Node
 from tests.simulation.transfer_model import Transfers
 from tests.simulation.worker_model import LOADED, WorkerProcess
@@ -43,7 +45,7 @@ class AgentNode(Node):
     def handle_message(self, source, directive) -> None:
         actions = self.machine.handle_directive(self.read_clock(), directive)
         if self.machine.directive is directive:
-            for task in (directive.restore, directive.rewrite):
+            for task in (directive.archive_task, directive.restore, directive.rewrite):
                 self.transfers.update_holders(task.holders if task else ())
             self._execute(actions)
             self.update_addresses(directive.coordinators)
@@ -107,6 +109,9 @@ class AgentNode(Node):
                     self._start("upload", transfers.upload(action), machine.handle_upload_done)
                 case StartRewrite():
                     self._start("rewrite", transfers.rewrite(action), machine.handle_rewrite_done)
+                case StartArchiveTask():
+                    work = run_archive_task(self, action.task)
+                    self._start("archive", work, machine.handle_archive_done)
                 case StartRestore():
                     if action.download:
                         self._log_event("download", rank=action.restore.rank)

@@ -326,7 +326,7 @@ class Checker:
         node_ids = {*record.voters, *record.next_voters, *record.witnesses, *record.next_witnesses}
         node_ids.update(node for stored in record.iterate_objects() for node in stored.holders)
         require(
-            len(record.checkpoints) <= self._keep_count
+            sum(not c.is_milestone for c in record.checkpoints) <= self._keep_count
             and segment_count <= MAX_SEGMENTS_PER_RANK
             and record.node_names.keys() == node_ids,
             "bounded",

@@ -15,6 +15,7 @@ from stepmark.protocol.control import Command, JobStatus
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.record import ControlRecord, FragmentId
 from tests.simulation.agent_node import AgentNode
+from tests.simulation.archive_model import ArchiveStore
 from tests.simulation.checker import Checker, get_step, require
 from tests.simulation.coordinator_node import CoordinatorNode
 from tests.simulation.event_loop import Disk, EventLoop, Host
@@ -91,9 +92,9 @@ class Cluster:
             failure_timeout=FAILURE_TIMEOUT,
             **{"checkpoint_steps": 2, **settings.options},
         )
-        self.checker = Checker(
-            self.loop, settings.workers, settings.step_count, self.config.keep_checkpoints
-        )
+        keep_count = self.config.keep_checkpoints + bool(self.config.archive_destination)
+        self.checker = Checker(self.loop, settings.workers, settings.step_count, keep_count)
+        self.archive_store = ArchiveStore(self)
         self.launch_id = 1
         self.launch_model = LaunchModel(self)
         self.hosts: list[Host] = []
@@ -253,6 +254,7 @@ class Cluster:
     def observe_commit(self, record: ControlRecord) -> None:
         self.checker.observe_commit(record)
         self.launch_model.observe_commit(record)
+        self.archive_store.observe_commit(record)
         if self.config.create:  # As the launcher does, once the job exists.
             self.config = replace(self.config, create=False)
 
@@ -278,6 +280,8 @@ class Cluster:
         """Require that the job finishes, and that its garbage is then collected."""
         checker = self.checker
         self.run_until(lambda: checker.newest and checker.newest.finished, timeout)
+        if self.config.archive_destination:
+            self.run_until(lambda: checker.newest.archive.is_final, timeout)
         end_time = self.loop.now
         while garbage := self._list_garbage(end_time):
             require(self.loop.now < end_time + timeout, "bounded", f"garbage remains: {garbage}")

@@ -9,6 +9,7 @@ from stepmark.protocol.control import Command
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.quorum.messages import ConfirmFragments, RecordContent, WriteRecord
 from stepmark.quorum.record import has_majority
+from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.checker import require
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.event_loop import Disk, Host
@@ -33,6 +34,8 @@ GATED_SEEDS = range(29_000_000, 30_000_000)
 """With these seeds, the leader permits gated uploads, and places them by receiver weights."""
 SLOW_UPLOAD_SEEDS = range(64_000_000, 65_000_000)
 """With these seeds, an upload takes several steps, so local snapshots overlap it."""
+ARCHIVE_SEEDS = range(37_000_000, 38_000_000)
+"""With these seeds, jobs keep milestones, and archive to a slow store that has outages."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -108,7 +111,17 @@ def create_faulty_cluster(seed: int) -> Cluster:
             has_common_content=settings.workers > 1 and rng.random() < 0.3,
             has_gated_uploads=rng.random() < 0.5,
         )
+    if seed in ARCHIVE_SEEDS:
+        settings.options.update(
+            archive_destination=rng.choice((ARCHIVE_URL, ARCHIVE_URL, None)),
+            archive_seconds=rng.choice((0.1, 3.0)),
+            checkpoint_steps=rng.choice((1, 2, 5, None)),
+            milestone_steps=rng.choice((1, 3, 7)),
+        )
+        settings = replace(settings, has_common_content=settings.workers > 1 and rng.random() < 0.3)
     cluster = Cluster(settings, seed)
+    if seed in ARCHIVE_SEEDS:
+        add_store_faults(cluster, rng)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
@@ -118,6 +131,16 @@ def create_faulty_cluster(seed: int) -> Cluster:
     if seed in BAD_MACHINE_SEEDS:
         MachineFaults(cluster, rng)
     return cluster
+
+
+def add_store_faults(cluster: Cluster, rng: random.Random) -> None:
+    store = cluster.archive_store
+    store.get_delay = lambda *_: rng.random() * (3.0 if rng.random() < 0.02 else 0.02)
+    for _ in range(rng.randint(0, 3)):
+        hosts = rng.choice((cluster.hosts, [rng.choice(cluster.list_hosts("agent"))]))
+        start_time = rng.uniform(0, FAULT_SECONDS)
+        cluster.loop.schedule(start_time, None, store.outages.append, hosts)
+        cluster.loop.schedule(start_time + rng.uniform(0, 6), None, store.outages.remove, hosts)
 
 
 class RandomFaults:

@@ -21,6 +21,7 @@ from tests.simulation.checker import Violation
 from tests.simulation.machine_faults import MACHINE_FAULT_KINDS
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.random_faults import (
+    ARCHIVE_SEEDS,
     BAD_MACHINE_SEEDS,
     FAULT_KINDS,
     FIRST_TWO_LEVEL_SEED,
@@ -203,6 +204,13 @@ def test_job_with_local_snapshots_during_uploads_keeps_every_promise_under_rando
     events = [event for result in results for event in result.events]
     assert sum(event.fields.get("during_upload", False) for event in events) >= len(results)
     assert any(event.name == "trial" for event in events)
+
+
+def test_job_keeps_its_milestones_and_a_complete_archive_under_random_faults():
+    results = [run_seed(seed) for seed in ARCHIVE_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    names = {event.name for result in results for event in result.events}
+    assert {"archive", "archive_failed", "milestone_retry"} <= names
 
 
 def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():

@@ -99,14 +99,19 @@ class Transfers:
         return False, None
 
     def rewrite(self, action: StartRewrite) -> Iterator[float]:
-        rewrite, data = action.rewrite, b""
+        rewrite = action.rewrite
         try:
-            for source, size in zip(rewrite.sources, rewrite.sizes, strict=True):
-                data += (yield from self._download(source))[:size]
+            data = yield from self.download_sources(rewrite)
             stored = yield from self._store("rewrite", data, rewrite.key, action.placement)
         except TransferFailed as error:
             return RewriteResult(rewrite.key, None, str(error))
         return RewriteResult(rewrite.key, stored)
+
+    def download_sources(self, work) -> Iterator[float]:
+        data = b""
+        for source, size in zip(work.sources, work.sizes, strict=True):
+            data += (yield from self._download(source))[:size]
+        return data
 
     def _read_buffer(self, action: StartUpload) -> Iterator[float]:
         """Return the copy that is sent. It is made some time after the upload has started."""

@@ -5,7 +5,15 @@ from typing import Literal
 
 from stepmark.agent.buffer_content import BufferIndex
 from stepmark.protocol.actions import Publish
-from stepmark.protocol.agent import Placement, Restore, Rewrite, Seal, SharingPlan, Snapshot
+from stepmark.protocol.agent import (
+    ArchiveTask,
+    Placement,
+    Restore,
+    Rewrite,
+    Seal,
+    SharingPlan,
+    Snapshot,
+)
 from stepmark.protocol.worker import WorkerDirective
 from stepmark.quorum.record import StoredObject
 
@@ -65,8 +73,16 @@ class StartRewrite:
 
 
 @dataclass(frozen=True)
+class StartArchiveTask:
+    """Answered by handle_archive_done. It only reads the buffer, which may change meanwhile."""
+
+    task: ArchiveTask
+    buffer_index: int | None
+
+
+@dataclass(frozen=True)
 class CancelTransfer:
-    task: Literal["upload", "restore", "rewrite"]
+    task: Literal["upload", "restore", "rewrite", "archive"]
 
 
 @dataclass(frozen=True)
@@ -83,6 +99,7 @@ AgentAction = (
     | StartUpload
     | StartRestore
     | StartRewrite
+    | StartArchiveTask
     | CancelTransfer
     | KillWorker
 )

@@ -4,6 +4,7 @@ import math
 import signal
 
 from stepmark.agent.actions import AgentAction, CancelTransfer, KillWorker, StartRewrite
+from stepmark.agent.archive_slot import ArchiveSlot
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.buffer_state import BufferState
 from stepmark.agent.step_window import StepWindow
@@ -21,6 +22,7 @@ from stepmark.protocol.agent import (
     Upload,
     VariableReport,
 )
+from stepmark.protocol.archive import ArchiveResult
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.progress import Progress, StepTimes
@@ -50,7 +52,7 @@ class AgentMachine:
         self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0)
         self.buffers = BufferState(list(self._index.contents))
-        self.transferred_bytes = self.part_size = 0
+        self.transferred_bytes = self.archive_progress = self.part_size = 0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
         self._info = info
@@ -62,6 +64,7 @@ class AgentMachine:
         self._last_rank = self._index.rank
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
+        self._archive = ArchiveSlot()
         self._first_generation = self._killed_import_count = 0
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
@@ -165,6 +168,10 @@ class AgentMachine:
         self._running_rewrite, self._rewrite_result = None, result
         return self._reconcile(now)
 
+    def handle_archive_done(self, now: float, result: ArchiveResult) -> list[AgentAction]:
+        self._archive.finish_task(result)
+        return self._reconcile(now)
+
     def get_step_times(self) -> StepTimes | None:
         return self._steps.times
 
@@ -183,6 +190,7 @@ class AgentMachine:
             *self.buffers.reconcile_upload(directive, has_no_writer),
             *self.buffers.reconcile_restore(directive, has_no_writer),
             *self._reconcile_rewrite(),
+            *self._archive.reconcile_task(directive.archive_task, self.buffers.contents),
             *self._reconcile_worker(now),
             *self._publish_report(now),
         ]
@@ -252,7 +260,7 @@ class AgentMachine:
         upload, reference = buffers.get_upload(directive.permit)
         next_upload, next_reference = buffers.get_upload(directive.next_permit)
         results = (upload, bool(reference), next_upload, bool(next_reference), self._rewrite_result)
-        changes = (ready, self._load_error, self._failure, preload, *results)
+        changes = (ready, self._load_error, self._failure, preload, *results, self._archive.result)
         if changes == self._published:
             return []
         self._published = changes
@@ -285,6 +293,8 @@ class AgentMachine:
             step_times=self._steps.times,
             store_error=self._store_error,
             variables=self._variables,
+            archive_result=self._archive.result,
+            archive_progress=self.archive_progress,
             next_upload=next_upload,
         )
         return [Publish(report)]

@@ -17,6 +17,7 @@ from stepmark.agent.actions import (
     AgentAction,
     CancelTransfer,
     KillWorker,
+    StartArchiveTask,
     StartRestore,
     StartRewrite,
     StartSeal,
@@ -64,7 +65,8 @@ class AgentNode:
         self._workers = WorkerSupervisor(config, tasks, self._handle_worker_message)
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {
-            task: ThreadPoolExecutor(1) for task in ("seal", "upload", "restore", "rewrite")
+            task: ThreadPoolExecutor(1)
+            for task in ("seal", "upload", "restore", "rewrite", "archive")
         }
         self._running: dict[str, Transfer] = {}
         self._reserve = MemoryReserve()
@@ -107,6 +109,8 @@ class AgentNode:
             self._machine.transferred_bytes = upload.total_bytes
             if progress.activity == "holding" or (permit and permit.hold):
                 upload.bytes_per_second = None  # The job's last checkpoint is queued behind it.
+        if archive := self._running.get("archive"):
+            self._machine.archive_progress = archive.total_bytes
         now, pid = time.monotonic(), self._workers.worker.process.pid
         self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
         self._execute(self._machine.tick(now, progress))
@@ -120,7 +124,7 @@ class AgentNode:
             return
         source = self._transfers.source
         source.job_id, source.generation = directive.job_id, directive.read_generation
-        for task in (directive.restore, directive.rewrite):
+        for task in (directive.archive_task, directive.restore, directive.rewrite):
             source.update_holders(task.holders if task else ())
         self._execute(actions)
         self._links.update_addresses(directive.coordinators)
@@ -173,6 +177,12 @@ class AgentNode:
                         Gating(self._gate, 0.0) if self._may_gate else None,
                     )
                     self._start("rewrite", rewrite, machine.handle_rewrite_done, *plan)
+                case StartArchiveTask():
+                    copy, gating = (
+                        partial(transfers.run_archive_task, action),
+                        Gating(self._gate, 0.0),
+                    )
+                    self._start("archive", copy, machine.handle_archive_done, gating=gating)
                 case StartRestore():
                     self._start(
                         "restore",

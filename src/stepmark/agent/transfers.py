@@ -5,12 +5,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 from stepmark.agent.actions import (
+    StartArchiveTask,
     StartRestore,
     StartRewrite,
     StartSeal,
     StartUnitListing,
     StartUpload,
 )
+from stepmark.agent.archive_tasks import ArchiveTaskRunner
 from stepmark.agent.part_upload import PartUpload
 from stepmark.agent.workspaces import BufferWorkspace, Spool, SpoolView
 from stepmark.errors import CorruptionError
@@ -24,6 +26,7 @@ from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.parts.units import MINIMUM_PART_BYTES, list_units, sample_digests
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Rewrite, RewriteResult, Seal, Snapshot, Upload
+from stepmark.protocol.archive import ArchiveResult, CopyObject
 from stepmark.protocol.config import NodeConfig
 
 KNOWN_BASE_COUNT = 4
@@ -113,6 +116,13 @@ class Transfers:
         except (TransferError, CorruptionError, OSError) as error:
             return RewriteResult(key, None, str(error))
         return RewriteResult(key, stored)
+
+    def run_archive_task(self, action: StartArchiveTask, transfer: Transfer) -> ArchiveResult:
+        lower_thread_priority()
+        work, part = action.task.work, None
+        if action.buffer_index is not None and isinstance(work, CopyObject):
+            part = self._buffers[action.buffer_index].get_view(work.sizes[0])
+        return ArchiveTaskRunner(action.task, transfer, self._spool_sources, part).run_task()
 
     def _split_buffer(self, snapshot: Snapshot, buffer_index: int) -> tuple[memoryview, memoryview]:
         """Return the part and the output."""

@@ -7,12 +7,13 @@ from typing import Any
 
 from typer.core import TyperCommand, TyperGroup
 
+ARCHIVE = "Archive"
 CLUSTER = "Cluster"
 FAILURES = "Failures"
 RESUME = "Resume"
 SECURITY = "Security"
 TUNING = "Tuning"
-_PARAMETER_PANELS = ("Arguments", "Options", CLUSTER, FAILURES, RESUME, SECURITY, TUNING)
+_PARAMETER_PANELS = ("Arguments", "Options", ARCHIVE, CLUSTER, FAILURES, RESUME, SECURITY, TUNING)
 
 
 class PanelCommand(TyperCommand):

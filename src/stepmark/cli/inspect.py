@@ -20,7 +20,8 @@ from stepmark.cli.display import (
     format_unsaved_variables,
     warn_of_lost_variables,
 )
-from stepmark.cli.options import open_job, use_options
+from stepmark.cli.options import open_job_or_archive, use_options
+from stepmark.protocol.control import ArchiveStatus
 from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import follow_views, iterate_job_output
@@ -35,11 +36,19 @@ def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
+def _describe_archive(archive: ArchiveStatus) -> str:
+    content = "no checkpoint yet"
+    if archive.age_seconds is not None:
+        content = f"step {archive.step}, {format_duration(archive.age_seconds)} old,"
+    error = f"; the last copy failed: {archive.error}" if archive.error else ""
+    return f"archive: {content} at {archive.url}{error}"
+
+
 def _describe_shared_disk(node_count: int | None) -> str:
     return f", but {node_count} storage nodes share one disk" if (node_count or 0) > 1 else ""
 
 
-@use_options(job=open_job)
+@use_options(job=open_job_or_archive)
 def show_status(job: Job, as_json: JsonFlag = False) -> None:
     """Show the state, the progress and the nodes of a job."""
     status = job.get_leader_status()
@@ -53,11 +62,15 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         lines.append(format_lost_variables(status.lost_variables))
     if status.last_commit_age_seconds is not None:
         lines.append(f"last commit: {format_duration(status.last_commit_age_seconds)} ago")
+    if status.archive:
+        lines.append(_describe_archive(status.archive))
     if status.redundancy is not None and status.redundancy < 0:
         lines.append("redundancy: some data is unreadable; `stepmark verify` names it")
     elif status.redundancy is not None:
         sharing = _describe_shared_disk(status.storage_nodes_per_disk)
         lines.append(f"redundancy: {status.redundancy} more storage nodes may be lost{sharing}")
+    if count := status.skipped_milestone_count:
+        lines.append(f"warning: the storage nodes had no room for {count} milestones")
     if status.waiting_for_ranks:
         lines.append(f"others wait for rank: {join_names(status.waiting_for_ranks)}")
     if status.nodes:
@@ -77,7 +90,7 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
     print(escape_controls("\n".join(lines)))
 
 
-@use_options(job=open_job)
+@use_options(job=open_job_or_archive)
 def write_output(
     job: Job,
     rank: Annotated[int | None, Option(min=0, help="Only this rank.")] = None,
@@ -98,7 +111,7 @@ def write_output(
             written = view.record.get_newest_checkpoint()
 
 
-@use_options(job=open_job)
+@use_options(job=open_job_or_archive)
 def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
     """List the retained checkpoints, oldest first."""
     rows = [
@@ -110,6 +123,7 @@ def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
             "output_bytes": sum(part.output_size for part in checkpoint.parts),
             "pinned": checkpoint.pinned,
             "verified": checkpoint.is_verified,
+            "milestone": checkpoint.is_milestone,
         }
         for checkpoint in job.get_view().record.checkpoints
     ]
@@ -124,7 +138,7 @@ def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
             print("  ".join(str(row[name]).rjust(width) for name, width in widths.items()))
 
 
-@use_options(job=open_job)
+@use_options(job=open_job_or_archive)
 def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
     """Read every retained byte and report the remaining redundancy.
 

@@ -1,6 +1,7 @@
 """The commands that change a job."""
 
 import math
+import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -8,7 +9,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from stepmark.cli.display import format_status_line
+from stepmark.cli.display import escape_controls, format_status_line
 from stepmark.cli.options import create_positive_option, open_job, use_options
 from stepmark.errors import StepmarkError, UsageError
 from stepmark.launch.launcher import SilentObserver, run_launch
@@ -46,6 +47,8 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
     if status.state in ("failed", "interrupted") or status.committed_step + 1 < (reached_step or 0):
         raise StepmarkError(f"the job ended before stop took effect: {format_status_line(status)}")
     print(format_status_line(status))
+    if status.archive and status.archive.is_abandoned:
+        print(escape_controls(status.archive.describe_abandonment()), file=sys.stderr)
 
 
 @use_options(job=open_job)
@@ -114,14 +117,15 @@ def drain_machine(
 def pin_checkpoint(
     job: Job,
     step: Step,
-    remove: Annotated[bool, Option("--remove", help="Unpin the checkpoint.")] = False,
+    remove: Annotated[bool, Option("--remove", help="Release a pin or a milestone.")] = False,
     timeout: Timeout = 60.0,
 ) -> None:
     """Retain a checkpoint until it is unpinned."""
     job.get_view().find_checkpoint(step)
 
     def is_applied(_: ControlRecord) -> bool:
-        return job.get_view().find_checkpoint(step).pinned != remove
+        checkpoint = job.get_view().find_checkpoint(step)
+        return not (checkpoint.pinned or checkpoint.is_milestone) if remove else checkpoint.pinned
 
     _edit_record(job, Command("unpin" if remove else "pin", step), timeout, is_applied)
     print(f"{'unpinned' if remove else 'pinned'} the checkpoint of step {step}")

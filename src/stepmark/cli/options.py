@@ -3,6 +3,7 @@
 import functools
 import inspect
 import math
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
@@ -10,9 +11,11 @@ from typing import Annotated, Any
 import typer
 from typer import Option
 
-from stepmark.cli.help_panels import FAILURES, RESUME, SECURITY, TUNING
+from stepmark.cli.help_panels import ARCHIVE, FAILURES, RESUME, SECURITY, TUNING
 from stepmark.errors import UsageError
+from stepmark.parts.external_directory import open_external_directory
 from stepmark.protocol.config import JobConfig
+from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job
 from stepmark.reader.run_directory import read_token
 from stepmark.transport.handshake import Credentials, TlsFiles
@@ -21,6 +24,8 @@ from stepmark.transport.sockets import Address, check_host
 DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
 DEFAULTS = JobConfig()
+_URL_CREDENTIALS = re.compile(r"://[^/@]*:[^@]*@|\?")
+ArchiveUrl = Annotated[str | None, Option(help="Read this archive (a directory or URL) instead.")]
 RunDirectory = Annotated[Path | None, Option("--dir", help="The run directory.")]
 JoinedHosts = Annotated[
     str | None, Option(help="Coordinator hosts of a job on many machines: HOST[:PORT],...")
@@ -136,6 +141,32 @@ def create_job_config(
             help="Create the job from this archive (a directory or URL).", rich_help_panel=RESUME
         ),
     ] = None,
+    from_step: Annotated[
+        int | None,
+        Option(
+            min=0, help="The step in that archive. Default: the newest.", rich_help_panel=RESUME
+        ),
+    ] = None,
+    archive: Annotated[
+        str | None,
+        Option(
+            help="Copy checkpoints and output to this directory or URL.", rich_help_panel=ARCHIVE
+        ),
+    ] = None,
+    archive_seconds: Annotated[
+        float, create_positive_option("Interval between those copies.", ARCHIVE)
+    ] = DEFAULTS.archive_seconds,
+    archive_timeout: Annotated[
+        float, create_positive_option("Seconds to retry the copy at the end of the job.", ARCHIVE)
+    ] = DEFAULTS.archive_timeout,
+    milestone_steps: Annotated[
+        int | None,
+        Option(
+            min=1,
+            help="Keep the checkpoint of each multiple of this step count.",
+            rich_help_panel=ARCHIVE,
+        ),
+    ] = None,
     local_snapshots: Annotated[
         bool, Option(help="Also take snapshots into memory.", rich_help_panel=TUNING)
     ] = True,
@@ -168,8 +199,17 @@ def create_job_config(
 ) -> JobConfig:
     if checkpoint_steps and checkpoint_seconds:
         raise UsageError("--checkpoint-steps and --checkpoint-seconds exclude each other")
+    if from_step is not None and from_archive is None:
+        raise UsageError("--from-step needs --from-archive")
+    if archive is None and archive_seconds != DEFAULTS.archive_seconds:
+        raise UsageError("--archive-seconds needs --archive")
     return JobConfig(
         archive_url=from_archive,
+        archive_step=from_step,
+        archive_destination=None if archive is None else parse_archive_url(archive),
+        archive_seconds=archive_seconds,
+        archive_timeout=archive_timeout,
+        milestone_steps=milestone_steps,
         checkpoint_steps=checkpoint_steps,
         checkpoint_seconds=checkpoint_seconds,
         local_snapshots=local_snapshots,
@@ -192,6 +232,17 @@ def create_job_config(
         scrub_seconds=scrub_seconds,
         trace_state=trace_state,
     )
+
+
+def parse_archive_url(url: str) -> str:
+    """The result appears in the control record, in the status and in logs."""
+    if "://" in url and _URL_CREDENTIALS.search(url):
+        raise UsageError(
+            "the URL of --archive must have no password and no query; "
+            "pass credentials in the backend's environment variables"
+        )
+    open_external_directory(url)  # Refuses a protocol whose backend is not installed.
+    return url.rstrip("/") if "://" in url else str(Path(url).expanduser().absolute())
 
 
 def _create_file_option(description: str, variable: str, panel: str | None = SECURITY) -> Any:
@@ -273,4 +324,18 @@ def connect_job(
     return Job(parse_hosts(join), credentials, None)
 
 
+def connect_job_or_archive(
+    credentials: Credentials | None,
+    run_dir: RunDirectory = None,
+    join: JoinedHosts = None,
+    archive: ArchiveUrl = None,
+) -> Job:
+    if archive is None:
+        return connect_job(credentials, run_dir, join)
+    if run_dir or join:
+        raise UsageError("--archive excludes --dir and --join")
+    return ArchiveJob(archive)
+
+
 open_job = use_options(credentials=create_credentials)(connect_job)
+open_job_or_archive = use_options(credentials=create_credentials)(connect_job_or_archive)

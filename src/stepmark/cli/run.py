@@ -13,7 +13,7 @@ import typer
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from stepmark.cli.display import ProgressDisplay, format_status_line, write_line
+from stepmark.cli.display import ProgressDisplay, escape_controls, format_status_line, write_line
 from stepmark.cli.help_panels import CLUSTER
 from stepmark.cli.options import (
     DEFAULT_PORT,
@@ -197,7 +197,8 @@ def run_machine(
 
 def _launch(plan: LaunchPlan, keep_serving: bool = False) -> None:
     if plan.job.create and plan.job.archive_url:
-        read_archive_record(plan.job.archive_url)  # Every machine refuses a damaged archive.
+        # Every machine refuses a damaged archive.
+        read_archive_record(plan.job.archive_url, plan.job.archive_step)
     try:
         with ProgressDisplay() as display:
             status = run_launch(plan, display, keep_serving)
@@ -206,4 +207,7 @@ def _launch(plan: LaunchPlan, keep_serving: bool = False) -> None:
         write_line(sys.stderr, "interrupted: the same command resumes from the last checkpoint")
         raise typer.Exit(128 + signal.SIGINT) from None
     write_line(sys.stderr, format_status_line(status))
+    if plan.job.archive_destination and status.archive and status.archive.is_abandoned:
+        write_line(sys.stderr, escape_controls(status.archive.describe_abandonment()))
+        raise typer.Exit(EXIT_CODES[status.state] or os.EX_TEMPFAIL)
     raise typer.Exit(EXIT_CODES[status.state])

@@ -10,11 +10,12 @@ from typer import Argument, Exit, Option
 from stepmark.cli.display import ProgressDisplay, escape_controls, warn_of_lost_variables
 from stepmark.cli.options import (
     MAX_WORKERS,
+    ArchiveUrl,
     JoinedHosts,
     RunDirectory,
-    connect_job,
+    connect_job_or_archive,
     create_credentials,
-    open_job,
+    open_job_or_archive,
     use_options,
 )
 from stepmark.cli.run import TARGET_HELP, Arguments
@@ -33,7 +34,7 @@ Step = Annotated[int | None, Option(min=0, help="A retained checkpoint. Default:
 Overwrite = Annotated[bool, Option("--overwrite", help="Replace an earlier copy.")]
 
 
-@use_options(job=open_job)
+@use_options(job=open_job_or_archive)
 def export_checkpoint(
     job: Job,
     destination: Destination,
@@ -64,7 +65,7 @@ def export_checkpoint(
     print(escape_controls(f"exported step {manifest.step} ({ranks}) to {destination}"))
 
 
-@use_options(job=open_job)
+@use_options(job=open_job_or_archive)
 def archive_checkpoint(
     job: Job, destination: Destination, step: Step = None, overwrite: Overwrite = False
 ) -> None:
@@ -78,7 +79,7 @@ def archive_checkpoint(
     print(escape_controls(f"archived step {reader.checkpoint.step} to {destination}"))
 
 
-@use_options(job=open_job)
+@use_options(job=open_job_or_archive)
 def serve_metrics(
     job: Job,
     run_dir: Path | None,
@@ -116,6 +117,7 @@ def write_report(
     output: Annotated[Path, Option(dir_okay=False, help="The HTML file to write.")],
     run_dir: RunDirectory = None,
     join: JoinedHosts = None,
+    archive: ArchiveUrl = None,
     events: Annotated[
         list[Path] | None, Option(help="The event log of another coordinator. Repeatable.")
     ] = None,
@@ -126,18 +128,18 @@ def write_report(
     from stepmark.protocol.timeline_builder import load_timeline
 
     paths = [*(events or ()), *(more_events or ())]  # `--events logs/*` gives several values.
-    if join is None:
+    if (source := join or archive) is None:
         page = _render_event_logs(paths, run_dir, output)
     elif paths:
-        raise UsageError("--join and --events exclude each other")
+        raise UsageError("--events excludes --join and --archive")
     else:
-        view = connect_job(credentials, run_dir, join).get_view()
+        view = connect_job_or_archive(credentials, run_dir, join, archive).get_view()
         timeline = load_timeline(view.live_timeline or view.record.timeline)
         if not timeline.launch_count:
-            raise UsageError(f"the job at {join} has no stored history yet; use --events")
+            raise UsageError(f"the job at {source} has no stored history yet; use --events")
         if outcome := view.record.outcome:
             timeline.message = outcome.message
-        page = render_report(timeline, join, 0, view.record.failure_log.list_dead_machines())
+        page = render_report(timeline, source, 0, view.record.failure_log.list_dead_machines())
     write_private_file(output, page.encode(errors="replace"))
     print(escape_controls(f"wrote {output}"))
 

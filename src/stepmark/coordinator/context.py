@@ -52,6 +52,10 @@ class CoordinatorContext:
     """By machine, if the next upload is gated."""
     leases: dict[int, float] = field(default_factory=dict)
     """Until when a reader retains the checkpoint of each step."""
+    archiving_step: int | None = None
+    """Its checkpoint is retained until its copy to the archive ends."""
+    milestone_abort_count: int = 0
+    """The generation that repeats a milestone continues the backoff of the aborted attempts."""
 
     def send(self, process_id: int, message: object) -> None:
         self.actions.append(Send(process_id, message))

@@ -10,6 +10,7 @@ from stepmark.coordinator.context import CoordinatorContext
 from stepmark.protocol.agent import (
     AgentDirective,
     AgentReport,
+    ArchiveTask,
     Assignment,
     Holder,
     LocalSnapshot,
@@ -42,6 +43,7 @@ class DirectiveInputs:
     sharing_plans: Mapping[int, SharingPlan]
     """By rank."""
     next_permit: Permit | None
+    archive_tasks: Mapping[int, ArchiveTask]
 
 
 class Directives:
@@ -191,6 +193,7 @@ def _build_directive(
         delta_base=delta_bases.get(uploader.rank) if uploader else None,
         sharing=sharing_plans.get(uploader.rank) if uploader else None,
         rewrite=rewrite,
+        archive_task=inputs.archive_tasks.get(process_id),
         spare_buffer_size=buffer_size if is_spare else None,
         coordinators=inputs.coordinators,
         is_last=inputs.is_last,

@@ -89,10 +89,13 @@ class RankGroup:
         """due and hold are an operator's requests, which take priority over the trial restore."""
         checkpoints, trial, reports = self.checkpoints, self.trial, self.reports
         is_held = checkpoints.is_held(reports)
-        is_at_end = any(
-            report.progress.activity == "holding" and not checkpoints.is_held([report])
-            for report in reports
-        )
+        holding = [
+            r for r in reports if r.progress.activity == "holding" and not checkpoints.is_held([r])
+        ]
+        is_at_end = not all(map(self._is_at_milestone, holding))
+        milestone = self._context.config.find_next_milestone(record.get_committed_step())
+        if any(report.progress.step == milestone for report in holding):
+            trial.handle_milestone_wait(milestone, record.get_committed_step())
         is_length_unknown = self.is_running and self.step_count is None
         trial.advance(
             now - self._start_time,
@@ -118,6 +121,11 @@ class RankGroup:
             may_commit=not is_trial,
             is_local_due=is_local_due,
         )
+
+    def _is_at_milestone(self, report: AgentReport) -> bool:
+        """If the job ends at a milestone, only its final snapshot shows that."""
+        is_final = report.upload is not None and report.upload.snapshot.final
+        return self._context.config.is_milestone(report.progress.step) and not is_final
 
     def _is_ending(self) -> bool:
         """Whether only a step that is discarded runs. If it fails, the manifest is unverified."""

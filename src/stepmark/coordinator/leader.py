@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.archive.schedule import ArchiveSchedule
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
 from stepmark.coordinator.checkpoint.placement import StorageMap
@@ -66,6 +67,9 @@ class Leader:
         self.formation = GroupFormation(context, history, recorder)
         self.set_commit = SetCommit(context, self.record, self._allocate_attempt)
         self.rewrites = Rewrites(context, self.generation, self._allocate_attempt)
+        self.archive = ArchiveSchedule(
+            context, self.generation, lambda: self.rewrites.import_count > 0
+        )
         self.moves = Moves(context, history, self.record)
         self.draining: set[int] = set()
         self.storage = StorageMap({}, (), 1, 1)
@@ -112,6 +116,7 @@ class Leader:
                 decision = self._advance_job(now)
             if decision is LeaderDecision.CONTINUE:
                 self._advance_rewrites(now)
+                self._advance_archive(now)
                 self._write_record(now)
         except StepmarkError as error:
             self._end_job("failed", str(error))
@@ -174,6 +179,9 @@ class Leader:
             if are_variables_recorded(record, group.reports):
                 message = describe_inexact_result(record.lost_variables)
                 self._end_job("failed" if message else "finished", message)
+        elif step := group.checkpoints.aborted_milestone:
+            context.log_event("milestone_retry", step=group.step, milestone_step=step)
+            return LeaderDecision.START_GENERATION
         elif self._must_stop and (is_held or not group.is_running):
             self._end_job("stopped")
         elif is_held:
@@ -257,6 +265,17 @@ class Leader:
                 agents += self.group.assignments
         self.rewrites.advance(now, self.record, self.storage, agents)
 
+    def _advance_archive(self, now: float) -> None:
+        record, elapsed_seconds = self.record, self.recorder.log.elapsed_seconds
+        self.archive.advance(now, record, self.storage, elapsed_seconds, self._must_stop)
+        if self.archive.copy and (record.outcome or not self._is_restoring()):
+            live, ranks = (
+                self._context.registry.agents,
+                self.group.assignments if self.group else (),
+            )
+            agents = self._list_spares() + [key for key in ranks if key in live]
+            self.archive.start_tasks(now, record, self.storage, agents)
+
     def _write_record(self, now: float) -> None:
         """Propose everything that is ready, in one write."""
         proposer, nodes, group = self._proposer, self._context.registry.get_acceptors(), self.group
@@ -286,6 +305,7 @@ class Leader:
             record = self.set_commit.update_record(now, record, self.storage)
         if not self._is_restoring():
             record = self.rewrites.update_record(record)
+        record = self.archive.update_record(record, self.recorder.log.elapsed_seconds)
         record = self._operations.update_record(record)
         committer = self._get_committer()
         has_garbage = self.rewrites.has_garbage or committer.has_garbage
@@ -350,5 +370,6 @@ class Leader:
             self.set_commit.snapshots,
             attempt.sharing.plans if attempt else {},
             group.checkpoints.get_next_permit() if group and not is_last else None,
+            {} if is_last else self.archive.get_tasks(),
         )
         self._directives.send(now, inputs)

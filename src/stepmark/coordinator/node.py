@@ -49,7 +49,7 @@ class CoordinatorNode:
         if config.job.create and config.job.archive_url:
             from stepmark.parts.archive import read_archive_record  # Slow to import.
 
-            archived = read_archive_record(config.job.archive_url)
+            archived = read_archive_record(config.job.archive_url, config.job.archive_step)
         priority = config.coordinators.index(config.address)
         self._machine = CoordinatorMachine(info, config.job, priority, random.Random(), archived)
         self._channels: dict[int, Channel] = {}

@@ -179,4 +179,5 @@ def _summarize(report: AgentReport) -> tuple[object, ...]:
         report.variables and report.variables.lost,
         report.upload and (report.upload.error, report.upload.unit_ids),
         report.rewrite is None,
+        report.archive_result and report.archive_result.task_id,
     )

@@ -30,7 +30,7 @@ def add_leader_status(
     for report in group.reports if group else ():  # Without a spare, it may have kept a rank.
         quarantines.pop(report.info.machine, None)
     return replace(
-        status,
+        status.add_archive(leader.record, context.unix_time, leader.archive.get_error()),
         state=state,
         message=message,
         is_leader=True,
@@ -97,7 +97,13 @@ def _describe_node(
 def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
     group, storage = leader.group, leader.storage
     if outcome := leader.get_outcome():
-        return outcome.state, outcome.message
+        if not leader.archive.is_pending(leader.record):
+            return outcome.state, outcome.message
+        error, copy = quorum_message or leader.archive.get_error(), leader.archive.copy
+        progress = copy.describe_progress() if copy else "archiving"
+        if error:
+            return "waiting", f"the job has {outcome.state}; {progress}: {error}"
+        return "running", f"the job has {outcome.state}; {progress}"
     if quorum_message:
         return "waiting", quorum_message
     preparing: JobState = "recovering" if leader.record.checkpoints else "starting"
@@ -125,7 +131,15 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         )
     if ranks := group.list_lagging_ranks():
         return "running", f"waiting for rank {join_names(ranks)}"
-    return "running", group.checkpoints.last_error or _describe_repeated_failures(leader)
+    message = group.checkpoints.last_error or _describe_repeated_failures(leader)
+    return "running", message or _describe_archive_problem(leader)
+
+
+def _describe_archive_problem(leader: Leader) -> str:
+    if error := leader.archive.get_error():
+        return f"cannot archive: {error}"
+    count = leader.record.skipped_milestone_count
+    return f"the storage nodes had no room for {count} milestones" if count else ""
 
 
 def _describe_repeated_failures(leader: Leader) -> str:

@@ -9,7 +9,7 @@ from prometheus_client.registry import Collector, CollectorRegistry
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.config import Role
-from stepmark.protocol.control import JobState, JobStatus, LostTime, TimeProfile
+from stepmark.protocol.control import ArchiveStatus, JobState, JobStatus, LostTime, TimeProfile
 
 _STATUS_GAUGES = {
     "step": ("step", "Completed steps."),
@@ -85,6 +85,8 @@ def _convert_status(status: JobStatus) -> Iterator[Metric]:
     for name, description in _COMMIT_GAUGES.items():
         if name in status.counters:
             yield _create_gauge(name, description, status.counters[name])
+    if status.archive:
+        yield from _convert_archive(status.archive)
     if status.profile:
         yield from _convert_profile(status.profile)
     if status.lost_time:
@@ -107,6 +109,13 @@ def _convert_failures(status: JobStatus, lost: LostTime) -> Iterator[Metric]:
     yield _create_family(
         "machine_lost_seconds", "Time lost to a machine's failures.", "machine", lost.by_machine
     )
+
+
+def _convert_archive(archive: ArchiveStatus) -> Iterator[Metric]:
+    yield _create_gauge("archive_failing", "1 if the last copy failed.", bool(archive.error))
+    if archive.step is not None and archive.age_seconds is not None:
+        yield _create_gauge("archive_step", "The newest archived step.", archive.step)
+        yield _create_gauge("archive_age_seconds", "Age of that checkpoint.", archive.age_seconds)
 
 
 def _convert_profile(profile: TimeProfile) -> Iterator[Metric]:

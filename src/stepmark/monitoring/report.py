@@ -23,6 +23,7 @@ _CAUSE_LABELS = {
     "coordinator": "coordinator failover",
     "move": "move to faster machines",
     "trial": "trial restore",
+    "milestone_retry": "aborted milestone",
     "outage": "dataset store outage",
 }
 _LOSS_COLUMNS = ("Detection", "Recovery", "Repeated steps", "Lost")

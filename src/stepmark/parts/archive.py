@@ -23,6 +23,7 @@ from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 RECORD_NAME = "record"
 OBJECT_DIRECTORY = "objects"
 MAX_LISTING_ATTEMPTS = 5
+VERIFY_BUFFER_BYTES = 32 << 20
 _NAME_PATTERN = re.compile(r"(\w+)\.(\d+)-(\d+)-(\d+)-(\d+)(-\d+)?", re.ASCII)
 
 
@@ -99,16 +100,31 @@ class Archive:
         """Fill view, and return its block digests."""
         ranges = view.list_ranges(0, view.size)
         buffer = ranges[0] if len(ranges) == 1 else allocate_buffer(view.size)
-        try:
-            size = self.directory.read_into(get_object_name(stored), buffer)
-        except FileNotFoundError:
-            raise self._create_error(stored, "is missing") from None
+        self._read_range(stored, 0, buffer)
         for target in ranges if len(ranges) > 1 else ():
             target[:], buffer = buffer[: len(target)], buffer[len(target) :]
         digests = view.compute_block_digests()
-        if size != stored.size or combine_digests(digests) != stored.digest:
-            raise self._create_error(stored, "does not match its digest")
+        self._check_digests(stored, digests)
         return digests
+
+    def verify_object(self, stored: StoredObject) -> None:
+        buffer, digests = allocate_buffer(min(stored.size, VERIFY_BUFFER_BYTES)), []
+        for start in range(0, stored.size, VERIFY_BUFFER_BYTES):
+            self._read_range(stored, start, chunk := buffer[: stored.size - start])
+            digests += BlockView(chunk).compute_block_digests()
+        self._check_digests(stored, digests)
+
+    def _read_range(self, stored: StoredObject, start: int, buffer: memoryview) -> None:
+        try:
+            size = self.directory.read_into(get_object_name(stored), buffer, start)
+        except FileNotFoundError:
+            raise self._create_error(stored, "is missing") from None
+        if size < len(buffer):
+            raise self._create_error(stored, f"has {start + size} bytes, expected {stored.size}")
+
+    def _check_digests(self, stored: StoredObject, block_digests: list[bytes]) -> None:
+        if combine_digests(block_digests) != stored.digest:
+            raise self._create_error(stored, "does not match its digest")
 
     def _create_error(self, stored: StoredObject, problem: str) -> CorruptionError:
         return CorruptionError(

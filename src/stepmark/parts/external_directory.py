@@ -30,8 +30,8 @@ class ExternalDirectory(Protocol):
     def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
         """Return the size of each entry by its base name; none if the directory is missing."""
 
-    def read_into(self, name: str, buffer: memoryview) -> int:
-        """Read the start of a file, and return the byte count."""
+    def read_into(self, name: str, buffer: memoryview, start: int = 0) -> int:
+        """Read a file from offset start, and return the byte count."""
 
     def write(self, name: str, data: Chunk) -> None:
         """Replace a file atomically and durably."""
@@ -71,8 +71,9 @@ class _LocalDirectory:
                 sizes[entry.name] = entry.stat().st_size
         return sizes
 
-    def read_into(self, name: str, buffer: memoryview) -> int:
+    def read_into(self, name: str, buffer: memoryview, start: int = 0) -> int:
         with (self._root / name).open("rb") as file:
+            file.seek(start)
             return file.readinto(buffer)
 
     def write(self, name: str, data: Chunk) -> None:
@@ -118,13 +119,13 @@ class _RemoteDirectory:
         sizes.pop("", None)  # The placeholder object of the directory itself.
         return sizes
 
-    def read_into(self, name: str, buffer: memoryview) -> int:
+    def read_into(self, name: str, buffer: memoryview, start: int = 0) -> int:
         def read_next_range() -> bytes:
             path, end = f"{self._root}/{name}", min(len(buffer), offset + _REMOTE_READ_BYTES)
             try:
-                return bytes(self._filesystem.cat_file(path, start=offset, end=end))
+                return bytes(self._filesystem.cat_file(path, start=start + offset, end=start + end))
             except OSError as error:
-                if error.errno == errno.EINVAL and self._filesystem.size(path) <= offset:
+                if error.errno == errno.EINVAL and self._filesystem.size(path) <= start + offset:
                     return b""  # S3 refuses a range that starts at the end of the object.
                 raise
 

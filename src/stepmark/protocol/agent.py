@@ -8,6 +8,13 @@ from typing import Literal
 
 from msgspec import Struct
 
+from stepmark.protocol.archive import (
+    ArchiveResult,
+    ArchiveTaskId,
+    CopyObject,
+    OpenCopy,
+    PublishCopy,
+)
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import (
@@ -110,6 +117,14 @@ class Rewrite(Struct, frozen=True, array_like=True):
     archive_url: str | None
 
 
+class ArchiveTask(Struct, frozen=True):
+    task_id: ArchiveTaskId
+    url: str
+    epoch: int
+    work: OpenCopy | CopyObject | PublishCopy
+    holders: tuple[Holder, ...]
+
+
 class ContentPlan(Struct, frozen=True, array_like=True):
     """A rank's view of content that it has in common with other ranks."""
 
@@ -159,6 +174,7 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """For the permit's attempt. The upload of a part whose seal has a sample waits for it."""
     lost_variables: tuple[str, ...] = ()
     """The names in the committed record."""
+    archive_task: ArchiveTask | None = None
     next_permit: Permit | None = None
     """For a snapshot during the upload of permit. It is uploaded only once it replaces permit."""
 
@@ -320,6 +336,9 @@ class AgentReport(Struct, frozen=True, tag=True):
     step_times: StepTimes | None = None
     store_error: str = ""
     variables: VariableReport | None = None
+    archive_result: ArchiveResult | None = None
+    archive_progress: int = 0
+    """It changes while the archive task makes progress."""
     next_upload: Upload | None = None
     """The snapshot of the directive's next_permit."""
 

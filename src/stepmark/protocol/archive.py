@@ -9,6 +9,7 @@ from stepmark.quorum.record import (
     Checkpoint,
     ControlRecord,
     ObjectKey,
+    Outcome,
     OutputSegment,
     StoredObject,
     Version,
@@ -66,7 +67,9 @@ def create_archive_record(
 ) -> ControlRecord:
     """Keep the fields of source that describe the job, and none that describe its cluster."""
     is_newest = checkpoint.step == source.get_committed_step()
-    outcome = source.outcome
+    if (outcome := source.outcome) and not outcome.blocking:
+        # The text of the job's exception may hold secrets.
+        outcome = Outcome(outcome.state) if is_newest else None
     return ControlRecord(
         job_id=source.job_id,
         version=source.version,
@@ -77,7 +80,8 @@ def create_archive_record(
         environment=source.environment,
         input_fingerprint=source.input_fingerprint,
         input_step=source.input_step,
-        outcome=outcome if outcome and (is_newest or outcome.blocking) else None,
+        finished=source.finished and is_newest,
+        outcome=outcome,
         lost_variables=source.lost_variables,
         failure_log=source.failure_log,
         timeline=source.timeline,

@@ -1,6 +1,7 @@
 """Settings of a job, and of one of its processes."""
 
 import math
+import sys
 from typing import Literal
 
 from msgspec import Struct
@@ -27,6 +28,12 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     storage_nodes: int = 5
     create: bool = False
     archive_url: str | None = None
+    archive_step: int | None = None
+    """With archive_url, the checkpoint that the job is created from."""
+    archive_destination: str | None = None
+    archive_seconds: float = 3600.0
+    archive_timeout: float = 3600.0
+    milestone_steps: int | None = None
     checkpoint_steps: int | None = None
     checkpoint_seconds: float | None = None
     local_snapshots: bool = True
@@ -70,6 +77,14 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     def get_best_interval(self, cost_seconds: float) -> float:
         """Return the checkpoint interval that loses the least time."""
         return math.sqrt(2 * cost_seconds * self.seconds_between_failures)
+
+    def is_milestone(self, step: int) -> bool:
+        return step > 0 and self.find_next_milestone(step - 1) == step
+
+    def find_next_milestone(self, step: int) -> int:
+        """Return the first milestone after step, or sys.maxsize if the job has none."""
+        interval = self.milestone_steps
+        return step - step % interval + interval if interval else sys.maxsize
 
     @property
     def uses_local_snapshots(self) -> bool:

@@ -81,6 +81,22 @@ class LostTime(Struct, frozen=True):
     by_machine: dict[str, float]
 
 
+class ArchiveStatus(Struct, frozen=True):
+    url: str
+    step: int | None
+    age_seconds: float | None
+    """Since the commit of that step."""
+    error: str
+    is_abandoned: bool
+    """The job has ended without a complete archive."""
+
+    def describe_abandonment(self) -> str:
+        return (
+            f"the archive {self.url} is not up to date: {self.error}. Keep the run directories, "
+            "which hold the result, and run the same command again"
+        )
+
+
 class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """docs/commands.md describes the fields."""
 
@@ -118,6 +134,20 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     unsaved_variables: tuple[str, ...] = ()
     process_local: tuple[str, ...] = ()
     lost_variables: tuple[LostVariable, ...] = ()
+    archive: ArchiveStatus | None = None
+    skipped_milestone_count: int = 0
+
+    def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
+        """error is that of a copy which the leader is still retrying."""
+        state, is_abandoned = record.archive, bool(record.archive.final_error)
+        age_seconds = None if state.step is None else unix_time - state.unix_time
+        error = state.final_error or error
+        archive = ArchiveStatus(state.url, state.step, age_seconds, error, is_abandoned)
+        return replace(
+            self,
+            archive=archive if state.url else None,
+            skipped_milestone_count=record.skipped_milestone_count,
+        )
 
     def add_variables(self, record: ControlRecord) -> "JobStatus":
         """The unsaved variables of an earlier launch are left out: they may be declared now."""

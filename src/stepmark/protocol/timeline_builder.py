@@ -123,7 +123,7 @@ class TimelineBuilder:
 
     def _apply_event(self, event: Event, previous_time: float) -> None:
         timeline, state, time = self.timeline, self._state, self.timeline.active_seconds
-        if event.event in ("failure", "outage", "trial", "snapshot", "progress"):
+        if event.event in ("failure", "outage", "trial", "milestone_retry", "snapshot", "progress"):
             state.step = max(state.step, event.step)
         match event.event:
             case "generation":
@@ -139,7 +139,7 @@ class TimelineBuilder:
             case "outage_end":
                 self._end_interruption()
                 self._add_point(time, state.step)
-            case "drain" | "trial":
+            case "drain" | "trial" | "milestone_retry":
                 self._interrupt(event.event, event)
             case "move":
                 lines = (f"rank {m.rank} moved from {m.source} to {m.target}" for m in event.moves)

@@ -64,16 +64,20 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
     """Return the status of a job that is not running."""
     checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
     state: JobState = "finished" if record.finished else outcome.state if outcome else "interrupted"
-    status = JobStatus(
-        state=state,
-        message=outcome.message if outcome and state == outcome.state else "",
-        generation=record.version.generation,
-        step=record.get_committed_step(),
-        committed_step=record.get_committed_step(),
-        workers=record.world_size,
-        last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
-        record_sequence=record.version.sequence,
-    ).add_variables(record)
+    status = (
+        JobStatus(
+            state=state,
+            message=outcome.message if outcome and state == outcome.state else "",
+            generation=record.version.generation,
+            step=record.get_committed_step(),
+            committed_step=record.get_committed_step(),
+            workers=record.world_size,
+            last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,
+            record_sequence=record.version.sequence,
+        )
+        .add_variables(record)
+        .add_archive(record, time.time())
+    )
     return add_failure_history(status, record.timeline, record.failure_log)
 
 

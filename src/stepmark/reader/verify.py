@@ -67,7 +67,7 @@ def _request_scrub(
 def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     if isinstance(view.source, Archive):
         try:
-            view.read_object(stored)
+            view.source.verify_object(stored)
         except (CorruptionError, OSError) as error:
             return ObjectHealth(stored, -1, [str(error)], isinstance(error, OSError))
         return ObjectHealth(stored, 0, [])

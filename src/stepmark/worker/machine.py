@@ -92,7 +92,8 @@ class WorkerMachine:
 
     def start_stepping(self, reference_step_count: int) -> None:
         """The restored manifest holds the digests of reference_step_count steps."""
-        self._verified_step, self._control = self.step + reference_step_count, None
+        milestone = self._config.find_next_milestone(self.step)
+        self._verified_step, self._control = min(self.step + reference_step_count, milestone), None
         self.phase = WorkerPhase.VERIFYING if reference_step_count else WorkerPhase.READY
         self._reset_permit_deadline()
 
@@ -147,6 +148,9 @@ class WorkerMachine:
 
     def decide_checkpoint(self) -> Iterator[WorkerAction]:
         """Call it between two steps. The permit is the one that the last collective saw."""
+        while (self._control or 0) & NOT_READY and self._config.is_milestone(self.step):
+            yield WaitForDirective(self.has_unused_permit)
+            yield RunBarrier()
         if (self._control or 0) & NOT_READY and self._is_checkpoint_requested():
             timeout = max(0.0, self._permit_deadline - self._read_clock())
             yield WaitForDirective(
@@ -178,7 +182,10 @@ class WorkerMachine:
 
     def _is_checkpoint_requested(self) -> bool:
         interval = self._config.checkpoint_steps
-        return bool((interval and self.step % interval == 0) or (self._control or 0) & REQUESTED)
+        is_scheduled = (interval and self.step % interval == 0) or self._config.is_milestone(
+            self.step
+        )
+        return bool(is_scheduled or (self._control or 0) & REQUESTED)
 
     def _reset_permit_deadline(self) -> None:
         seconds = min(PERMIT_WAIT_SECONDS, self._config.failure_timeout / 2)

@@ -72,7 +72,9 @@ class Snapshots:
         output_start = part_size if output.is_full_segment() else state_size
         output_end = output_start + len(output.data)
         buffer = shared_buffer.get_view(max(part_size, output_end))
-        self.copier.write_snapshot(capture, buffer, action.held, shared_buffer.prefaulted_size)
+        # A write during a background copy would abort a milestone, and again in each repetition.
+        is_direct = action.held or session.config.job.is_milestone(action.step)
+        self.copier.write_snapshot(capture, buffer, is_direct, shared_buffer.prefaulted_size)
         buffer[output_start:output_end] = output.data
         rank, output_size = session.assignment.rank, action.output_size
         buffer[part_size - FOOTER_BYTES : part_size] = encode_footer(

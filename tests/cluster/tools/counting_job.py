@@ -4,6 +4,7 @@ Arguments: the step count, and the step from which each step waits for a moment.
 """
 
 import time
+from pathlib import Path
 
 import numpy as np
 
@@ -12,6 +13,7 @@ import stepmark
 FROZEN_ELEMENTS = 300_000
 """Most of a part never changes, so later checkpoints are deltas."""
 LONG_OUTPUT_STEPS = 8
+ERROR_TEXT = "an error text with a secret"
 
 
 def create_output(rank, step):
@@ -37,11 +39,29 @@ def compute_state(rank, world_size, step_count):
 
 def train(worker):
     step_count, first_slow_step = map(int, worker.args)
+    run_steps(worker, step_count, lambda step: time.sleep(0.01 * (step >= first_slow_step)))
+
+
+def train_with_control_files(worker):
+    """The second argument is a directory, whose files alter the step that they name."""
+    step_count, directory = worker.args
+
+    def end_step(step):
+        while Path(directory, f"pause-{step}").exists():
+            time.sleep(0.02)
+        if Path(directory, f"extra-output-{step}").exists():
+            worker.emit(b"extra\n")
+        if Path(directory, f"error-{step}").exists():
+            raise stepmark.UsageError(ERROR_TEXT)
+
+    run_steps(worker, int(step_count), end_step)
+
+
+def run_steps(worker, step_count, end_step):
     state = compute_state(worker.rank, worker.world_size, 0)
     dataset = stepmark.GeneratedDataset(np.copy, record_count=step_count * worker.world_size)
     for batch in worker.steps(state, stepmark.Loader(dataset, batch_size=1, seed=1)):
         state["model"]["weights"] += worker.all_reduce(np.full((2, 3), float(batch.step)))
         state["step_count"] += 1
         worker.emit(create_output(worker.rank, batch.step))
-        if batch.step >= first_slow_step:
-            time.sleep(0.01)
+        end_step(batch.step)

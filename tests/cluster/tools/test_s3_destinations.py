@@ -1,8 +1,6 @@
-import json
 import os
 import random
 
-import fsspec
 import pytest
 
 from stepmark import retries
@@ -19,19 +17,8 @@ from tests.cluster.tools.support import (
     assert_expected_export,
     find_middle_step,
 )
-from tests.s3_server import FaultProxy
 
 FAULTS = (500, None, None, "disconnect", None, 503, None, 500, None)
-
-
-@pytest.fixture
-def proxy(s3_server, monkeypatch):
-    """Points this process and its children at the server, through the proxy."""
-    with FaultProxy(s3_server.port) as proxy:
-        options = s3_server.get_storage_options(proxy.server_port)
-        monkeypatch.setenv("FSSPEC_S3", json.dumps(options))
-        monkeypatch.setitem(fsspec.config.conf, "s3", options)
-        yield proxy
 
 
 def test_export_retries_transient_errors(s3_server, proxy, finished_run_dir, tmp_path):

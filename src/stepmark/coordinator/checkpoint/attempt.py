@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.confirmation import HolderConfirmation
 from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.retention import append_checkpoint
 from stepmark.coordinator.checkpoint.sharing import SharingPlanner, collect_shares, matches_shares
 from stepmark.coordinator.checkpoint.upload_mode import MAX_GATED_SECONDS
 from stepmark.coordinator.context import CoordinatorContext
@@ -29,6 +30,7 @@ class CheckpointAttempt:
         self.number = number
         self.snapshot_time: float | None = None
         """When the first rank took its snapshot."""
+        self.first_snapshot: Snapshot | None = None
         self.uploads: list[Upload] = []
         """By rank, once every rank is prepared."""
         self.confirmation: HolderConfirmation | None = None
@@ -125,17 +127,9 @@ class CheckpointAttempt:
             unsaved_variables=_merge_names(u.snapshot.unsaved_variables for u in self.uploads),
             process_local=_merge_names(u.snapshot.process_local for u in self.uploads),
         )
-        checkpoints = (*record.checkpoints, added)
-        first_kept = len(checkpoints) - self._context.config.keep_checkpoints
-        kept = (
-            checkpoint
-            for index, checkpoint in enumerate(checkpoints)
-            if index >= first_kept or checkpoint.pinned or checkpoint.step in self._context.leases
-        )
         has_same_input = snapshot.input_fingerprint == record.input_fingerprint
         return replace(
-            record,
-            checkpoints=tuple(kept),
+            append_checkpoint(self._context, record, added),
             outputs=outputs,
             finished=False,
             running_generation=0 if snapshot.held else record.running_generation,
@@ -233,6 +227,7 @@ class CheckpointAttempt:
             if (upload := self._find_upload(report)) is None:
                 continue
             self.is_local &= upload.snapshot.local
+            self.first_snapshot = self.first_snapshot or upload.snapshot
             if upload.error:
                 raise AttemptFailed(f"rank {rank}: {upload.error}")
             if self.snapshot_time is None:

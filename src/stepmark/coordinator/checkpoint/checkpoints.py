@@ -45,6 +45,8 @@ class Checkpoints(Committer):
         self.committed: Snapshot | None = None
         """Rank 0's snapshot in the last checkpoint that this generation committed."""
         self.last_error = ""
+        self.aborted_milestone = 0
+        """Its step. The ranks have passed it, so only a new generation can commit it."""
         self.boundary_time = now
         """When the job was at the step that it would roll back to."""
         self.local_time = now
@@ -54,7 +56,7 @@ class Checkpoints(Committer):
         self._next_attempt: CheckpointAttempt | None = None
         self._proposed_reports: list[AgentReport] = []
         self._request_interval_seconds: float | None = None
-        self._abort_count = 0
+        self._abort_count, context.milestone_abort_count = context.milestone_abort_count, 0
         self._is_retry_due = False
         self._retry_time = now
         self._hold_time: float | None = None
@@ -272,5 +274,9 @@ class Checkpoints(Committer):
         self.last_error = f"the last checkpoint was aborted: {reason}"
         self._retry_time = now + min(0.1 * 2 ** min(self._abort_count, 10), 10.0)
         self._abort_count += 1
+        snapshot = attempt.first_snapshot
+        if snapshot and not snapshot.final and self._context.config.is_milestone(snapshot.step):
+            self.aborted_milestone = snapshot.step
+            self._context.milestone_abort_count = self._abort_count
         self._is_retry_due |= not attempt.is_local
         return reason

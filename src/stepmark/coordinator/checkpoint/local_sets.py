@@ -6,6 +6,7 @@ Invariants:
   also replaces that name, so a set is committed before any later step or never.
 - A worker takes no snapshot before it has verified its resume, so a complete set shows that every
   rank has.
+- No set is committed past a milestone that has not been committed.
 """
 
 import enum
@@ -105,7 +106,12 @@ class SetCommit(Committer):
     def _search(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
         config, registry = self._context.config, self._context.registry
         sets = list_local_sets(record, registry.agents.values())
-        complete = [snapshots for snapshots in sets if len(snapshots) == record.world_size]
+        milestone = config.find_next_milestone(record.get_committed_step())
+        complete = [
+            snapshots
+            for snapshots in sets
+            if sum(local.step <= milestone for local in snapshots.values()) == record.world_size
+        ]
         if complete and can_store:
             self.phase, self.snapshots, self._start_time = SetPhase.UPLOADING, complete[-1], now
             newest, members = record.get_newest_checkpoint(), list(complete[-1].values())

@@ -1,12 +1,13 @@
 """What the machines without a rank do: replace ranks, repair objects and receive fragments."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from stepmark.coordinator.checkpoint.placement import SpareStorage
+from stepmark.coordinator.checkpoint.retention import count_stored_bytes
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.scheduling.speeds import estimate_slowness
-from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.quorum.record import ControlRecord
 
 LARGE_JOB_RANKS = 64
 DISK_FRACTION = 0.8
@@ -48,7 +49,7 @@ def plan_spare_storage(
 ) -> SpareStorage | None:
     """Return None unless machines without a rank can take more than an even share."""
     config, nodes = context.config, context.registry.storage
-    size = max((_count_stored_bytes(c.list_objects()) for c in record.checkpoints), default=0)
+    size = max((count_stored_bytes(c.list_objects()) for c in record.checkpoints), default=0)
     rank_machines = {report.info.machine for report in group.reports}
     width = config.data_fragments + record.parity_count
     is_colocated = any(report.info.machine in rank_machines for report in nodes.values())
@@ -61,8 +62,9 @@ def plan_spare_storage(
     upload_seconds = min(MAX_UPLOAD_SECONDS, UPLOAD_INTERVAL_FRACTION * interval)
     max_share = min(1 / width, RECEIVE_BYTES_PER_SECOND * upload_seconds / size)
     checkpoint_count = config.keep_checkpoints + 1 + len(context.leases)
-    checkpoint_count += sum(checkpoint.pinned for checkpoint in record.checkpoints)
-    retained_bytes = checkpoint_count * size + _count_stored_bytes(record.iterate_output_objects())
+    checkpoint_count += config.archive_destination is not None
+    checkpoint_count += sum(c.pinned or c.is_milestone for c in record.checkpoints)
+    retained_bytes = checkpoint_count * size + count_stored_bytes(record.iterate_output_objects())
     excluded = rank_machines.union(list_busy_machines(context, record))
     shares = {
         node: min(max_share, DISK_FRACTION * report.capacity_bytes / retained_bytes)
@@ -77,7 +79,3 @@ def plan_spare_storage(
     chosen = frozenset(node for node in shares if shares[node] >= share)
     share = min(share, (width - 1) / width / len(chosen))
     return SpareStorage(chosen, share * width, RECEIVE_BYTES_PER_SECOND / share / record.world_size)
-
-
-def _count_stored_bytes(objects: Iterable[StoredObject]) -> int:
-    return sum(o.size * len(o.holders) // o.data_count for o in set(objects) if o.holders)

@@ -39,6 +39,7 @@ class TrialRestore:
         self.phase = TrialPhase.WAITING
         is_needed = config.replay_check and record.trial_step is None
         self._delay_seconds = config.trial_restore_seconds if is_needed else None
+        self._longest_step_count = min(TRIAL_STEPS, config.milestone_steps or TRIAL_STEPS)
         self._start_step = 0
         self._start_seconds = 0.0
 
@@ -61,6 +62,15 @@ class TrialRestore:
                 or seconds - self._start_seconds >= self._delay_seconds
             ):
                 self.phase = TrialPhase.HOLDING
+
+    def handle_milestone_wait(self, step: int, committed_step: int) -> None:
+        """The ranks cannot pass step without a snapshot. End the trial there, or start it there."""
+        if self.phase is not TrialPhase.STEPPING:
+            return
+        if 2 * (step - committed_step) >= self._longest_step_count:
+            self.phase = TrialPhase.HOLDING
+        else:
+            self.phase, self._start_step = TrialPhase.CHECKPOINT, committed_step
 
     def mark_complete(self) -> None:
         """Call once every rank has reported the digests of the step after the held snapshot."""

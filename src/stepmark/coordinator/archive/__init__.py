@@ -1,0 +1,1 @@
+"""Copies checkpoints to the job's archive while the job runs."""

@@ -1,0 +1,235 @@
+"""Divides the copy of one checkpoint among the agents. No data passes through the leader."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.protocol.agent import ArchiveTask
+from stepmark.protocol.archive import (
+    ArchiveInventory,
+    ArchiveResult,
+    ArchiveTaskId,
+    CopyObject,
+    OpenCopy,
+    PublishCopy,
+    create_archive_record,
+)
+from stepmark.quorum.record import Checkpoint, ControlRecord, ObjectKey, OutputSegment, StoredObject
+
+TASK_FAILURE_LIMIT = 3
+PROGRESS_TIMEOUT_SECONDS = 60.0
+"""It doubles with each failure of a task."""
+OUTPUT_FILE_BYTES = 64 << 20
+"""Smaller segments are joined until they have this size."""
+
+
+class OutputRange(NamedTuple):
+    rank: int
+    start: int
+    end: int
+
+
+Item = Literal["open", "publish"] | bytes | OutputRange
+"""What one task does. Bytes are the digest of an object of the checkpoint."""
+
+
+@dataclass
+class _RunningTask:
+    item: Item
+    task: ArchiveTask
+    progress_time: float
+    progress: int = 0
+
+
+class CheckpointCopy:
+    def __init__(self, context: CoordinatorContext, checkpoint: Checkpoint) -> None:
+        self.checkpoint = checkpoint
+        """The caller updates it, because a repair may replace its objects."""
+        self.failure: ArchiveResult | None = None
+        """It has ended the attempt. A task that is still running may save the next one work."""
+        self.last_error = ""
+        self.published: ControlRecord | None = None
+        self.written_bytes = 0
+        self.inventory: ArchiveInventory | None = None
+        self._context = context
+        self._task_id = ArchiveTaskId(0, 0, 0)
+        self._queue: dict[Item, float] = {}
+        """The earliest start time of each item."""
+        self._running: dict[int, _RunningTask] = {}
+        self._files: dict[Item, StoredObject] = {}
+        self._failure_counts: Counter[Item] = Counter()
+        self._task_limit = self._file_count = 0
+        self._agent_time = 0.0
+
+    def start_attempt(self, now: float, generation: int, copy_number: int) -> None:
+        self._task_id = ArchiveTaskId(generation, copy_number, 0)
+        self.failure = self.inventory = None
+        self._queue, self._running, self._failure_counts = {"open": now}, {}, Counter()
+        self._task_limit, self._agent_time = len(self._context.registry.agents) + 1, now
+
+    def get_tasks(self) -> dict[int, ArchiveTask]:
+        return {process_id: running.task for process_id, running in self._running.items()}
+
+    def describe_progress(self) -> str:
+        fraction = f", files {len(self._files)}/{self._file_count}" if self.inventory else ""
+        return f"archiving step {self.checkpoint.step}{fraction}"
+
+    def collect_results(self, now: float, record: ControlRecord) -> list[int]:
+        """Return the agents whose task has failed."""
+        failed_agents = []
+        for process_id, running in list(self._running.items()):
+            if (result := self._find_result(now, process_id, running)) is None:
+                continue
+            del self._running[process_id]
+            if result.error:
+                failed_agents.append(process_id)
+                self._handle_failure(now, running.item, result)
+            else:
+                self._handle_success(now, record, running, result)
+        return failed_agents
+
+    def start_tasks(
+        self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
+    ) -> None:
+        """agents is in order of preference. A part waits for the agent that has it in memory."""
+        if agents or self._running:
+            self._agent_time = now
+        elif now - self._agent_time > PROGRESS_TIMEOUT_SECONDS and not self.failure:
+            self.last_error = "no agent is available"
+            self.failure = ArchiveResult(self._task_id, error=self.last_error)
+        if self.failure or not self._queue:
+            return
+        reports = self._context.registry.agents
+        owners: dict[Item, int] = {d: key for key in agents for d in reports[key].part_digests}
+        idle = dict.fromkeys(key for key in agents if key not in self._running)
+        sources = {stored.digest: stored for stored in self.checkpoint.list_objects()}
+        for item in sorted(self._queue, key=lambda item: item not in owners):
+            if not idle or len(self._running) >= self._task_limit:
+                break
+            process_id = owners.get(item) or next(iter(idle))
+            if process_id in idle and now >= self._queue[item]:
+                del idle[process_id], self._queue[item]
+                task = self._create_task(record, storage, self._create_work(record, item, sources))
+                self._running[process_id] = _RunningTask(item, task, now)
+
+    def _find_result(
+        self, now: float, process_id: int, running: _RunningTask
+    ) -> ArchiveResult | None:
+        report, task_id = self._context.registry.agents.get(process_id), running.task.task_id
+        if report is None:
+            return ArchiveResult(task_id, error="an agent failed during its copy")
+        if (result := report.archive_result) and result.task_id == task_id:
+            return result
+        if report.archive_progress != running.progress:
+            running.progress, running.progress_time = report.archive_progress, now
+        timeout = PROGRESS_TIMEOUT_SECONDS * 2 ** self._failure_counts[running.item]
+        if now - running.progress_time > timeout:
+            error = f"{report.info.machine} made no progress for {timeout:g} s"
+            return ArchiveResult(task_id, error=error)
+        return None
+
+    def _handle_failure(self, now: float, item: Item, result: ArchiveResult) -> None:
+        """A record is never written twice under one name, so its failure ends the attempt."""
+        self.last_error = result.error
+        self._task_limit = max(1, self._task_limit // 2)  # The store may be overloaded.
+        self._failure_counts[item] += 1
+        count = self._failure_counts[item]
+        if result.is_refusal or item == "publish" or count >= TASK_FAILURE_LIMIT:
+            self.failure = result
+        else:
+            self._queue[item] = now + count * self._context.config.retry_seconds
+
+    def _handle_success(
+        self, now: float, record: ControlRecord, running: _RunningTask, result: ArchiveResult
+    ) -> None:
+        self._task_limit += 1
+        if isinstance(running.task.work, PublishCopy):
+            self.published = running.task.work.addition
+            return
+        if result.inventory:
+            self._plan_files(now, record, result.inventory)
+        elif result.stored:
+            self._files[running.item] = result.stored
+            self.written_bytes += result.stored.size
+        if len(self._files) == self._file_count:
+            self._queue["publish"] = now
+
+    def _plan_files(self, now: float, record: ControlRecord, inventory: ArchiveInventory) -> None:
+        """Queue what the archive lacks."""
+        expected: dict[Item, StoredObject | None] = {
+            stored.digest: stored for stored in self.checkpoint.list_objects()
+        }
+        for rank, part in enumerate(self.checkpoint.parts):
+            missing = OutputRange(rank, inventory.output_sizes.get(rank, 0), part.output_size)
+            expected.update((item, self._files.get(item)) for item in _split_range(record, missing))
+        self.inventory, self._files, self._file_count = inventory, {}, len(expected)
+        for item, stored in expected.items():
+            size, suffix = inventory.objects.get(stored.digest if stored else b"", (-1, ""))
+            if stored and stored.size == size:
+                self._files[item] = StoredObject(stored.key, size, stored.digest, 1, (), suffix)
+            else:
+                self._queue[item] = now
+
+    def _create_task(
+        self, record: ControlRecord, storage: StorageMap, work: OpenCopy | CopyObject | PublishCopy
+    ) -> ArchiveTask:
+        sources = work.sources if isinstance(work, CopyObject) else ()
+        self._task_id = self._task_id._replace(number=self._task_id.number + 1)
+        return ArchiveTask(
+            self._task_id,
+            self._context.config.archive_destination or "",
+            self.inventory.epoch if self.inventory else 0,
+            work,
+            storage.resolve_holders(record, (node for s in sources for node in s.holders)),
+        )
+
+    def _create_work(
+        self, record: ControlRecord, item: Item, sources: dict[bytes, StoredObject]
+    ) -> OpenCopy | CopyObject | PublishCopy:
+        if isinstance(item, bytes):
+            return CopyObject(sources[item].key, (sources[item],), (sources[item].size,))
+        if isinstance(item, OutputRange):
+            segments = list_segments(record, item)
+            return CopyObject(
+                ObjectKey(0, item.start, item.rank, "output"),
+                tuple(segment.stored for segment in segments),
+                tuple(min(segment.size, item.end - segment.offset) for segment in segments),
+                item.start - segments[0].offset,
+            )
+        if item == "open":
+            return OpenCopy(record.version, record.archive)
+        return PublishCopy(self._create_addition(record), record.archive)
+
+    def _create_addition(self, record: ControlRecord) -> ControlRecord:
+        files = {o.key: self._files[o.digest] for o in self.checkpoint.list_objects()}
+        files = {key: replace(stored, key=key) for key, stored in files.items()}
+        outputs: dict[int, tuple[OutputSegment, ...]] = {}
+        for item in sorted(item for item in self._files if isinstance(item, OutputRange)):
+            segment = OutputSegment(item.start, item.end - item.start, self._files[item])
+            outputs[item.rank] = (*outputs.get(item.rank, ()), segment)
+        addition = create_archive_record(record, self.checkpoint, {}).replace_objects(files)
+        return replace(addition, outputs=outputs)
+
+
+def list_segments(record: ControlRecord, output: OutputRange) -> list[OutputSegment]:
+    """Return the segments that overlap output."""
+    return [
+        segment
+        for segment in record.outputs.get(output.rank, ())
+        if max(output.start, segment.offset) < min(output.end, segment.offset + segment.size)
+    ]
+
+
+def _split_range(record: ControlRecord, output: OutputRange) -> Iterator[OutputRange]:
+    """Split only between segments, because an agent reads whole segments."""
+    start = output.start
+    for segment in list_segments(record, output):
+        end = min(output.end, segment.offset + segment.size)
+        if end == output.end or end - start >= OUTPUT_FILE_BYTES:
+            yield OutputRange(output.rank, start, end)
+            start = end
