@@ -87,7 +87,8 @@ def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
         return "unsaved", name  # Its position changes although its identity does not.
     if issubclass(cls, type | types.FunctionType | types.BuiltinFunctionType):
         name = f"{cls.__name__} {value.__name__}"
-    return "reference", name
+    # Stored digests contain this name, and the file datasets have moved to a subpackage.
+    return "reference", name.replace("stepmark.data.formats.", "stepmark.data.")
 
 
 def list_arguments(kind: str, value: Any) -> list[Any]:
