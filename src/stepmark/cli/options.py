@@ -17,9 +17,9 @@ from stepmark.parts.external_directory import open_external_directory
 from stepmark.protocol.config import JobConfig
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job
-from stepmark.reader.run_directory import read_token
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address, check_host
+from stepmark.transport.tokens import read_secret
 
 DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
@@ -285,7 +285,7 @@ def create_credentials(
     if token_file is None:
         return None
     tls = TlsFiles(*paths) if paths else None
-    credentials = Credentials(read_token(token_file), job_name, tls, trusted_network)
+    credentials = Credentials(read_secret(token_file, job_name), job_name, tls, trusted_network)
     _ = credentials.client_context  # Refuses unusable TLS files now, not at each connection.
     return credentials
 

@@ -23,11 +23,11 @@ from stepmark.reader.run_directory import (
     TOKEN_NAME,
     list_storage_directories,
     list_witness_directories,
-    read_token,
     write_launch_info,
 )
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address, create_listener
+from stepmark.transport.tokens import check_token_strength, read_secret
 
 LOOPBACK = "127.0.0.1"
 MAX_COPY_THREADS = 4
@@ -137,7 +137,7 @@ def plan_local_cluster(
     storage_names.update(f"storage-{index}" for index in range(job.storage_nodes))
     job = replace(job, create=job.target is not None and not (run_dir / CREATED_NAME).exists())
     credentials = Credentials(
-        read_token(token_file), tls=tls, is_network_trusted=True, accepts_encryption=True
+        read_secret(token_file), tls=tls, is_network_trusted=True, accepts_encryption=True
     )
     plan = LaunchPlan(run_dir, job, credentials, None, resources, lease)
 
@@ -161,6 +161,7 @@ def plan_machine(
 ) -> LaunchPlan:
     """The coordinator listens on `port`, the storage node on the next, then one per agent."""
     check_token_file(options.token_file)
+    check_token_strength(options.token_file, options.credentials.job_name)
     run_dir, lease = _prepare_directory(resources, run_dir, job)
     job = replace(job, create=job.create and not (run_dir / CREATED_NAME).exists())
     host, port = options.host, options.port

@@ -15,12 +15,12 @@ from stepmark.protocol.text import get_natural_order
 from stepmark.reader.lease import find_remote_holder
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address
+from stepmark.transport.tokens import read_secret
 
 TOKEN_NAME = "token"
 CREATED_NAME = "created"
 """Exists once the job is created. From then on, empty storage is an error, not a new job."""
 LAUNCH_NAME = "launch.json"
-MINIMUM_TOKEN_CHARACTERS = 16
 
 
 class LaunchInfo(msgspec.Struct, frozen=True):
@@ -36,8 +36,8 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     is_network_trusted: bool = False
 
     def load_credentials(self) -> Credentials:
-        token = read_token(Path(self.token_file))
-        return Credentials(token, self.job_name, self.tls, self.is_network_trusted)
+        secret = read_secret(Path(self.token_file), self.job_name)
+        return Credentials(secret, self.job_name, self.tls, self.is_network_trusted)
 
 
 def read_start_ticks(pid: int) -> str | None:
@@ -82,16 +82,6 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
 
 def is_running_on_this_host(run_dir: Path, info: LaunchInfo) -> bool:
     return read_start_ticks(info.pid) == info.start_ticks and not find_remote_holder(run_dir)
-
-
-def read_token(token_file: Path) -> str:
-    token = token_file.read_text(encoding="utf-8-sig").strip()
-    if len(token) < MINIMUM_TOKEN_CHARACTERS:
-        raise UsageError(
-            f"the token in {token_file} has {len(token)} characters; "
-            f"it needs at least {MINIMUM_TOKEN_CHARACTERS}"
-        )
-    return token
 
 
 def count_nodes_per_disk(run_dir: Path) -> int | None:

@@ -62,6 +62,7 @@ class TlsFiles:
 @dataclass(frozen=True)
 class Credentials:
     token: str = field(repr=False)
+    """From tokens.read_secret, so it needs no further stretching."""
     job_name: str = "default"
     tls: TlsFiles | None = None
     is_network_trusted: bool = False

@@ -12,9 +12,7 @@ nor recording traffic yields anything to test guessed tokens on. See journal/enc
 import hashlib
 import os
 import struct
-import threading
 from collections.abc import Generator
-from functools import cache
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -22,7 +20,6 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
-from cryptography.hazmat.primitives.kdf.scrypt import Scrypt
 
 from stepmark.errors import ForkError
 from stepmark.transport.handshake import (
@@ -38,14 +35,11 @@ from stepmark.transport.records import TAG_BYTES
 PROTOCOL_NAME = b"Noise_XXpsk3_25519_AESGCM_SHA256"
 PROLOGUE = MAGIC + NOISE_MODE
 KEY_BYTES = 32
-SCRYPT_COST = 1 << 12
-"""Slows the guessing of a weak token. Each process pays it once."""
 REKEY_MESSAGE_COUNT = 1 << 20
 """Limits one AES-GCM key to 64 GiB."""
 _STATIC_KEY_BYTES = KEY_BYTES + TAG_BYTES
 _NONCE = struct.Struct(">4xQ")
 _REKEY_NONCE = _NONCE.pack(2**64 - 1)
-_key_lock = threading.Lock()
 
 
 class Cipher:
@@ -87,14 +81,7 @@ class Session(NamedTuple):
 
 
 def _derive_shared_key(credentials: Credentials) -> bytes:
-    with _key_lock:  # A process opens its first connections on many threads at once.
-        return _stretch_token(credentials.token, credentials.job_name)
-
-
-@cache
-def _stretch_token(token: str, job_name: str) -> bytes:
-    salt = PROLOGUE + job_name.encode()
-    return Scrypt(salt, KEY_BYTES, n=SCRYPT_COST, r=8, p=1).derive(token.encode())
+    return credentials.compute_proof(PROLOGUE, b"")
 
 
 def agree_as_client(credentials: Credentials) -> Generator[tuple[bytes, int], bytes, Session]:

@@ -54,7 +54,7 @@ def authenticate_client(connection: socket.socket, credentials: Credentials) -> 
 
 
 def preload_encryption(credentials: Credentials) -> None:
-    """Do the imports and the key derivation now, so that the first connection is fast."""
+    """Do the imports now, so that the first connection is fast."""
     if credentials.mode == handshake.NOISE_MODE:
         next(create_handshake(credentials, True, ("", 0)))
 

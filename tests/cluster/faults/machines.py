@@ -1,6 +1,7 @@
 """Starts `stepmark node` once for each simulated machine."""
 
 import json
+import secrets
 from dataclasses import asdict
 
 from tests.cluster.faults.scenario import TARGET
@@ -11,7 +12,7 @@ def start_machine(scenario, host, hosts, resources, *options, command_prefix=())
     """The first of hosts runs the coordinator in scenario.run_dir. resources kills the process."""
     token_file = scenario.control_directory / "token"
     if not token_file.exists():
-        token_file.write_text("a token of the fault tests")
+        token_file.write_text(secrets.token_hex(32))
     directory = scenario.run_dir if host == hosts[0] else scenario.run_dir.with_name(host)
     arguments = [
         *("node", TARGET, "--dir", directory, "--token-file", token_file, "--create"),

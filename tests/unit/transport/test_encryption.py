@@ -94,7 +94,9 @@ def decrypt_with_stream(records, size):
 def test_messages_equal_those_of_another_noise_implementation(use_fixed_keys, monkeypatch):
     """The expected values were computed with the noiseprotocol package, version 0.3.1."""
     monkeypatch.setattr(noise, "PROLOGUE", b"STEPMRK\x03N")
-    monkeypatch.setattr(noise, "_stretch_token", noise._stretch_token.__wrapped__)
+    token = CREDENTIALS.token.encode()
+    key = hashlib.scrypt(token, salt=b"STEPMRK\x03Ndefault", n=4096, r=8, p=1, dklen=32)
+    monkeypatch.setattr(noise, "_derive_shared_key", lambda credentials: key)
     sent, (client, _) = run_key_agreement(CREDENTIALS, CREDENTIALS)
     assert [hashlib.sha256(data).hexdigest() for data in sent] == [
         "cba8930c28c807d6c9ef2e4bcd8f5c9076f0ab854ab875879962d20e630c885c",
