@@ -3,6 +3,7 @@
 import errno
 import logging
 import math
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -44,7 +45,7 @@ class StoreMonitor:
 
     def should_wait(self, error: BaseException | None) -> bool:
         """Until a call has succeeded, any other error is more likely to be a wrong setting."""
-        return self._waits_for_outages and (self._has_reached_store or isinstance(error, OSError))
+        return self._waits_for_outages and (self._has_reached_store or _is_network_error(error))
 
     def describe_outage(self, minimum_seconds: float) -> str:
         """Return the error of the oldest call, if none has succeeded for minimum_seconds."""
@@ -79,6 +80,14 @@ class StoreMonitor:
 
 
 store_monitor = StoreMonitor()
+
+
+def _is_network_error(error: BaseException | None) -> bool:
+    """A backend such as s3fs wraps the error of its socket or HTTP client in a type of its own."""
+    http_error_type = getattr(sys.modules.get("aiohttp"), "ClientConnectionError", OSError)
+    while error is not None and not isinstance(error, (OSError, http_error_type)):
+        error = error.__context__
+    return error is not None
 
 
 def is_permanent(error: Exception) -> bool:

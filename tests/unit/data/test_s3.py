@@ -1,6 +1,9 @@
 """File datasets on a real S3 server, with injected errors."""
 
+import socket
+import threading
 import uuid
+from unittest.mock import Mock
 
 import pytest
 import s3fs
@@ -8,7 +11,7 @@ import s3fs
 from stepmark import retries
 from stepmark.data import JsonlDataset
 from stepmark.errors import DataError
-from tests.s3_server import FaultProxy
+from tests.s3_server import HOST, FaultProxy
 from tests.unit.data.support import (
     FORMATS,
     open_loader,
@@ -105,6 +108,26 @@ def test_persistent_outage_is_a_connection_error(tmp_path, proxy, dataset):
     proxy.faults.extend([500] * 100)
     with pytest.raises(ConnectionError, match=r"\.jsonl"):
         read_batches(loader)
+
+
+@pytest.mark.parametrize("fault", ["refuse", "disconnect", "bucket_name"])
+def test_new_job_waits_for_a_network_error_but_not_for_a_wrong_setting(
+    s3_server, proxy, monkeypatch, fault
+):
+    monkeypatch.setattr(retries, "store_monitor", retries.StoreMonitor())
+    retries.store_monitor.enable_waiting(has_reached_store=False)
+    proxy.faults.extend(["disconnect"] * 1000)
+    cancelled = threading.Event()
+    cancelled.wait = Mock(side_effect=[False] * 20 + [True])
+    path, expected_message = f"{s3_server.bucket}/a", "the retry was cancelled"
+    if fault == "bucket_name":
+        path, expected_message = "invalid name/a", "Invalid bucket name"
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind((HOST, 0))
+        port = refusing_socket.getsockname()[1] if fault == "refuse" else proxy.server_port
+        filesystem = s3fs.S3FileSystem(**s3_server.get_storage_options(port))
+        with pytest.raises(ConnectionError, match=expected_message):
+            retries.call_with_retries(lambda: filesystem.cat_file(path), "", cancelled)
 
 
 def test_wrong_secret_and_missing_objects_are_not_retried(tmp_path, s3_server, prefix, caplog):

@@ -61,7 +61,8 @@ class FileReader:
         if xxhash.xxh3_64_intdigest(data) != digest:
             raise DataError(
                 f"{self.path!r} changed after it was indexed: bytes {offset} to {offset + length} "
-                "do not match their digest. Restore the file to continue this job."
+                "do not match their digest. Restore the file to continue this job. If it is "
+                "unchanged, the machine that indexed it has a different copy."
             )
         return data
 
