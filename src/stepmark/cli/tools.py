@@ -24,6 +24,9 @@ from stepmark.files import write_private_file
 from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.text import join_names
+from stepmark.protocol.timeline_builder import build_timeline, load_timeline
+from stepmark.quorum.record import ControlRecord
+from stepmark.reader.disk import find_highest_record
 from stepmark.reader.job import Job
 from stepmark.transport.handshake import Credentials
 
@@ -124,38 +127,49 @@ def write_report(
     more_events: Annotated[list[Path] | None, Argument(hidden=True)] = None,
 ) -> None:
     """Write an HTML page with a timeline of steps, commits and failures, and the lost time."""
-    from stepmark.monitoring.report import render_report
-    from stepmark.protocol.timeline_builder import load_timeline
-
     paths = [*(events or ()), *(more_events or ())]  # `--events logs/*` gives several values.
-    if (source := join or archive) is None:
-        page = _render_event_logs(paths, run_dir, output)
-    elif paths:
-        raise UsageError("--events excludes --join and --archive")
-    else:
+    own_logs = [run_dir / EVENT_LOG_NAME] if run_dir else []
+    if output.resolve() in map(Path.resolve, paths + own_logs):
+        raise UsageError(f"--output {output} is one of the event logs")
+    if source := join or archive:
+        if paths:
+            raise UsageError("--events excludes --join and --archive")
         view = connect_job_or_archive(credentials, run_dir, join, archive).get_view()
-        timeline = load_timeline(view.live_timeline or view.record.timeline)
-        if not timeline.launch_count:
-            raise UsageError(f"the job at {source} has no stored history yet; use --events")
-        if outcome := view.record.outcome:
-            timeline.message = outcome.message
-        page = render_report(timeline, source, 0, view.record.failure_log.list_dead_machines())
+        page = _render_record(view.record, source, view.live_timeline)
+    elif run_dir and not paths and (record := _find_machine_record(run_dir)):
+        page = _render_record(record, run_dir.resolve().name)
+    else:
+        page = _render_event_logs(paths, run_dir)
     write_private_file(output, page.encode(errors="replace"))
     print(escape_controls(f"wrote {output}"))
 
 
-def _render_event_logs(paths: list[Path], run_dir: Path | None, output: Path) -> str:
+def _find_machine_record(run_dir: Path) -> ControlRecord | None:
+    """The event log of one of many machines lacks the generations that others led."""
+    record = find_highest_record([run_dir / "storage", run_dir / "witness"])
+    return record if record and record.timeline else None
+
+
+def _render_record(record: ControlRecord, name: str, live_timeline: bytes = b"") -> str:
+    from stepmark.monitoring.report import render_report
+
+    timeline = load_timeline(live_timeline or record.timeline)
+    if not timeline.launch_count:
+        raise UsageError(f"the job at {name} has no stored history yet; use --events")
+    if record.outcome:
+        timeline.message = record.outcome.message
+    return render_report(timeline, name, 0, record.failure_log.list_dead_machines())
+
+
+def _render_event_logs(paths: list[Path], run_dir: Path | None) -> str:
     from stepmark.monitoring.events import read_events
     from stepmark.monitoring.report import render_report
-    from stepmark.protocol.timeline_builder import build_timeline
 
     # The run directory of a machine whose coordinator never led has no event log.
     if run_dir and (not paths or not run_dir.is_dir() or (run_dir / EVENT_LOG_NAME).exists()):
         paths.append(run_dir / EVENT_LOG_NAME)
     if not paths:
         raise UsageError("pass --dir, --events or both, or else --join")
-    if output.resolve() in map(Path.resolve, paths):
-        raise UsageError(f"--output {output} is one of the event logs")
     entries, invalid_line_count = read_events(paths)
     timeline = build_timeline(entries)
     if not timeline.launch_count:

@@ -217,7 +217,7 @@ class TimelineBuilder:
                     unix_time=state.boundary_time + state.time_offset,
                     generation=event.generation,
                     step=state.step,
-                    machine_names=join_names(event.machines),
+                    machine_names=join_names(event.machines) if event.machines else "",
                 )
             )
             state.failed_machines = event.machines

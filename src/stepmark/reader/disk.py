@@ -1,7 +1,7 @@
 """Reads the directories of a local cluster's storage nodes, whether or not they are running."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -48,14 +48,18 @@ def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> ControlR
     return record
 
 
-def find_accepted_step(run_dir: Path) -> int:
-    """Return the newest checkpoint's step in the highest record, committed or not."""
-    states = filter(None, map(read_state, _list_acceptor_directories(run_dir)))
+def find_highest_record(data_dirs: Iterable[Path]) -> ControlRecord | None:
+    """It may be uncommitted."""
+    states = filter(None, map(read_state, data_dirs))
     highest = max(states, key=lambda state: state.accepted, default=None)
     if highest is None or not highest.encoded_record:
-        return 0
-    checkpoint = decode_envelope(highest.encoded_record, ControlRecord).get_newest_checkpoint()
-    return checkpoint.step if checkpoint else 0
+        return None
+    return decode_envelope(highest.encoded_record, ControlRecord)
+
+
+def find_accepted_step(run_dir: Path) -> int:
+    record = find_highest_record(_list_acceptor_directories(run_dir))
+    return record.get_committed_step() if record else 0
 
 
 def _list_acceptor_directories(run_dir: Path) -> list[Path]:

@@ -3,6 +3,8 @@
 import re
 import shutil
 
+from pytest import approx
+
 from tests.cluster.acceptance.test_bad_machines import Deployment
 from tests.cluster.harness import kill_launchers, read_command_output
 from tests.cluster.tools.test_monitoring_commands import parse_metrics
@@ -15,11 +17,11 @@ def test_failures_and_their_cost_outlast_the_leaders_machine(tmp_path, request):
     deployment = Deployment(tmp_path)
     request.addfinalizer(deployment.kill)
     deployment.write_datasets()
-    deployment.launch_with_spares("--checkpoint-steps", 100)
+    deployment.launch_with_spares("--checkpoint-steps", 100, "--no-trial-restore")
     for step in (120, 140):
         deployment.set_flag(f"kill-3-{step}")
     deployment.hold_at("step-150")
-    before = deployment.wait_for_status(lambda status: status["step"] == 150)
+    before = deployment.wait_for_status(lambda s: (s["step"], s["committed_step"]) == (150, 100))
     leader = next(node["machine"] for node in before["nodes"] if node["leader"])
     bad, index = deployment.names[3], deployment.names.index(leader)
     kill_launchers([deployment.processes.pop(index)])
@@ -32,7 +34,7 @@ def test_failures_and_their_cost_outlast_the_leaders_machine(tmp_path, request):
     count, lost_time = before["failures_by_machine"][bad], status["lost_time"]
     assert status["failures_by_machine"] == {bad: count, leader: 1}
     assert lost_time["by_machine"][bad] == before["lost_time"]["by_machine"][bad] > 0
-    assert lost_time["by_machine"][leader] == lost_time["by_cause"]["coordinator"] > 0
+    assert 0 < lost_time["by_machine"][leader] == approx(lost_time["by_cause"]["coordinator"])
     text = read_output("status").decode()
     assert f"failures: {count + 1} ({count} on {bad}, 1 on {leader})" in text
     assert f"dead machines: {leader}\n" in text and "lost time: " in text
@@ -47,4 +49,11 @@ def test_failures_and_their_cost_outlast_the_leaders_machine(tmp_path, request):
     page = (tmp_path / "report.html").read_text()
     assert f"<td>{leader}</td><td>dead</td><td>1 (1 coordinator failover)</td>" in page
     assert f"<td>{count} ({count} worker exit)</td>" in page and "<dd>finished</dd>" in page
+    assert set(re.findall("<pre>on (.*?)</pre>", page)) == {bad, leader}
     assert re.search(r"<tr><td>coordinator failover</td>.*\(50\)</td>", page)  # Repeated steps.
+
+    deployment.kill()
+    new_leader = next(node["machine"] for node in status["nodes"] if node["leader"])
+    run_dir = tmp_path / deployment.hosts[deployment.names.index(new_leader)]
+    read_command_output("report", "--dir", run_dir, "--output", tmp_path / "report.html")
+    assert f"<td>{count} ({count} worker exit)</td>" in (tmp_path / "report.html").read_text()
