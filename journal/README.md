@@ -65,6 +65,9 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [audit.md](audit.md) | Audits of the promises |
 | [changed-tests.md](changed-tests.md) | A second reading of the changed tests |
 | [known-wrong-results.md](known-wrong-results.md) | The test of each wrong result of 0.2.0, and a trial of the migration |
+| [upgraded-programs.md](upgraded-programs.md) | Resuming the programs that 0.2.0 interrupted; `--allow-change state` |
+| [object-keys.md](object-keys.md) | Keys that are objects, after a change of the code |
+| [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [library-review.md](library-review.md) | Library assumptions |
 | [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |
 | [test-suite.md](test-suite.md) | The tests' time on 2 cores |

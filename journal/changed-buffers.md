@@ -43,7 +43,8 @@ An earlier series gave 574 to 609 ms without the check and 667 to 691 ms with it
 - **From the worker's copy to the seal**, which is the seal's 25 ms plus the agent's scheduling delay. No digest exists
   yet, so this is like a change of the live state. Hashing the source in the worker would add a pass to the pause of
   every snapshot, and the live state would stay unprotected for the whole step. The replay check refuses a resume whose
-  state differs after the next step. It does not cover uncommitted output.
+  state differs after the next step. `test_corrupt_copy` shows that. It does not cover uncommitted output,
+  attributes or the last checkpoint, so `docs/failures.md` states this as an assumption.
 - **From the encoder to the checksum of parity**, within one round and in private memory. The data stays readable,
   and `verify` names the fragment.
 - **From the download of an output segment to its digest in `archive`**, which follows at once, in private memory.

@@ -50,6 +50,7 @@ a dataset that lost its last shard would begin with exactly the records that wer
   with exit code 0. So was an archive of it. The record's `input_step` now tells from which step on its
   fingerprint holds. An earlier checkpoint without digests is refused until the user restores its settings
   and confirms them. A fingerprint in each manifest would not have helped the stored ones.
-- In a record of a release, only the newest generation's checkpoints count as known, and none after a
-  rollback. Two cases leave no trace: an archive that a release made of an older checkpoint, and a rollback
-  after which the release was launched again and committed nothing. They resume as in that release.
+- In a record of a release, only the checkpoints of the record's own generation count as known. At first the
+  newest checkpoint's generation counted, unless the outcome named a rollback. That missed an archive that a release
+  made of an older checkpoint, which resumed with the later `batch_size` and exit code 0, and a launch after a
+  rollback. The price is a confirmation for an unverified checkpoint after which a generation committed nothing.

@@ -124,7 +124,8 @@ Every changed or removed line of an existing test, from `ece3c42` to `b3d9d12`.
 | `tests/unit/state`: variables are named, not restored | Only `state` is saved | Strict: the exact names are asserted. The database cases are obsolete. |
 | `test_only_a_changed_program_...` | An unchanged attribute keeps its new value | Strict |
 | `test_stored_runs`: two jobs of 0.2.0 are edited first | The same | Strict: the output's digest is unchanged, and the unedited job is refused |
-| `test_five_candidates_...`: a distribution over 64 seeds, not at most 6 generations on 8 | The old bound was wrong: 0.2.0 exceeds it on 8 of 256 seeds, with up to 10. This version did on 2, with 7. | Tightened: no seed may exceed 10 |
+| `test_five_candidates_...`: at most 10 generations on each of 64 seeds, not 6 on each of 8 | It had failed. 0.2.0 exceeds 6 on 8 of 256 seeds. | Loosened, although the first reading called it tightened. Five seeds could exceed the old bound, and seed 1 needed 10. [The backoff is fixed](election-backoff.md), and the original test is back. |
+| `test_numbered_keys`, now `test_object_keys` | [Portable paths](object-keys.md) | No second reading yet. Aliases that had to be named must now be exact. |
 | `absent_as_wiped` violates `newest`, not `fencing` | Another check fires first | Strict: the same scenario must catch it |
 | The checker's deadlines for damage; `plant_unverified_base` | Read-backs expire; a new parameter | Stricter; the same bug |
 | `BAD_MACHINE_SEEDS` has another range | It overlapped `LATE_DAMAGE_SEEDS` | Tightened: seed 19,000,941 passes without the fix that it was to test, so `test_lost_quorum` covers that |

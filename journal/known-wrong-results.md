@@ -85,11 +85,4 @@ variable, and 17 stopped with another error. The counts precede the third and th
 | A Hugging Face stream of files was refused for `last_item` | That attribute is not compared |
 | A hook of a declared variable was refused | The declaration covers it |
 
-These remain:
-
-- 0.2.0 saved some temporaries, such as a `loss` that is bound in a `with` block. Nothing tells them from
-  progress, so they must be declared.
-- A new key that is no scalar and no saved variable is removed, as in 0.2.0, because a step may have deleted it.
-- One corrected program differs. It declares a coroutine whose sums 0.2.0 could not save.
-- A `TorchLoader` whose batches depend on a changing `state` is refused, because its stored cursor cannot
-  verify a seek. Two programs that are identical as new jobs have one.
+[A second trial](upgraded-programs.md) fixed further causes, and lists what remains.

@@ -22,6 +22,8 @@ found by reading every file. [attributes.md](attributes.md) has the design behin
 | `instances` | A new instance of a `deque` subclass lost `maxlen` | Saved |
 | `instances` | A C class in the package of a module's class counted as its attributes alone | A reference, which the check of the variables digests |
 | `containers` | A `default_factory` with state, such as `itertools.count().__next__` | Named |
+| `graph` | What the `state_dict` of a library's loader omits: a dataset's generator, a shuffle buffer | The loader is named. It applies a `state_dict` at its next iteration, so a comparison of its attributes would fail after every correct load, and a digest of its dataset would lengthen the pause. |
+| `migration` | A new initial value beyond the limits of a 0.2.0 snapshot | [Refused by key path](upgraded-programs.md#settings-beyond-the-size-limits) |
 
 ## Kept
 
@@ -59,7 +61,6 @@ None of these depends on a size. A resume's verification of steps is their only 
 |---|---|
 | The order of a set whose members hash by address | It differs between two runs without a failure too |
 | An iterator that `load_state_dict` or `set_extra_state` replaces | It cannot be read, and the author's code has positioned it |
-| A library's data loader in the state has only its `state_dict` | It applies that at its next iteration, so its attributes differ after every correct load |
 | A hook that the first step after a resume installs again is compared by its code and scalars | Its other values belong to the new process |
 | The names in `_EXCLUDED_NAMES` and `_EXCLUDED_PREFIXES` | They are PyTorch's caches and hooks. The DDP, FSDP2, ZeRO and compiled programs resume identically. |
-| A snapshot of 0.2.0 has no digests beyond its limits, and all attributes of its modules | It resumes to the same bits as in that release. A new initial value there cannot be told from a step's change, so a refusal would stop every upgraded job that changes a large list. |
+| A snapshot of 0.2.0 has all attributes of its modules | It resumes to the same bits as in that release |

@@ -1,5 +1,6 @@
 """Interrupts each program of `tests/programs` under a release, and resumes it on this version.
 
+    export PYTHONHASHSEED=0  # The cached results depend on the order of sets in this process.
     python -m journal.experiments.upgraded_programs RELEASE_CHECKOUT DIRECTORY [NAME_OR_GLOB...]
 
 A refused program gets its correction, and then each declaration and option that a message

@@ -1,6 +1,5 @@
 """Reads the variables in a snapshot of format version 2, into their new state keys."""
 
-import ast
 import enum
 import io
 import re
@@ -8,7 +7,7 @@ import sys
 from collections.abc import Callable, Iterable
 from itertools import filterfalse
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any
 
 from stepmark.errors import MismatchError
 from stepmark.state.codec.containers import CONTAINERS
@@ -27,26 +26,21 @@ from stepmark.state.snapshot.graph import IMMUTABLE_KINDS
 from stepmark.state.snapshot.migration import classify_added_keys
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.paths import is_subpath, join_path
+from stepmark.state.snapshot.variable_paths import (
+    BINDING_SUFFIX,
+    NOT_FOUND,
+    SEGMENT,
+    follow_segments,
+    get_changed_path,
+    get_variable_name,
+    list_locations,
+    list_variable_names,
+)
 from stepmark.state.variables.declarations import Declarations, describe_remedy, format_declaration
 from stepmark.state.variables.exemptions import is_clock_reading
 from stepmark.state.variables.scopes import Variable
 
 _VARIABLE_ORIGIN = re.compile(r"<before (?:steps|loop)>(.*)", re.DOTALL)
-_SEGMENT = re.compile(
-    r"""\.\w+|\.<cache>|\[(?:-?\d+|<key \d+>|'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")\]|"""
-    r"<member>\d+|.+",
-    re.DOTALL,
-)
-_BINDING_SUFFIX = "<binding>"
-_NOT_FOUND = object()
-
-
-class _Location(NamedTuple):
-    """A path such as `train().self.history[0]`, split after the name of a state key."""
-
-    prefix: str
-    key: str
-    segments: list[str]
 
 
 class SavedVariables:
@@ -86,18 +80,20 @@ class SavedVariables:
         ]
         for change in changes:  # A module that the loop imported has no objects with an origin.
             if change.action == "import" and type(change.value) is tuple:
-                structure.origins.setdefault(change.value[0], f"<before loop>{_get_path(change)}")
+                structure.origins.setdefault(
+                    change.value[0], f"<before loop>{get_changed_path(change)}"
+                )
         node_paths = {
             index: match[1]
             for index, origin in structure.origins.items()
             if (match := _VARIABLE_ORIGIN.fullmatch(origin))
         }
         linked = node_paths.keys() & _list_linked_indexes(structure)
-        self._match_keys([*map(_get_path, changes), *(node_paths[i] for i in linked)])
+        self._match_keys([*map(get_changed_path, changes), *(node_paths[i] for i in linked)])
         missing_paths = []
         for index, path in node_paths.items():
             is_constant = structure.nodes[index].kind == "reference"
-            if (value := self._find_object(path, is_constant)) is not _NOT_FOUND:
+            if (value := self._find_object(path, is_constant)) is not NOT_FOUND:
                 origins.objects[structure.origins[index]] = value
                 self._filled_keys.add(self._keys_by_id.get(id(value)))
             elif structure.nodes[index].kind not in IMMUTABLE_KINDS and (
@@ -106,8 +102,8 @@ class SavedVariables:
                 missing_paths.append(path)
         for change in changes:
             if not (self._add_assignment(change) or self._add_refill(change, structure)):
-                missing_paths.append(_get_path(change))
-        if names := _list_names(filterfalse(self._is_declared, missing_paths)):
+                missing_paths.append(get_changed_path(change))
+        if names := list_variable_names(filterfalse(self._is_declared, missing_paths)):
             raise MismatchError(
                 f"this checkpoint of release 0.2.0 holds variables outside `state`: "
                 f"{', '.join(names)}. A variable that moves into `state` under the same name "
@@ -123,7 +119,7 @@ class SavedVariables:
         unfilled = {
             key: is_new for key, is_new in added_keys.items() if key not in self._filled_keys
         }
-        return _describe_unfilled_keys(unfilled, _list_names(missing_paths))
+        return _describe_unfilled_keys(unfilled, list_variable_names(missing_paths))
 
     def _find_added_keys(
         self, structure: Structure, origins: Origins, saved_keys: set[Any]
@@ -178,8 +174,10 @@ class SavedVariables:
                 owner[key] = value
             else:
                 set_field(owner, key, value)
-        paths = [_get_path(c) for target, c in self._refills if get_object(c.value) is not target]
-        if names := _list_names(paths):
+        paths = [
+            get_changed_path(c) for target, c in self._refills if get_object(c.value) is not target
+        ]
+        if names := list_variable_names(paths):
             raise MismatchError(
                 f"this checkpoint of release 0.2.0 has another type or shape for "
                 f"{', '.join(names)}; move each into `state` under the same name"
@@ -208,8 +206,8 @@ class SavedVariables:
 
     def _is_redundant(self, change: Change, structure: Structure, origins: Origins) -> bool:
         """Whether the new process has the variable's value once the state is restored."""
-        name = (path := _get_path(change)).rpartition(".")[2]
-        is_variable = change.path.endswith(("()", "'", _BINDING_SUFFIX))  # It is no item or field.
+        name = (path := get_changed_path(change)).rpartition(".")[2]
+        is_variable = change.path.endswith(("()", "'", BINDING_SUFFIX))  # It is no item or field.
         if type(change.value) is not tuple:
             return is_variable and is_clock_reading(self._variables.get(name))
         node, origin = structure.nodes[change.value[0]], structure.origins.get(change.value[0])
@@ -234,7 +232,7 @@ class SavedVariables:
 
     def _match_keys(self, paths: list[str]) -> None:
         """A new key stands for the variable of that name that has the shortest path."""
-        locations = [location for path in paths for location in _list_locations(path)]
+        locations = [location for path in paths for location in list_locations(path)]
         for prefix, key, _ in sorted(locations, key=lambda location: location.prefix.count(".")):
             if key in self._added_values and key not in self._prefixes.values():
                 self._prefixes[prefix] = key
@@ -245,7 +243,7 @@ class SavedVariables:
         if change.action not in ("assign", "follow", "delete", "import"):
             is_found = change.action == "advance" and type(owner) in (io.StringIO, io.BytesIO)
         # The path of an item whose key is no identifier is that of its container.
-        elif (path := _get_path(change)) in self._prefixes and path != change.path:
+        elif (path := get_changed_path(change)) in self._prefixes and path != change.path:
             self._assignments.append((self._state, self._prefixes[path], change))
             self._filled_keys.add(self._prefixes[path])
             return change.action != "delete"
@@ -261,7 +259,9 @@ class SavedVariables:
     def _add_refill(self, change: Change, structure: Structure) -> bool:
         """Return whether the variable refers to an object that the restore gives the value."""
         target = self._initial_objects.get(structure.origins.get(get_node_index(change.value), ""))
-        is_found = id(target) in self._keys_by_id and self._find_object(_get_path(change)) is target
+        is_found = (
+            id(target) in self._keys_by_id and self._find_object(get_changed_path(change)) is target
+        )
         self._refills += [(target, change)] if is_found else []
         return is_found
 
@@ -271,37 +271,37 @@ class SavedVariables:
             path = path.removeprefix("state/")
             ends = (match.start() for match in re.finditer(r"[.\[]|$", path))
             end = max((end for end in ends if path[:end] in self._initial_objects), default=0)
-            return _follow_segments(self._initial_objects[path[:end]], _SEGMENT.findall(path[end:]))
-        for prefix, key, segments in _list_locations(path):
-            root = self._added_values[key] if prefix in self._prefixes else _NOT_FOUND
-            if (value := _follow_segments(root, segments)) is not _NOT_FOUND:
+            return follow_segments(self._initial_objects[path[:end]], SEGMENT.findall(path[end:]))
+        for prefix, key, segments in list_locations(path):
+            root = self._added_values[key] if prefix in self._prefixes else NOT_FOUND
+            if (value := follow_segments(root, segments)) is not NOT_FOUND:
                 return value
         # A variable such as `scheduler` may lead to an object that is in the state.
         owners = [v for v in self._initial_objects.values() if hasattr(v, "state_dict")]
         state_ids = {id(v) for o in owners for v in (o, *getattr(o, "param_groups", ()))}
-        for prefix, key, segments in _list_locations(path):
+        for prefix, key, segments in list_locations(path):
             root = self._find_variable(prefix.rpartition(".")[0], key)
-            moved_ids = self._keys_by_id if root is not _NOT_FOUND else {}
-            if root is _NOT_FOUND:
-                root = self._variables.get(key, self._initial_objects.get(key, _NOT_FOUND))
-            values = [_follow_segments(root, segments[:end]) for end in range(len(segments) + 1)]
-            is_found = is_constant and values[-1] is not _NOT_FOUND
+            moved_ids = self._keys_by_id if root is not NOT_FOUND else {}
+            if root is NOT_FOUND:
+                root = self._variables.get(key, self._initial_objects.get(key, NOT_FOUND))
+            values = [follow_segments(root, segments[:end]) for end in range(len(segments) + 1)]
+            is_found = is_constant and values[-1] is not NOT_FOUND
             if is_found or any(id(v) in state_ids or id(v) in moved_ids for v in values):
                 return values[-1]
         value = self._variables.get(path.partition(".")[2])
-        return value if type(value) in (FunctionType, type) else _NOT_FOUND
+        return value if type(value) in (FunctionType, type) else NOT_FOUND
 
     def _find_variable(self, scope: str, name: str) -> Any:
         """`scope` is a module's name, or a function's followed by `()`."""
         if scope.endswith("()"):
-            return self._scoped_variables.get((scope.removesuffix("()"), name), _NOT_FOUND)
-        return getattr(sys.modules.get(scope), "__dict__", {}).get(name, _NOT_FOUND)
+            return self._scoped_variables.get((scope.removesuffix("()"), name), NOT_FOUND)
+        return getattr(sys.modules.get(scope), "__dict__", {}).get(name, NOT_FOUND)
 
     def _is_declared(self, path: str) -> bool:
         names = (
-            key + "".join(s for s in rest if s[0] == ".") for _, key, rest in _list_locations(path)
+            key + "".join(s for s in rest if s[0] == ".") for _, key, rest in list_locations(path)
         )
-        return any(map(self._declarations.covers, [_get_name(path), *names]))
+        return any(map(self._declarations.covers, [get_variable_name(path), *names]))
 
 
 def _describe_unfilled_keys(keys: dict[Any, bool], dropped_names: list[str]) -> list[str]:
@@ -324,12 +324,7 @@ def _describe_counter(change: Change) -> str:
     """The state cannot hold an itertools.count, and the snapshot lacks its step."""
     if (change.action, change.key) != ("advance", "count") or change.path.startswith("<loop"):
         return ""
-    return f"The next value of {_get_name(change.path)} is {change.value} times its step. "
-
-
-def _list_names(paths: Iterable[str]) -> list[str]:
-    names = set(map(_get_name, paths))
-    return sorted(name for name in names if name.rpartition(".")[0] not in names)
+    return f"The next value of {get_variable_name(change.path)} is {change.value} times its step. "
 
 
 def _list_changes(structure: Structure) -> list[Change]:
@@ -340,7 +335,7 @@ def _list_changes(structure: Structure) -> list[Change]:
         for change in structure.changes
         if change.action != "define" and (change.action, change.key) != ("import", None)
         if change.key != "cell_contents"
-        or (_get_path(change).rpartition(".")[2], repr(change.value)) not in local_values
+        or (get_changed_path(change).rpartition(".")[2], repr(change.value)) not in local_values
     ]
 
 
@@ -350,55 +345,6 @@ def _list_linked_indexes(structure: Structure) -> set[int]:
     indexes = range(get_node_index(structure.global_generators) + 1, len(structure.nodes))
     saved = {i for i in indexes if structure.nodes[i].kind not in ("reference", "unsaved")}
     return saved - list_reachable(structure.nodes, roots)
-
-
-def _get_path(change: Change) -> str:
-    """Return the path of the changed variable. An iterator of a `for` statement has its type."""
-    if change.path.startswith("<loop") and change.action in ("advance", "refuse"):
-        return str(change.key or change.value).partition("[")[0]
-    if change.action in ("advance", "refuse") or not str(change.key).isidentifier():
-        return change.path
-    path = change.path.removesuffix(_BINDING_SUFFIX)
-    return f"{path}.{change.key}" if path == change.path else path
-
-
-def _get_name(path: str) -> str:
-    """Return `history` for `train().history[0]`, and `self.best` for `fit().self.best`."""
-    if path.startswith("state/"):
-        return path
-    locations = _list_locations(path.removesuffix(".bit_generator"))
-    return ".".join(location.key for location in locations[:2]) or path
-
-
-def _list_locations(path: str) -> list[_Location]:
-    scope, dot, rest = path.partition(".")
-    segments = _SEGMENT.findall(dot + rest)
-    return [
-        _Location(scope + "".join(segments[: index + 1]), segment[1:], segments[index + 1 :])
-        for index, segment in enumerate(segments)
-        if segment[0] == "." and not scope.startswith("state/")
-    ]
-
-
-def _follow_segments(value: Any, segments: list[str]) -> Any:
-    for segment in segments:
-        if segment == ".<cache>" and type(value) is dict:  # It replaces a functools.cache.
-            continue
-        if segment[0] == ".":
-            value = getattr(value, segment[1:], _NOT_FOUND)
-        elif type(value) is memoryview:
-            value = value.obj
-        elif segment == "['<factory>']":
-            value = getattr(value, "default_factory", _NOT_FOUND)
-        elif segment[0] != "[" or type(value) not in CONTAINERS:
-            return _NOT_FOUND
-        else:
-            items = value if isinstance(value, dict) else dict(enumerate(value))
-            if segment.startswith("[<key "):
-                value = dict(enumerate(items.values())).get(int(segment[6:-2]), _NOT_FOUND)
-            else:
-                value = items.get(ast.literal_eval(segment[1:-1]), _NOT_FOUND)
-    return value
 
 
 def _is_instance(value: Any) -> bool:
