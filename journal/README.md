@@ -34,6 +34,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [interrupts.md](interrupts.md) | The interrupts and reused processes that they replaced |
 | [standby-or-fork.md](standby-or-fork.md) | A standby process against a fork from a template |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job; store outages; the observed failure rate |
+| [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
 | [stragglers.md](stragglers.md) | When to wait and when to evict |
 | [saved-variables.md](saved-variables.md) | Restoring by origin, and saving the loop's variables |
 | [checked-variables.md](checked-variables.md) | Saving, checking or ignoring the variables outside the state |

@@ -27,7 +27,7 @@ functions of that log, so there is no state that a new leader could lack, and no
 | Wait for every quarantine if there is no spare | A machine that crashes every 12 s still allows progress. The job waits only after 4 failures without a checkpoint. |
 | Three attempts for SIGKILL too | With long steps, unrelated kills share a step. The price is 12 attempts for a step that always runs out of memory. |
 | Retry every `DataError` as it is | Before the first checkpoint, the retry lists the files again, and would finish without the lost shard. It must now have the same input fingerprint. |
-| End the generation when the store is down | Each attempt loses work. The worker waits instead. A rank that the others wait for is still replaced, because its machine's network may be at fault. |
+| End the generation when the store is down | Each attempt loses work. The worker waits instead. A rank that the others wait for is still replaced [if they reach the store](unattended.md), because its machine's network may be at fault. |
 
 ## Intervals
 
