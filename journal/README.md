@@ -33,6 +33,8 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [verified-resume.md](verified-resume.md) | Fresh processes and verified resumes |
 | [interrupts.md](interrupts.md) | The interrupts and reused processes that they replaced |
 | [standby-or-fork.md](standby-or-fork.md) | A standby process against a fork from a template |
+| [stored-timeline.md](stored-timeline.md) | Failures and their cost after the loss of the leader |
+| [smaller-faults.md](smaller-faults.md) | The smaller faults of 0.2.0, and the test of each |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job; store outages; the observed failure rate |
 | [unattended.md](unattended.md) | An independent check of bad machines and large datasets; whose outage it is; the unattended run |
 | [stragglers.md](stragglers.md) | When to wait and when to evict |
