@@ -50,5 +50,6 @@ the change, and 16.0%, 15.5% and 15.1% after it, in alternating runs on a loaded
 - The clocks of successive leaders must agree. Their difference is added to the failover's cost.
 - If a whole launch is killed, the time since its last write counts as downtime, and not as repeated steps.
 - A machine that dies together with the leader's is listed as dead, but is charged no failure.
-- A failure during a store outage is counted, and its cost goes to the outage.
+- A failure during a store outage is counted, and its cost goes to the outage. An outage is charged to a machine only
+  if its rank is evicted for it.
 - The timeline of a job of 0.2.0, or of one created from an archive, starts at its first launch with this release.

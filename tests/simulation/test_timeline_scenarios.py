@@ -91,6 +91,15 @@ def test_store_outage_is_lost_time_and_no_failure(monkeypatch, loses_leader):
     assert status.failure_count == loses_leader
 
 
+def test_outage_of_one_machine_is_charged_to_it(monkeypatch):
+    cluster = MeasuredCluster(monkeypatch)
+    cluster.run_until_completed(30)
+    cluster.store_outages.append([host := find_agent(cluster, 1).host])
+    cluster.run_to_end()
+    expected = pytest.approx(cluster.measure_lost_seconds(), abs=STEP_SECONDS)
+    assert get_status(cluster).lost_time.by_machine == {host.name: expected}
+
+
 def test_quarantine_and_its_cost_outlast_the_leader(monkeypatch):
     cluster = MeasuredCluster(monkeypatch)
     cluster.run_until_completed(30)

@@ -130,6 +130,8 @@ class TimelineBuilder:
                 self._interrupt(FAILOVER, event, time - previous_time)
             case "failure":
                 timeline.failure_times.append(time)
+                if event.cause == "straggler" and self._is_in_outage():
+                    self._charge_outage(event.machines)
                 self._interrupt(event.cause, event, event.detection_seconds)
             case "quarantine" if history := timeline.machines.get(event.machine):
                 history.quarantine_count += history.quarantine_end_time <= time
@@ -184,8 +186,7 @@ class TimelineBuilder:
         if event.on_demand:  # It is part of the recovery, and its snapshot has been counted.
             return
         cost_seconds = max(event.checkpoint_cost_seconds, event.pause_seconds)
-        is_in_outage = state.is_interrupted and timeline.interruptions[-1].cause == OUTAGE
-        if is_in_outage or event.step < state.boundary_step:  # An outage has ended its span.
+        if self._is_in_outage() or event.step < state.boundary_step:  # An outage ended its span.
             state.boundary_cost += cost_seconds
             return
         self._end_interruption()  # The log may lack the "running" event.
@@ -235,14 +236,27 @@ class TimelineBuilder:
 
     def _add_loss(self, field_name: str, amount: float) -> None:
         """Add to a field of Losses, for the last interruption, its cause and its machines."""
-        timeline, names = self.timeline, self._state.failed_machines
+        timeline = self.timeline
         interruption = timeline.interruptions[-1]
         totals = timeline.losses_by_cause.setdefault(interruption.cause, Losses())
         previous_seconds = interruption.get_lost_seconds()
         for losses in (interruption, totals):
             setattr(losses, field_name, getattr(losses, field_name) + amount)
-        seconds = interruption.get_lost_seconds() - previous_seconds
-        for history in filter(None, map(timeline.machines.get, names)):
+        self._charge_machines(interruption.get_lost_seconds() - previous_seconds)
+
+    def _is_in_outage(self) -> bool:
+        return self._state.is_interrupted and self.timeline.interruptions[-1].cause == OUTAGE
+
+    def _charge_outage(self, machines: tuple[str, ...]) -> None:
+        """The other ranks have waited for these machines, so the outage is theirs."""
+        if not self._state.failed_machines:
+            interruption = self.timeline.interruptions[-1]
+            self._state.failed_machines, interruption.machine_names = machines, join_names(machines)
+            self._charge_machines(interruption.get_lost_seconds())
+
+    def _charge_machines(self, seconds: float) -> None:
+        names = self._state.failed_machines
+        for history in filter(None, map(self.timeline.machines.get, names)):
             history.lost_seconds += seconds / len(names)
 
     def _resume(self, step: int) -> None:
