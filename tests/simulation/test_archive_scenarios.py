@@ -148,6 +148,14 @@ def test_machine_that_cannot_reach_the_store_is_avoided():
     assert cluster.archive_store.record.finished and not cluster.list_events("archive_failed")
 
 
+def test_rack_whose_requests_hang_is_not_tried_one_machine_at_a_time():
+    cluster = create_cluster({"workers": 12, "has_deltas": False, "step_count": 6})
+    rack = cluster.list_hosts("agent")[:6]
+    cluster.archive_store.get_delay = lambda host, *_: 1e6 if host in rack else 0.01
+    cluster.run_to_end(timeout=len(rack) * PROGRESS_TIMEOUT_SECONDS)
+    assert cluster.archive_store.record.finished
+
+
 @pytest.mark.parametrize("fault", ["worker", "machine", "leader", "abort"])
 @pytest.mark.parametrize("snapshot_seconds", [None, 0.1])
 def test_milestone_survives_a_fault_during_its_upload(fault, snapshot_seconds):

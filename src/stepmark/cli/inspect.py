@@ -23,6 +23,7 @@ from stepmark.cli.display import (
 from stepmark.cli.options import open_job_or_archive, use_options
 from stepmark.protocol.control import ArchiveStatus
 from stepmark.protocol.text import describe_disk_errors, join_names
+from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
@@ -178,6 +179,8 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
             summary += f"{lost_count} cannot be read"
         elif unreachable_count:
             summary = f"verified {len(results) - unreachable_count} of {len(results)} objects"
+        elif isinstance(job, ArchiveJob):
+            summary += "all are readable"
         elif redundancy is not None:
             summary += f"all are readable; redundancy {redundancy}"
             summary += _describe_shared_disk(nodes_per_disk)

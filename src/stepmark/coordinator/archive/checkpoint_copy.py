@@ -79,19 +79,19 @@ class CheckpointCopy:
         fraction = f", files {len(self._files)}/{self._file_count}" if self.inventory else ""
         return f"archiving step {self.checkpoint.step}{fraction}"
 
-    def collect_results(self, now: float, record: ControlRecord) -> list[int]:
-        """Return the agents whose task has failed."""
-        failed_agents = []
+    def collect_results(self, now: float, record: ControlRecord) -> dict[int, bool]:
+        """Return, for each agent whose task has ended, whether it has succeeded."""
+        successes = {}
         for process_id, running in list(self._running.items()):
             if (result := self._find_result(now, process_id, running)) is None:
                 continue
             del self._running[process_id]
+            successes[process_id] = not result.error
             if result.error:
-                failed_agents.append(process_id)
                 self._handle_failure(now, running.item, result)
             else:
                 self._handle_success(now, record, running, result)
-        return failed_agents
+        return successes
 
     def start_tasks(
         self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]

@@ -31,6 +31,8 @@ class ArchiveSchedule:
         self._retry_time = 0.0
         """Infinite while an attempt runs."""
         self._failed_agents: set[int] = set()
+        """In the current copy."""
+        self._last_successes: dict[int, bool] = {}
         self._error = self._final_error = ""
         self._end_time: float | None = None
         self._has_failed_since_end = False
@@ -84,6 +86,9 @@ class ArchiveSchedule:
             self._failed_agents.clear()
         if self.copy:
             usable = [key for key in agents if key not in self._failed_agents]
+            if self._failed_agents:  # Process ids are random, and neighbours may share a fault.
+                usable.sort()
+            usable.sort(key=lambda key: (True, None, False).index(self._last_successes.get(key)))
             self.copy.start_tasks(now, record, storage, usable)
 
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
@@ -130,7 +135,8 @@ class ArchiveSchedule:
             self._set_copy(None)
             return
         copy.checkpoint = current
-        self._failed_agents.update(copy.collect_results(now, record))
+        self._last_successes |= (successes := copy.collect_results(now, record))
+        self._failed_agents.update(key for key in successes if not successes[key])
         if copy.failure and not copy.get_tasks() and self._retry_time == math.inf:
             self._handle_failure(now, current.step, copy.failure.error)
 
