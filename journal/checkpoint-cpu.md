@@ -110,8 +110,35 @@ each rank starts one for each generation, and imports are 60% of the workers' sa
 NumPy takes 0.07 s and msgspec 0.025 s. The rest of the profile is flat: snapshots with their check of variables take
 6%, and the start of the loop 4%.
 
-| Not built | Projected gain | Cost |
-|---|---|---|
-| Fork each worker from a template that has imported Stepmark and NumPy, but not the job | 7 s, which gives 1.4 times | One more process for each rank. Generations share an address layout, so a trial restore could miss a dependence on `id()`. The hazards in [standby-or-fork.md](standby-or-fork.md) come from the job's imports, and would not apply. |
-| Replace 22 dataclasses with structs | 0.7 s | Changes in many modules |
-| Import each input format at its first use | 0.4 s | The import moves from the standby into the recovery |
+### A second attempt
+
+Each variant's imports ran at the same time on one core, 25 times, because consecutive runs differed by 40%.
+
+| Change, added to those above it | CPU time of a worker's imports: median (quartiles) |
+|---|---|
+| Each input format is imported at its first use, which may be in a recovery | 0.975 (0.96-0.99) |
+| 12 internal dataclasses become structs, which generate no code | 0.943 (0.92-0.96) |
+| NumPy is imported before msgspec, which loads `typing_extensions` and its slower patches of `typing` | 0.919 (0.88-0.94) |
+| The floor: only Python, NumPy and msgspec | 0.505 (0.45-0.56) |
+
+| Three alternating runs, at a load average of about 30 | Total | Workers | Ratio to 0.1.0 |
+|---|---|---|---|
+| 0.1.0 | 14.1, 13.9, 14.2 | 6.5-6.7 | |
+| Before | 29.1, 30.3, 30.7 | 17.2-18.3 | 2.06, 2.18, 2.16 |
+| After | 28.2, 24.1, 28.6 | 14.3-16.5 | 2.00, 1.73, 2.01 |
+| After, with `experiments/forked_workers` | 18.9, 18.8, 20.9 | 6.9-8.0 | 1.34, 1.35, 1.47 |
+
+Three earlier rounds gave 1.97 to 1.99 before, and 1.61 to 1.91 after. The imports explain only about 0.9 s, or 0.06 of
+the ratio, so the rest of the difference is probably noise. **It remains a miss.**
+
+With no kill the ratio is 1.4, in one run. That part is spread over the standby's import, the check of variables, the
+holders' second confirmation round and its reports. `perf` and `py-spy` show no single cause worth removing.
+
+The experiment forks each worker from a template that has imported Stepmark and NumPy, but not the job, so the hazards in
+[standby-or-fork.md](standby-or-fork.md) do not apply. It reaches the ratio of a run with no kill. It is not adopted:
+
+- The generations of a rank share one address layout. The trial restore and `stepmark check` could then pass a job that
+  depends on `id()`, which fails on the first other machine. A cold start for those would be a second recovery path.
+- It saves 0.25 s for each rank and failure, which the standby spends outside the recovery, and nothing of PyTorch's 3.7 s.
+- Each rank has one more process, and a worker must outlive the process that forked it. My first version bound it to that
+  process in a race, which killed workers at random.

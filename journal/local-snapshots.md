@@ -39,6 +39,7 @@ Four contents compete for the buffers: the committed part, the uploading snapsho
 | The uploading snapshot counts as a set, and the committed part is given up last | From the second local snapshot until the commit, every rank downloads after a lost machine | Chosen |
 
 So the first local snapshot of an upload takes the buffer of the set before it, and the main job seldom has a second.
+If it is an agent's first local snapshot, it pays for the third buffer's page faults, once.
 
 The worker still sees one permit at a time. A second kind of permit, which only a local snapshot may use, would have
 needed a ninth control bit, because ranks hear of the commit at different times. Instead a requested or final snapshot
