@@ -87,3 +87,56 @@ during another was also dropped, and the buffer of the first snapshot came last.
 | | Now | 4-6 | 34-56 | 6-18 |
 | Adam | 0.2.0 | 27-54 | 51-79 | 11-18 |
 | | Now | 24-32 | 68-108 | 16-26 |
+
+## The pauses of the whole job
+
+The benchmark paused for 27 and 15 ms on VMs, although the first table has 11 to 16 for the first pause.
+`snapshot_phases.py` has no job code, and the benchmark has 166 variables, most of them functions and class attributes.
+Timers around each phase of a real worker (`stepmark bench --workers 1 --cores-per-worker 2 --snapshot-seconds 2.5`)
+reproduce both figures. Each range is of six runs' medians, at a load of 25 to 55.
+
+| Phase | Pause | Digest pause |
+|---|---|---|
+| The check of variables | 8.5-12.5 | |
+| Protection | 5.3-6.9 | 4.7-7.0 |
+| The check of pinned pages | 2.2-2.6 | 1.6-2.5 |
+| The walk and the layout | 4.6-5.4 | 1.2-2.1 |
+| Small arrays, and the partial pages of large ones | 3.0-3.9 | 4.5-5.5 |
+| All | 24-32 | 12-18 |
+
+Two changes shorten the check, and alter no digest. Three alternating runs:
+
+| Version | The check | Pause |
+|---|---|---|
+| Before | 11.1, 8.5, 10.7 | 31, 24, 30 |
+| A view of an allocated array, such as the result of `all_reduce`, needs no read of `/proc/self/maps` | 8.6, 6.0, 7.2 | 25, 18, 20 |
+| Also, a slot's descriptor counts by identity | 6.9, 5.7, 7.2 | 21, 21, 26 |
+
+The gain is about 3.5 ms, and the rest of the difference is noise. The second change is within the noise here; a timer
+around each variable gave the descriptors 2.8 of 9.7 ms. c was 64 ms on VMs, so it probably **still misses its target**
+of 50 ms. No remaining phase is over a fifth of the two pauses. Omitting the digests of a local snapshot would meet
+the target, but its resume would be unverified.
+
+Merging the state's pages with `MADV_COLLAPSE` cut the protection from 5.1-5.8 to 3.4-5.7 ms. Small arrays lie between
+the large ones in a real worker's heap, so only 180 of 400 MB were in huge pages. That does not justify a change to the
+job's memory, and it was removed.
+
+## The floor of the direct copy
+
+`experiments/direct_copy.py` times the copy alone, relative to a plain copy of 22 to 26 ms. Three runs, each the median
+of 21 alternating repetitions:
+
+| Pages of the state | Pages of the buffer | Whole arrays | Pieces of 256 KiB |
+|---|---|---|---|
+| One array, huge | 4 KiB | 1.11, 1.11, 1.03 | |
+| As allocated | 4 KiB | 1.19, 1.21, 1.15 (today's) | 1.19, 1.08, 1.06 |
+| Merged | 4 KiB | 1.18, 1.10, 1.11 | 1.10, 1.06, 1.02 |
+| As allocated | Huge | 1.13, 1.16, 1.13 | 0.99, 0.98, 1.00 |
+| Merged | Huge | 1.09, 1.11, 1.07 | 0.96, 0.99, 1.00 |
+
+When other programs slowed the plain copy to 32 and 34 ms, today's took 1.36 and 1.56 times as long.
+
+**The pause's target of 1.2 is missed, and none of these would meet it.** The walk and the check take 9 to 12 ms, which
+is 0.4 of a plain copy. Pieces do gain about 2 ms here, contrary to the result above, but alternating them in a real
+worker showed nothing (37-44 against 33-49 ms). Huge pages in the buffer need `MADV_COLLAPSE`, which overrides the
+host's `shmem_enabled=never`. Neither was adopted: with one core, [C is about 9 s](gated-uploads.md#measured).

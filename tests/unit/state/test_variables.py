@@ -317,6 +317,29 @@ def test_late_write_to_a_large_array_is_named(index):
     assert list_lost_names(train) == ["table"]
 
 
+def test_changed_view_of_an_array_is_named_without_reading_the_mappings(monkeypatch):
+    monkeypatch.delattr("stepmark.state.variables.digest.Digester._file_bounds")
+
+    def train(worker):
+        changed, constant = np.zeros(12)[3:], np.ones(12)[3:]
+        for step in worker.steps({}):
+            changed[step] += constant[step]
+
+    assert list_lost_names(train) == ["changed"]
+
+
+def test_replaced_slot_descriptor_is_named():
+    def train(worker):
+        class Point:
+            __slots__ = ("x", "y")
+
+        for _ in worker.steps({}):
+            Point.x = Point.y
+
+    [name] = list_lost_names(train)
+    assert name.endswith("Point.x")
+
+
 @pytest.mark.parametrize("mode", ["r", "r+"])
 def test_mapped_file_is_not_read(mode, tmp_path):
     with (tmp_path / "tokens").open("wb") as file:

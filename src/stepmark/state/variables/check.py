@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterable, Iterator
 from itertools import filterfalse
-from types import FunctionType, ModuleType
+from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 from stepmark.errors import UsageError
@@ -27,6 +27,13 @@ class Baseline(NamedTuple):
     digests: tuple[int | None, ...]
     """Each value that counts as unchanged."""
     is_clock_reading: bool
+    slot_descriptor: MemberDescriptorType | None
+    """The value, if it is one. A class has one for each slot, and they are immutable."""
+
+    def needs_digest(self, value: object) -> bool:
+        if self.slot_descriptor is not None:
+            return value is not self.slot_descriptor
+        return not (self.is_clock_reading and is_clock_reading(value))
 
 
 class VariableCheck:
@@ -113,7 +120,7 @@ class VariableCheck:
                 # A resumed job that reads a new local before it binds it gets a NameError.
                 if type(key[0]) is int and type(value) is not ModuleType:
                     self.changed_names.add(name)
-            elif not (baseline.is_clock_reading and is_clock_reading(value)):
+            elif baseline.needs_digest(value):
                 start_time = time.thread_time()
                 digest = reader.compute_digest(value)
                 if digest is None or digest not in baseline.digests:
@@ -147,8 +154,9 @@ class VariableCheck:
     def _record_baseline(self, reader: VariableReader, variable: Variable) -> None:
         key, name, value = variable
         digests = reader.compute_unchanged_digests(value)
-        self._baselines[key] = baseline = Baseline(name, digests, is_clock_reading(value))
-        if not baseline.is_clock_reading:
+        slot_descriptor = value if type(value) is MemberDescriptorType else None
+        self._baselines[key] = Baseline(name, digests, is_clock_reading(value), slot_descriptor)
+        if not self._baselines[key].is_clock_reading:
             self._latest_digests[name] = digests[0]
 
     def _create_reader(self, graph: Graph, skipped: Iterable[object] = ()) -> VariableReader:

@@ -206,6 +206,8 @@ class Digester:
         start, end = np.lib.array_utils.byte_bounds(array)
         if start < end and (buffer := find_viewed_buffer(array)):  # It may be in the state.
             return (layout, start - get_buffer_address(buffer)), [attributes, buffer]
+        while isinstance(array.base, np.ndarray):
+            array = array.base
         return (layout, self._hash_memory(start, end - start, array.base is None)), [attributes]
 
     def _split_buffer(self, buffer: Any) -> Parts:
