@@ -66,6 +66,7 @@ class Layout:
     interleaves_runs: bool = False
     has_rank_windows: bool = False
     min_sampler_version: int = 1
+    min_window_blocks: int = MIN_WINDOW_BLOCKS
 
     @property
     def block_count(self) -> int:
@@ -83,7 +84,7 @@ class Layout:
             MAX_WINDOW_BYTES // max(self.block_bytes, 1),
             MAX_WINDOW_RECORDS // block_records,
         )
-        return max(MIN_WINDOW_BLOCKS, limit)
+        return max(self.min_window_blocks, limit)
 
 
 def compute_starts(sizes: NDArray[Any] | list[int]) -> IntArray:

@@ -1,20 +1,31 @@
 """Opens a user's dataset, in an order in which the file datasets inside it are cheap to read."""
 
+import threading
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
+from typing import Any
 
 import numpy as np
 
 from stepmark.data.formats.file_dataset import FileDataset
 from stepmark.data.generated import Dataset, compute_layout
 from stepmark.data.index.contexts import WrapperScope, wrapper_scope
-from stepmark.data.layout import Layout, compute_starts, divide_up
+from stepmark.data.layout import (
+    MIN_WINDOW_BLOCKS,
+    IntArray,
+    Layout,
+    Segment,
+    compute_starts,
+    divide_up,
+)
 from stepmark.data.source import InputContext
 
 # These limits determine the record order.
 MIN_UNCACHED_BYTES = 256 * 2**20
 _MAX_RUN_BLOCKS = 32
 _MIN_RUN_COUNT = 64
+_HUGE_BLOCK_BYTES = 16 * 2**20  # Above it, the cached blocks of four runs would exceed 128 MiB.
 _MAX_ATTRIBUTE_DEPTH = 4
 
 
@@ -38,7 +49,9 @@ def open_user_dataset(dataset: Dataset, context: InputContext) -> Layout:
         inner_layouts = scope.layouts or dict(_find_opened(dataset, _MAX_ATTRIBUTE_DEPTH))
         if sum(map(_estimate_bytes, inner_layouts.values())) < MIN_UNCACHED_BYTES:
             return layout
-        return _compute_run_layout(dataset, max(inner_layouts.values(), key=_estimate_bytes))
+        inner, inner_layout = max(inner_layouts.items(), key=lambda item: _estimate_bytes(item[1]))
+        layout = _compute_run_layout(dataset, inner_layout)
+        return replace(layout, create_reader=partial(_WrapperReader, layout, inner))
     finally:
         wrapper_scope.reset(token)
 
@@ -90,6 +103,7 @@ def _compute_run_layout(dataset: Dataset, inner: Layout) -> Layout:
     )
     offsets = np.arange(layout.block_count) - first_blocks[:-1].repeat(np.diff(first_blocks))
     block_records = int(np.diff(layout.block_starts).max())
+    is_huge = inner.block_bytes > _HUGE_BLOCK_BYTES
     return replace(
         layout,
         fingerprint=f"{layout.fingerprint}, read from {inner.fingerprint}",
@@ -98,4 +112,21 @@ def _compute_run_layout(dataset: Dataset, inner: Layout) -> Layout:
         interleaves_runs=inner.sequential_runs is None,
         has_rank_windows=True,
         min_sampler_version=2,
+        min_window_blocks=2 if is_huge and inner.sequential_runs is None else MIN_WINDOW_BLOCKS,
     )
+
+
+class _WrapperReader:
+    """A RecordReader that announces each window to the file dataset inside the wrapper."""
+
+    def __init__(self, layout: Layout, inner: Any, cancelled: threading.Event) -> None:
+        self._read_records = layout.create_reader(cancelled)
+        self._inner = inner
+        self._blocks: IntArray | None = None
+
+    def __call__(self, ids: IntArray, segments: list[Segment]) -> Any:
+        # A batch that spans two windows counts as the first one's.
+        if segments and segments[0].blocks is not self._blocks:
+            self._blocks = segments[0].blocks
+            self._inner.start_window(len(self._blocks))
+        return self._read_records(ids, segments)

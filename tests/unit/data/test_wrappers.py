@@ -56,10 +56,9 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(wrappers, "MIN_UNCACHED_BYTES", 1)
 
 
-@pytest.mark.parametrize("skipped_count", [450_000, 450_000 + 11_000])
-def test_rank_7_of_512_reads_each_block_once(tmp_path, monkeypatch, skipped_count):
+def open_linked_shards(tmp_path, monkeypatch, record_size):
     with (tmp_path / "shard").open("wb") as sparse_file:
-        sparse_file.truncate(450_000 * 768)
+        sparse_file.truncate(450_000 * record_size)
     for index in range(20_000):
         os.link(tmp_path / "shard", tmp_path / f"{index}.bin")
     scan_shard, results = BinaryDataset.scan_shard, []
@@ -70,9 +69,32 @@ def test_rank_7_of_512_reads_each_block_once(tmp_path, monkeypatch, skipped_coun
 
     monkeypatch.setattr(BinaryDataset, "scan_shard", scan_one_link)
     monkeypatch.setattr("stepmark.data.index.scanning.save_shard", lambda path, shard: None)
-    monkeypatch.setattr(block_readers, "CACHE_BYTES", 0)  # Two windows, as for larger blocks.
-    inner = BinaryDataset(tmp_path / "*.bin", 768)
+    inner = BinaryDataset(tmp_path / "*.bin", record_size)
     inner.open(create_context(tmp_path))
+    return inner
+
+
+@pytest.mark.parametrize("shuffle_blocks", [None, 4, 5])
+def test_cache_of_huge_blocks_holds_one_window(tmp_path, monkeypatch, shuffle_blocks):
+    """Some of its blocks overlap three, of which the second is a file's short last one."""
+    inner = open_linked_shards(tmp_path, monkeypatch, 1024)
+    dataset = FingerprintedSelection(inner, 450_000 + 11_000, True)
+    loader = open_rank(dataset, tmp_path, 7, 512, 1024, prefetch=0, shuffle_blocks=shuffle_blocks)
+    loader.start(0, None)
+    max_block_count = 3 * (shuffle_blocks or 2)
+    with record_read_sizes() as sizes:
+        for step in range(1500):
+            assert loader.fetch_batch().records.nbytes == 2**20
+            assert sum(sizes) <= (1.2 * step + 32 * max_block_count) * 2**20  # Blocks have 32 MiB.
+            assert len(inner._opened[1]._cache) <= max_block_count
+    loader.close()
+    simulate_process_restart()
+
+
+@pytest.mark.parametrize("skipped_count", [450_000, 450_000 + 11_000])
+def test_rank_7_of_512_reads_each_block_once(tmp_path, monkeypatch, skipped_count):
+    monkeypatch.setattr(block_readers, "CACHE_BYTES", 0)  # Two windows, as for larger blocks.
+    inner = open_linked_shards(tmp_path, monkeypatch, 768)
     dataset = FingerprintedSelection(inner, skipped_count, skipped_count != 450_000)
     loader = open_rank(dataset, tmp_path, 7, 512, 256, prefetch=0)
     loader.start(0, None)

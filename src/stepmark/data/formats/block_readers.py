@@ -4,6 +4,7 @@ import ctypes
 import threading
 from collections import Counter, OrderedDict, deque
 from collections.abc import Iterator
+from itertools import islice
 from typing import IO, TYPE_CHECKING, Any
 
 import numpy as np
@@ -78,6 +79,8 @@ class WindowReader:
             ) from None
 
     def load_blocks(self, blocks: IntArray) -> Iterator[LoadedBlock]:
+        if self._files.is_remote:
+            _trim_heap()
         locations = self._index.locate_blocks(blocks)
         if self._index.is_compressed:
             return map(self._load_block, locations)
@@ -86,8 +89,6 @@ class WindowReader:
     def _load_window(self, blocks: IntArray) -> Any:
         if self._current is None or self._current[0] is not blocks:
             self._current = None  # Free the old window before reading the new one.
-            if self._files.is_remote:
-                _trim_heap()
             starts = self._index.block_starts
             record_count = int((starts[blocks + 1] - starts[blocks]).sum())
             window = self._dataset.decode_window(self.load_blocks(blocks), record_count)
@@ -140,7 +141,24 @@ class RandomAccessReader:
         self._can_cache_all = layout.block_count <= self._capacity
         self._read_counts: Counter[int] = Counter()
         self._finished_blocks: deque[int] = deque(maxlen=2 * self._window_blocks)
+        # A cache for under 1% of the blocks serves only windows, and half of it is enough for them.
+        is_large = layout.block_count > 100 * self._capacity
+        self._min_capacity = self._capacity // 2 if is_large else self._capacity
+        self._pinned_blocks: set[int] = set()
+        self._pinnable_records = 0
+        self._block_records = int(np.diff(layout.block_starts).max(initial=1))
         self._lock = threading.Lock()
+
+    def start_window(self, block_count: int) -> None:
+        """Keep the blocks that a wrapper reads for its next window, until the next call.
+
+        Each block of the wrapper overlaps two full ones, and any number of short ones between them.
+        """
+        with self._lock:
+            if not self._can_cache_all:
+                self._capacity = self._min_capacity = max(self._min_capacity, 2 * block_count)
+                self._pinned_blocks.clear()
+                self._pinnable_records = 3 * block_count * self._block_records
 
     def read_records(self, ids: ArrayLike) -> Any:
         array, starts = np.asarray(ids), self.index.block_starts
@@ -166,6 +184,9 @@ class RandomAccessReader:
         start, end = self.index.block_starts[block : block + 2].tolist()
         records = self._reader.take_records(self._load_block(block), offsets, start + offsets)
         self._read_counts[block] += len(offsets)
+        if block not in self._pinned_blocks and end - start <= self._pinnable_records:
+            self._pinned_blocks.add(block)
+            self._pinnable_records -= end - start
         # An epoch reads each record once, so this block is less useful than the least recent one.
         if self._read_counts[block] >= end - start and not self._can_cache_all:
             del self._cache[block], self._read_counts[block]
@@ -181,10 +202,14 @@ class RandomAccessReader:
                 limit = max([limit, *(key + 1 for key in self._finished_blocks if key < block)])
                 while first > limit and first - 1 not in self._cache:
                     first -= 1
+            self._evict_blocks(len(self._cache) + block + 1 - first - self._capacity)
             loaded_blocks = self._reader.load_blocks(np.arange(first, block + 1))
             for key, loaded in enumerate(loaded_blocks, first):
-                if len(self._cache) == self._capacity:
-                    del self._read_counts[self._cache.popitem(last=False)[0]]
                 self._cache[key] = self._dataset.decode_window(iter([loaded]), loaded.record_count)
         self._cache.move_to_end(block)
         return self._cache[block]
+
+    def _evict_blocks(self, count: int) -> None:
+        unpinned = (block for block in self._cache if block not in self._pinned_blocks)
+        for block in list(islice(unpinned, max(count, 0))):
+            del self._cache[block], self._read_counts[block]

@@ -63,6 +63,11 @@ class FileDataset(ABC, Generic[WindowT]):
     def get_opened_layout(self) -> Layout | None:
         return self._opened[0] if self._opened else None
 
+    def start_window(self, block_count: int) -> None:
+        """See RandomAccessReader.start_window."""
+        if self._opened:
+            self._opened[1].start_window(block_count)
+
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_opened": None}
 
