@@ -80,6 +80,24 @@ that a wrong endpoint waits, with its URL in the status line, instead of failing
 `stop` during an outage also exited with 0 after that eviction had discarded steps. It now exits with 1 if steps
 are lost.
 
+## A broken spare looks fast
+
+A spare that fails before its speed is measured stays untried, so a slow rank moved to it again whenever its
+failures had expired. Simulated, with one rank 20% slow, for 2.8 times the hour that a failure is kept:
+
+| The spare | Before | Now |
+|---|---|---|
+| Cannot reach the store | 6 moves and 6 evictions, each after a wait of 12 T | 1 and 1 |
+| Raises an exception | At least 23 moves and 3 failures: the assignment undid most moves, after their restart | 1 and 1 |
+
+| Option | Result |
+|---|---|
+| No move to a machine with a recent failure | Not built: it is still tried every hour, and a fast machine that crashed once idles for an hour |
+| Keep failures for the job's life | Not built: a bug of an earlier launch would exclude healthy machines |
+| A target that has failed and lost the moved rank gets a slowness of 8 | Chosen: the record already keeps slowness, and it fades to 1.2 in 17 hours |
+
+The test is `test_broken_spare_gets_a_slow_rank_once_although_its_failure_expires`.
+
 ## Not fixed
 
 If one machine's copy of a shard is damaged before the scan, with the same size, and that machine scans it, the
@@ -92,3 +110,15 @@ compression moves the rank instead.
 `experiments/unattended/` has the scripts. `start_store.sh` and `write_shards.py` set up the store, and
 `train.py` is a DDP job that reads from it. `kill_workers.sh` makes a bad machine, `watch_job.py` logs the
 status, and `compare_archive.sh` compares the archive with a clean run on local files.
+
+A rehearsal on loopback had 14 launchers for 10 ranks, 2,400 steps, and default settings with `--archive`.
+
+| Fault | What the job did |
+|---|---|
+| One machine's worker dies every 20 s | Quarantined it at the second death |
+| One machine gets no reply from the store | Replaced it after 60 s of waiting |
+| The store is killed for 7 minutes | Waited, with no failure |
+| The leader's machine, which has a rank, is killed | Ran again after 2 s |
+
+The other 13 launchers exited with 0. The weights, every rank's state and the 24,000 lines of output from the
+archive equalled those of the clean run, and its status named the three machines.

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from stepmark.protocol.control import Command
-from tests.simulation.cluster import Cluster, Settings
+from tests.simulation.cluster import Cluster, Settings, StepError
 from tests.simulation.scenario_steps import find_agent, has_full_redundancy
 
 
@@ -66,6 +66,21 @@ def test_slow_ranks_are_shown_and_move_in_one_batch_without_a_rollback():
     assert list_moved_ranks(cluster) == [[2, 0]]
     assert sorted(event["rank"] for event in cluster.list_events("download")) == [0, 2]
     assert cluster.list_events("failure") == cluster.list_events("drain") == []
+
+
+@pytest.mark.parametrize("fault", ["exception", "outage"])
+def test_broken_spare_gets_a_slow_rank_once_although_its_failure_expires(fault, monkeypatch):
+    monkeypatch.setattr("stepmark.coordinator.recovery.failure_recorder.RETENTION_TIMEOUTS", 15)
+    cluster = start_job(spares=1, step_count=200)
+    (host,) = list_spare_hosts(cluster)
+    if fault == "outage":
+        cluster.store_outages.append([host])
+    else:
+        cluster.step_errors.append(StepError(fault, lambda other, *_: other is host))
+    slow_down_rank(cluster, 2, 1.5)
+    cluster.run_to_end()
+    assert list_moved_ranks(cluster) == [[2]]
+    assert [event["machines"] for event in cluster.list_events("failure")] == [[host.name]]
 
 
 def test_heavy_rank_moves_once_also_with_a_new_leader():

@@ -4,6 +4,8 @@ A batch of moves is committed with a held checkpoint, so any leader of the next 
 carries it out and measures its result.
 """
 
+from msgspec.structs import replace
+
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.recovery.attribution import count_failures
@@ -27,6 +29,8 @@ INITIAL_BATCHES = 2
 AMORTIZATION_FACTOR = 2
 TRANSFERS_PER_COMMIT = 2
 """Each machine sends and receives a part."""
+FAILED_TARGET_SLOWNESS = 8.0
+"""Of a spare that failed with a moved rank. It fades to 2 in 3 hours, and to 1.2 in 17."""
 
 
 class Moves:
@@ -58,7 +62,8 @@ class Moves:
         if (measured := measure_ranks(group.reports)) is None:
             return
         if self.speeds.moves:
-            self.speeds = evaluate_moves(self.speeds, measured, group.step)
+            speeds = self._mark_failed_targets(record, group.step)
+            self.speeds = evaluate_moves(speeds, measured, group.step)
         targets = self._list_targets(now, record, group, draining)
         batch, gain = plan_moves(self.speeds, measured, targets, group.step)
         self._lost_seconds = self._lost_seconds + gain * sample_seconds if batch else 0.0
@@ -80,6 +85,17 @@ class Moves:
         if self.batch and group.checkpoints.is_held(group.reports):
             return add_moves(self.speeds, self.batch, group.step)
         return self.speeds
+
+    def _mark_failed_targets(self, record: ControlRecord, step: int) -> Speeds:
+        """evaluate_moves clears the mark of a target that has kept its rank."""
+        names = {move.target for move in self.speeds.moves}
+        failure_counts = count_failures(record.failure_log.entries)
+        failed_targets = {
+            report.info.machine: (FAILED_TARGET_SLOWNESS, step)
+            for report in self._context.registry.agents.values()
+            if report.info.name in names and failure_counts[report.info.machine]
+        }
+        return replace(self.speeds, machines=self.speeds.machines | failed_targets)
 
     def _estimate_cost(self, record: ControlRecord, step_seconds: float) -> float:
         """Return the seconds from a held snapshot until the next generation runs."""
