@@ -50,7 +50,9 @@ def test_checkpoint_and_archive_hold_one_state_and_resume(clusters, tmp_path, ki
 
 
 def test_frozen_model_is_uploaded_twice_and_restored_without_two_disks(clusters, tmp_path):
-    cluster = clusters[0].run(TARGET, "frozen", STEP_COUNT, **OPTIONS)
+    archive = tmp_path / "archive"
+    options = {**OPTIONS, "archive": archive, "milestone_steps": STEP_COUNT - 2}
+    cluster = clusters[0].run(TARGET, "frozen", STEP_COUNT, **options)
     older, newest = read_verified_record(cluster).checkpoints
     assert (older.step, newest.step) == (STEP_COUNT - 2, STEP_COUNT)
     assert set(older.list_objects()).isdisjoint(newest.list_objects())
@@ -61,6 +63,9 @@ def test_frozen_model_is_uploaded_twice_and_restored_without_two_disks(clusters,
     for name in ("storage-0", "storage-1"):
         shutil.rmtree(cluster.run_dir / name / "fragments")
     run_command("export", tmp_path / "export", "--dir", cluster.run_dir)
+    run_command("export", tmp_path / "copy", "--archive", archive, "--step", older.step)
+    for path in (tmp_path / "export").iterdir():
+        assert (tmp_path / "copy" / path.name).read_bytes() == path.read_bytes()
     cluster.run(TARGET, "frozen", STEP_COUNT, **OPTIONS)
     assert cluster.read_events("running")[-1]["step"] == older.step
     assert cluster.read_output() == expected

@@ -1,0 +1,172 @@
+"""Writers that meet in one archive, in a directory and on an S3 server."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from stepmark.agent import archive_tasks
+from stepmark.errors import CorruptionError, UsageError
+from stepmark.parts.archive import Archive, CopyId, get_object_name, read_archive_record
+from stepmark.parts.archive_update import ArchiveUpdate
+from stepmark.parts.blocks import BlockView, combine_digests
+from stepmark.parts.external_directory import open_external_directory
+from stepmark.parts.transfer import Gating, Transfer
+from stepmark.protocol.agent import ArchiveTask
+from stepmark.protocol.archive import ArchiveTaskId, CopyObject, OpenCopy, PublishCopy
+from stepmark.quorum.record import (
+    ArchiveState,
+    Checkpoint,
+    ControlRecord,
+    ObjectKey,
+    Part,
+    StoredObject,
+    Version,
+)
+
+KEY = ObjectKey(1, 1, 0, "part")
+
+
+@pytest.fixture(params=["directory", "s3"])
+def directory(request, tmp_path):
+    if request.param == "directory":
+        return open_external_directory(str(tmp_path))
+    request.getfixturevalue("proxy")
+    bucket = request.getfixturevalue("s3_server").bucket
+    return open_external_directory(f"s3://{bucket}/{tmp_path.name}")
+
+
+def describe_bytes(data):
+    digest = combine_digests(BlockView(memoryview(data)).compute_block_digests())
+    return StoredObject(KEY, len(data), digest, 1, ())
+
+
+def start_copy(directory, job_id, step, origin=None, reused_step=None):
+    """Write the objects of a checkpoint, and return the function that publishes it."""
+    update = ArchiveUpdate(directory, CopyId(0, job_id, 1, step))
+    version, state, data = (
+        Version(1, step),
+        ArchiveState(origin=origin),
+        b"step %d" % (reused_step or step),
+    )
+    inventory, stored = update.open_copy(OpenCopy(version, state)), describe_bytes(data)
+    if reused_step:
+        stored = replace(stored, archive_suffix=inventory.objects[stored.digest][1])
+    else:
+        stored = update.write_object(stored, 1, lambda: [data])
+    checkpoint = Checkpoint(step, 1, step, 0.0, (Part(stored.size, stored.digest, stored),))
+    addition = ControlRecord(job_id, version, 1, (), checkpoints=(checkpoint,))
+    return lambda: update.publish_copy(PublishCopy(addition, state))
+
+
+def list_files(directory):
+    return directory.list_sizes().keys() | directory.list_sizes("objects").keys()
+
+
+def list_steps(directory):
+    steps = [checkpoint.step for checkpoint in Archive(directory).read_newest_record().checkpoints]
+    return [read_archive_record(directory.url, step).get_committed_step() for step in steps]
+
+
+def test_interrupted_and_superseded_copies_are_invisible(directory):
+    publish_first = start_copy(directory, 7, 1)
+    with pytest.raises(UsageError, match="not a complete archive"):
+        list_steps(directory)
+    start_copy(directory, 7, 2)()
+    start_copy(directory, 7, 3)
+    with pytest.raises(UsageError, match="newer writer"):
+        publish_first()
+    assert list_steps(directory) == [2]
+    for step in (4, 5):
+        start_copy(directory, 7, step)()
+    assert list_steps(directory) == [4, 5] and len(directory.list_sizes("objects")) == 2
+
+
+def test_writer_that_pauses_before_its_record_prunes_nothing_that_is_reused(directory):
+    def write_after_next_copy(name, data):
+        del directory.write
+        start_copy(directory, 7, 4, reused_step=1)()
+        directory.write(name, data)
+
+    for step in (1, 2):
+        start_copy(directory, 7, step)()
+    publish, directory.write = start_copy(directory, 7, 3), write_after_next_copy
+    with pytest.raises(UsageError, match="newer writer"):
+        publish()
+    assert list_steps(directory) == [2, 4]
+
+
+def test_only_a_job_created_from_the_newest_checkpoint_continues_an_archive(directory):
+    for step in (1, 2):
+        start_copy(directory, 7, step)()
+    files = list_files(directory)
+    for job_id, origin in [(6, None), (8, None), (8, (7, Version(1, 2), 1))]:
+        with pytest.raises(UsageError, match="archive of another job"):
+            start_copy(directory, job_id, 3, origin)
+    assert list_files(directory) == files
+    publish_old = start_copy(directory, 7, 4)
+    publish_new = start_copy(directory, 6, 3, (7, Version(1, 2), 2))
+    with pytest.raises(UsageError, match="newer writer"):
+        publish_old()
+    publish_new()
+    with pytest.raises(UsageError, match="archive of another job"):
+        start_copy(directory, 7, 5)
+    assert list_steps(directory) == [2, 3]
+
+
+def test_damaged_record_stops_the_copies_instead_of_their_pruning_its_objects(directory):
+    start_copy(directory, 7, 1)()
+    directory.write("record.1-7-1-1", b"damaged")
+    with pytest.raises(CorruptionError, match="is damaged"):
+        start_copy(directory, 7, 2)
+    assert len(directory.list_sizes("objects")) == 1
+
+
+@pytest.mark.parametrize("damage", ["is missing", "bytes, expected", "does not match"])
+def test_verification_in_chunks_finds_damage_in_the_last(directory, damage, monkeypatch):
+    monkeypatch.setattr("stepmark.parts.archive.VERIFY_BUFFER_BYTES", 1 << 18)
+    data = random.Random(0).randbytes(600_000)
+    name = get_object_name(stored := describe_bytes(data))
+    directory.write(name, data)
+    Archive(directory).verify_object(stored)
+    directory.write(name, data[:-1] + bytes([data[-1] ^ 1]) * (damage == "does not match"))
+    if damage == "is missing":
+        directory.delete(name)
+    with pytest.raises(CorruptionError, match=damage):
+        Archive(directory).verify_object(stored)
+
+
+@pytest.mark.parametrize("changed_access", [None, 1, 75])
+def test_part_is_downloaded_only_if_the_worker_overwrites_its_buffer(directory, changed_access):
+    """The part has 40 blocks, so access 75 follows the first part of a multipart upload."""
+    data = random.Random(0).randbytes(10 << 20)
+    buffer, source, downloads, accesses = bytearray(data), describe_bytes(data), [], []
+
+    class Gate:
+        def wait_until_open(self, seconds):
+            accesses.append(seconds)
+            buffer[-1] ^= len(accesses) == changed_access
+
+    def download(rewrite, _transfer):
+        downloads.append(directory.list_sizes("objects"))
+        return BlockView(memoryview(data)), source.digest
+
+    update = ArchiveUpdate(directory, CopyId(0, 7, 1, 1))
+    epoch = update.open_copy(OpenCopy(Version(1, 1), ArchiveState())).epoch
+    work = CopyObject(KEY, (source,), (source.size,))
+    task = ArchiveTask(ArchiveTaskId(1, 1, 1), directory.url, epoch, work, ())
+    transfer = Transfer(7, gating=Gating(Gate(), 0.0))
+    runner = archive_tasks.ArchiveTaskRunner(task, transfer, download, memoryview(buffer))
+    result, copy = runner.run_task(), bytearray(len(data))
+    Archive(directory).read_object(result.stored, BlockView(memoryview(copy)))
+    assert copy == data and downloads == ([{}] if changed_access else [])
+    assert len(accesses) >= 80 and max(accesses) <= archive_tasks.MAX_PAUSE_SECONDS + 1e-6
+
+    tail = replace(task, work=replace(work, start=300_001))
+    stored = archive_tasks.ArchiveTaskRunner(tail, transfer, download).run_task().stored
+    Archive(directory).verify_object(stored)
+    assert stored.digest == describe_bytes(data[300_001:]).digest
+
+    other_store = replace(task, url=f"{directory.url}/on-another-machine")
+    result = archive_tasks.ArchiveTaskRunner(other_store, transfer, download).run_task()
+    assert result.is_refusal and "the same store on every machine" in result.error
