@@ -91,8 +91,11 @@ class ObjectSender:
         self._groups += (_StreamGroup([stream]) for stream in separate)
         self._start_time = max(time.monotonic(), self._gating.due_time if self._gating else 0.0)
 
-    def send_fragments(self, slow_stream_seconds: float | None) -> bytes:
-        """Return the digest of the object as it was read. At most one slow stream is dropped."""
+    def send_fragments(self, slow_stream_seconds: float | None, spare_count: int) -> bytes | None:
+        """Return the digest of the object as it was read. At most one slow stream is dropped.
+
+        Return None once more than spare_count streams have failed, as the code is then too wide.
+        """
         gate = self._gating.gate if self._gating else Gate()
         with GatePoller(gate) as poller:
             for stream in self._streams:
@@ -102,6 +105,8 @@ class ObjectSender:
             while groups := [g for g in self._groups if g.offset < self._code.share_size]:
                 self._read_credits(poller.wait_for_event(delay))
                 self._transfer.check_cancelled()
+                if sum(stream.error is not None for stream in self._streams) > spare_count:
+                    return None
                 delay = CANCELLATION_SECONDS
                 # The group that is furthest behind has the fewest chances, so it goes first.
                 for group in sorted(groups, key=attrgetter("offset")):

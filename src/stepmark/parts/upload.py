@@ -42,7 +42,7 @@ class Uploader:
         """
         parity_count = placement.parity_count
         nodes = self._select_nodes(placement)
-        errors: list[str] = []
+        failed_streams: list[Stream] = []
         while (
             data_count := choose_data_count(
                 view.size, len(nodes), parity_count, self._config.data_fragments
@@ -50,9 +50,12 @@ class Uploader:
         ) >= 1:
             code = ErasureCode(view, data_count, parity_count)
             stored = StoredObject(key, view.size, digest, data_count, holders=())
-            if holders := self._place_fragments(code, stored, placement, nodes, errors, transfer):
+            if holders := self._place_fragments(
+                code, stored, placement, nodes, failed_streams, transfer
+            ):
                 self._timeout = max(self._config.failure_timeout, self._timeout * 0.9)
                 return msgspec.structs.replace(stored, holders=holders)
+        errors = [f"{stream.holder.name}: {stream.error}" for stream in failed_streams]
         raise TransferError(
             f"fewer than {parity_count + 1} storage nodes accept fragments: {'; '.join(errors)}"
         )
@@ -69,7 +72,7 @@ class Uploader:
         stored: StoredObject,
         placement: Placement,
         nodes: list[Holder],
-        errors: list[str],
+        failed_streams: list[Stream],
         transfer: Transfer,
     ) -> tuple[int, ...] | None:
         """Return the holders, or None if the code is too wide. Removes failed nodes from nodes."""
@@ -80,19 +83,21 @@ class Uploader:
         streams = [Stream(number, holder) for number, holder in enumerate(chosen)]
         while streams:
             may_drop_node = len(nodes) > code.parity_count + 1
-            self._send_fragments(code, stored, streams, may_drop_node, placement, transfer)
+            spares = [node for node in nodes if node not in chosen]
+            self._send_fragments(
+                code, stored, streams, may_drop_node, len(spares), placement, transfer
+            )
             failed = [stream for stream in streams if stream.error]
             for stream in failed:
                 nodes.remove(stream.holder)
-                errors.append(f"{stream.holder.name}: {stream.error}")
+                failed_streams.append(stream)
                 reason = stream.error.reason if isinstance(stream.error, RefusedError) else None
                 if reason == "fenced":
-                    raise TransferError(errors[-1])
+                    raise TransferError(f"{stream.holder.name}: {stream.error}")
                 if reason == "write_failed" or isinstance(stream.error, TimeoutError):
                     self._avoid_until[stream.holder.node_id] = time.monotonic() + AVOID_SECONDS
-            if sum(isinstance(stream.error, TimeoutError) for stream in failed) > width / 3:
+            if _count_timeouts(failed) and _count_timeouts(failed_streams) > width / 3:
                 self._timeout = min(2 * self._timeout, 64 * self._config.failure_timeout)
-            spares = [node for node in nodes if node not in chosen]
             if len(spares) < len(failed):
                 return None
             streams = [Stream(s.number, spare) for s, spare in zip(failed, spares, strict=False)]
@@ -106,6 +111,7 @@ class Uploader:
         stored: StoredObject,
         streams: list[Stream],
         may_drop_node: bool,
+        spare_count: int,
         placement: Placement,
         transfer: Transfer,
     ) -> None:
@@ -120,7 +126,10 @@ class Uploader:
             with ThreadPoolExecutor(len(streams)) as executor:
                 list(executor.map(open_stream, streams))
             sender = ObjectSender(code, streams, transfer, is_gated)
-            if sender.send_fragments(self._timeout if may_drop_node else None) != stored.digest:
+            digest = sender.send_fragments(self._timeout if may_drop_node else None, spare_count)
+            if digest is None:
+                return
+            if digest != stored.digest:
                 kind = stored.key.kind
                 raise CorruptionError(f"{CHANGED_BUFFER_ERROR}, so its {kind} was not stored")
             self._finish_streams(streams)
@@ -157,3 +166,7 @@ class Uploader:
                     stream.connection = None
             except OSError as error:
                 stream.fail(error)
+
+
+def _count_timeouts(streams: list[Stream]) -> int:
+    return sum(isinstance(stream.error, TimeoutError) for stream in streams)
