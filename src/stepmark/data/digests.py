@@ -1,8 +1,8 @@
 """Digests of batches, which are equal in every process that reads the same input.
 
 A digest is the hash of a MessagePack encoding. msgspec encodes plain records and dataclasses in C,
-and calls `_describe_value` for other types. Unlike the encoding of exchanged values, this one is
-never decoded and accepts every value: an unknown type gets the generic digest of variables.
+and calls `_describe_known_value` for other types. Unlike the encoding of exchanged values, this one
+is never decoded and accepts every value: an unknown type gets the generic digest of variables.
 So do the attributes of a known type that its encoding omits, such as a DataFrame's index.
 Checkpoints store these digests, so they must not change.
 """
@@ -24,6 +24,7 @@ import xxhash
 
 from stepmark.data.batch import Batch
 from stepmark.data.omitted_attributes import list_omitted_attributes
+from stepmark.encoding import LONG_DOUBLE_CHARACTERS, encode_text, is_library_instance, view_bytes
 from stepmark.state.variables.digest import Digester
 
 logger = logging.getLogger(__name__)
@@ -74,7 +75,7 @@ def _hash_encoding(
     if isinstance(value, int):
         return _hash_encoding(hex(value), describe)
     if isinstance(value, str):
-        return _hash_encoding(value.encode("utf-8", "surrogatepass"), describe)
+        return _hash_encoding(encode_text(value), describe)
     if id(value) in ancestor_ids or len(ancestor_ids) > _MAX_RECURSION_DEPTH:
         return 0 if describe is _describe_known_value else _compute_generic_digest(value)
     ancestor_ids = (*ancestor_ids, id(value))
@@ -107,11 +108,11 @@ def _identify_array(value: Any) -> int | None:
     """Only the elements count, and not the file or the larger buffer that they are a view of."""
     if isinstance(value, np.ndarray):
         is_view = not value.dtype.hasobject
-    elif _is_instance(value, "torch", ["Tensor"]):
+    elif is_library_instance(value, "torch", "Tensor"):
         is_view = type(value) is sys.modules["torch"].Tensor
     else:
-        is_view = _is_instance(value, "pyarrow", ["Array", "ChunkedArray"])
-    is_image = _is_instance(value, "PIL.Image", ["Image"])  # Pickling it would load it.
+        is_view = is_library_instance(value, "pyarrow", "Array", "ChunkedArray")
+    is_image = is_library_instance(value, "PIL.Image", "Image")  # Pickling it would load it.
     if not (is_view or is_image):
         return None
     if (description := _describe_known_value(value, lambda _: None)) is not None:
@@ -130,10 +131,6 @@ def _report_unverifiable_type(name: str) -> None:
     logger.warning("a batch holds a %s, whose contents the replay check cannot verify", name)
 
 
-def _describe_value(value: object) -> object:
-    return _describe_known_value(value, _compute_generic_digest)
-
-
 def _describe_known_value(
     value: object, fallback: Callable[[object], object] = lambda value: type(value).__qualname__
 ) -> object:
@@ -141,17 +138,12 @@ def _describe_known_value(
     # The description of a meta tensor raises, for example.
     with suppress(Exception):
         for module_name, class_names, describe in _LIBRARY_TYPES:
-            if _is_instance(value, module_name, class_names):
+            if is_library_instance(value, module_name, *class_names):
                 return describe(value)
         for classes, describe in _STANDARD_TYPES:
             if isinstance(value, classes):
                 return describe(value)
     return fallback(value)
-
-
-def _is_instance(value: object, module_name: str, class_names: list[str]) -> bool:
-    module = sys.modules.get(module_name)
-    return isinstance(value, tuple(getattr(module, name, ()) for name in class_names))
 
 
 def _describe_array(value: Any) -> object:
@@ -161,9 +153,9 @@ def _describe_array(value: Any) -> object:
         return {name: elements[name] for name in dtype.names}
     if dtype.hasobject:
         return elements.shape, elements.tolist()
-    if dtype.char in "gG":  # A long double has padding too.
+    if dtype.char in LONG_DOUBLE_CHARACTERS:  # A long double has padding too.
         elements = elements.astype(str)
-    data = np.ascontiguousarray(elements).reshape(-1).view(np.uint8).data
+    data = view_bytes(np.ascontiguousarray(elements).reshape(-1))
     return dtype.str, elements.shape, xxhash.xxh3_64_intdigest(data)
 
 
@@ -225,7 +217,6 @@ def _describe_sparse_matrix(matrix: Any) -> object:
 
 
 _Describe = Callable[[Any], object]
-# A library that the job has not imported has no instances, so none is imported here.
 _LIBRARY_TYPES: list[tuple[str, list[str], _Describe]] = [
     ("torch", ["Tensor"], _describe_tensor),
     ("numpy.ma", ["MaskedArray"], lambda masked: (np.ma.getmaskarray(masked), masked.filled())),

@@ -5,8 +5,6 @@ or a repetition of it, left the state unchanged. See journal/never-guess-input-a
 """
 
 import pickle
-import random
-import sys
 import time
 from collections.abc import Callable, Collection, Iterator, Set
 from contextlib import contextmanager
@@ -18,10 +16,11 @@ import msgspec
 import numpy as np
 
 from stepmark.errors import UsageError
+from stepmark.state.codec.generators import GLOBAL_GENERATOR_MODULES, get_global_state
 
 ResultT = TypeVar("ResultT")
 
-GENERATOR_NAMES = frozenset({"random", "numpy.random", "torch"})
+GENERATOR_NAMES = frozenset(GLOBAL_GENERATOR_MODULES)
 _CONFIRMATION_COUNT = 3
 """A library's thread may draw between steps too, so one change is no reason to refuse a job."""
 
@@ -112,9 +111,7 @@ def _pickle_arguments(arguments: tuple[Any, ...]) -> bytes | None:
 
 def _read_state(name: str) -> object:
     """Return a value that supports ==, or None if PyTorch has not been imported."""
-    if name == "random":
-        return random.getstate()
+    state = get_global_state(name)
     if name == "numpy.random":
-        return msgspec.to_builtins(np.random.get_state(legacy=False), enc_hook=np.ndarray.tobytes)
-    get_torch_state = getattr(sys.modules.get("torch"), "get_rng_state", None)
-    return get_torch_state and get_torch_state().numpy().tobytes()
+        return msgspec.to_builtins(state, enc_hook=np.ndarray.tobytes)
+    return state.numpy().tobytes() if name == "torch" and state is not None else state

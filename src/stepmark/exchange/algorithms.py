@@ -11,12 +11,12 @@ from typing import Any
 
 import numpy as np
 
+from stepmark.encoding import view_bytes
 from stepmark.exchange.arrays import (
     Array,
     ArrayType,
     add_elements,
     canonicalize_elements,
-    view_bytes,
 )
 from stepmark.exchange.link import Allocator, CollectiveCall, Link
 from stepmark.exchange.topology import get_cube_peers, get_cube_size, get_fold_peer

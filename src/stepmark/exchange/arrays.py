@@ -8,14 +8,13 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from stepmark.encoding import LONG_DOUBLE_BYTES, LONG_DOUBLE_CHARACTERS, is_library_instance
 from stepmark.errors import UsageError
 
 Array = NDArray[Any]
 BFLOAT16 = "bfloat16"
 _BFLOAT16_INFINITY = 0x7F80
 _BFLOAT16_NAN = 0x7FC0
-_X87_MANTISSA_BITS = 63
-_X87_VALUE_BYTES = 10
 
 
 class ArrayType(Struct, frozen=True):
@@ -44,7 +43,7 @@ def view_as_array(value: object) -> tuple[ArrayType, Array] | None:
         container = "scalar"
     elif type(value) in (float, complex):
         container = "python"
-    elif isinstance(value, getattr(sys.modules.get("jax"), "Array", ())):
+    elif is_library_instance(value, "jax", "Array"):
         container = "jax"
     else:
         return None
@@ -81,10 +80,6 @@ def flatten_array(array_type: ArrayType, array: Array) -> Array:
         elements = elements.copy()
         _clear_padding(elements)
     return elements
-
-
-def view_bytes(elements: Array) -> memoryview:
-    return elements.view(np.uint8).data
 
 
 def restore_value(array_type: ArrayType, elements: Array) -> Any:
@@ -130,8 +125,8 @@ def canonicalize_elements(array_type: ArrayType, elements: Array) -> None:
 
 
 def _has_padding(dtype: np.dtype[Any]) -> bool:
-    return dtype.char in "gG" and np.finfo(dtype).nmant == _X87_MANTISSA_BITS
+    return dtype.char in LONG_DOUBLE_CHARACTERS and np.longdouble().itemsize > LONG_DOUBLE_BYTES
 
 
 def _clear_padding(elements: Array) -> None:
-    elements.view(np.uint8).reshape(-1, elements.real.itemsize)[:, _X87_VALUE_BYTES:] = 0
+    elements.view(np.uint8).reshape(-1, elements.real.itemsize)[:, LONG_DOUBLE_BYTES:] = 0

@@ -9,13 +9,13 @@ from typing import Any
 
 import numpy as np
 
+from stepmark.encoding import view_bytes
 from stepmark.exchange.algorithms import ROUND_COST_BYTES
 from stepmark.exchange.arrays import (
     Array,
     ArrayType,
     add_elements,
     canonicalize_elements,
-    view_bytes,
 )
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.link import CollectiveCall, transfer_with_peers

@@ -12,6 +12,7 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
+from stepmark.encoding import decode_text, encode_text, view_bytes
 from stepmark.errors import UsageError
 from stepmark.exchange.arrays import (
     Array,
@@ -19,7 +20,6 @@ from stepmark.exchange.arrays import (
     flatten_array,
     restore_value,
     view_as_array,
-    view_bytes,
 )
 
 # The limit on one rank's value, and on the values of all ranks together in all_gather.
@@ -73,7 +73,7 @@ def decode_value(encoded: memoryview) -> Any:
             case "bytes":
                 return bytes(read_bytes(content))
             case "str":
-                return str(read_bytes(content), "utf-8", "surrogatepass")
+                return decode_text(read_bytes(content))
             case "list":
                 return [build_value(child) for child in content]
             case "tuple":
@@ -110,7 +110,7 @@ def _describe_value(value: Any, leaves: list[Leaf], depth: int) -> Node:
     if value_type is int:
         return "int", hex(value)  # MessagePack integers end at 64 bits.
     if value_type in (bytes, str):
-        data = value if value_type is bytes else value.encode("utf-8", "surrogatepass")
+        data = value if value_type is bytes else encode_text(value)
         leaves.append(data)
         return value_type.__name__, len(data)
     if value_type in (list, tuple):

@@ -8,12 +8,12 @@ from typing import Any
 
 import numpy as np
 
+from stepmark.encoding import LONG_DOUBLE_BYTES, LONG_DOUBLE_CHARACTERS
+
 _SIMPLE_DTYPE = re.compile(r"[<>|][biufcmMSUV]\d+(\[\w+\])?")
 _BUILTIN_DTYPES = {char: np.dtype(char).str for char in np.typecodes["All"] + "c"}
 EXTENSION_PREFIX = "ml_dtypes."
 """Starts the name of a dtype that JAX adds to NumPy, such as bfloat16."""
-# The x87 extended format has 63 mantissa bits and uses 10 bytes of a 12- or 16-byte slot.
-_LONG_DOUBLE_BYTES = 10 if np.finfo(np.longdouble).nmant == 63 else np.longdouble().itemsize
 
 
 class UnsupportedValueError(Exception):
@@ -94,9 +94,9 @@ def _list_data_ranges(dtype: np.dtype[Any]) -> list[tuple[int, int]]:
         parts = [(base, offset) for offset in range(0, dtype.itemsize, base.itemsize or 1)]
     elif dtype.fields is not None:
         parts = [(field[0], field[1]) for field in dtype.fields.values()]
-    elif dtype.char in "gG" and dtype.isnative:
+    elif dtype.char in LONG_DOUBLE_CHARACTERS and dtype.isnative:
         offsets = range(0, dtype.itemsize, np.longdouble().itemsize)
-        return [(offset, _LONG_DOUBLE_BYTES) for offset in offsets]
+        return [(offset, LONG_DOUBLE_BYTES) for offset in offsets]
     else:
         return [(0, dtype.itemsize)]
     merged: list[tuple[int, int]] = []

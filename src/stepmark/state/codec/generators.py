@@ -16,6 +16,7 @@ GENERATORS: dict[str, Any] = {
     "SeedSequence": np.random.SeedSequence,
     **_BIT_GENERATORS,
 }
+GLOBAL_GENERATOR_MODULES = ("random", "numpy.random", "torch")
 
 
 def split_generator(kind: str, generator: Any) -> list[Any]:
@@ -81,11 +82,20 @@ def list_global_generators() -> list[Any]:
     return generators
 
 
+def get_global_state(module_name: str) -> Any:
+    """Return the state of a module's global generator, or None until PyTorch has been imported."""
+    if module_name == "random":
+        return random.getstate()
+    if module_name == "numpy.random":
+        return np.random.get_state(legacy=False)
+    get_torch_state = getattr(sys.modules.get("torch"), "get_rng_state", None)
+    return get_torch_state and get_torch_state()
+
+
 def get_global_states() -> dict[str, Any]:
-    states = {"random": random.getstate(), "numpy": np.random.get_state(legacy=False)}
-    if torch := sys.modules.get("torch"):
-        states["torch"] = torch.get_rng_state()
-    return states
+    """The keys are package names."""
+    states = {name.partition(".")[0]: get_global_state(name) for name in GLOBAL_GENERATOR_MODULES}
+    return {package: state for package, state in states.items() if state is not None}
 
 
 def set_global_states(states: dict[str, Any]) -> None:

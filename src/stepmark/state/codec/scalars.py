@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from stepmark.encoding import decode_text, encode_text
 from stepmark.state.codec.dtypes import decode_dtype, encode_dtype, find_data_ranges
 from stepmark.state.snapshot.format import Scalar
 
@@ -15,14 +16,14 @@ def encode_scalar(value: Any) -> Scalar | None:
     if value_type is int:
         return Scalar("int", value.to_bytes(value.bit_length() // 8 + 1, "little", signed=True))
     if value_type is str:
-        return Scalar("str", value.encode("utf-8", "surrogatepass"))
+        return Scalar("str", encode_text(value))
     if value_type is bytes:
         return Scalar("bytes", value)
     if value_type is complex:
         return Scalar("complex", struct.pack("<dd", value.real, value.imag))
     # A round trip through an array would drop trailing null characters.
     if value_type is np.str_:
-        return Scalar("numpy.str", value.encode("utf-8", "surrogatepass"))
+        return Scalar("numpy.str", encode_text(value))
     if value_type is np.bytes_:
         return Scalar("numpy.bytes", bytes(memoryview(value)))
     if isinstance(value, np.generic) and value_type.__module__ in ("numpy", "ml_dtypes"):
@@ -42,13 +43,13 @@ def decode_scalar(node: Scalar) -> object:
         case "int":
             return int.from_bytes(node.data, "little", signed=True)
         case "str":
-            return node.data.decode("utf-8", "surrogatepass")
+            return decode_text(node.data)
         case "bytes":
             return node.data
         case "complex":
             return complex(*struct.unpack("<dd", node.data))
         case "numpy.str":
-            return np.str_(node.data.decode("utf-8", "surrogatepass"))
+            return np.str_(decode_text(node.data))
         case "numpy.bytes":
             return np.bytes_(node.data)
         case "numpy":
