@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
+import tenacity
 from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
@@ -129,16 +130,21 @@ class Job:
 
     def wait_for_status(self, timeout_seconds: float = FAILOVER_SECONDS) -> JobStatus:
         """Like get_status, but wait out a pause or a restart of a job that has answered before."""
-        start_time = time.monotonic()
-        while True:
-            try:
-                return self.get_status()
-            except UnreachableError:
-                has_exited = self._client.are_coordinators_refusing(excluded=())
-                limit = FAILOVER_SECONDS if has_exited else timeout_seconds
-                if not (self._leader_status or self._view) or time.monotonic() - start_time > limit:
-                    raise
-            time.sleep(0.1)
+
+        def should_stop(state: tenacity.RetryCallState) -> bool:
+            has_exited = self._client.are_coordinators_refusing(excluded=())
+            is_overdue = tenacity.stop_after_delay(
+                FAILOVER_SECONDS if has_exited else timeout_seconds
+            )
+            return not (self._leader_status or self._view) or is_overdue(state)
+
+        retry = tenacity.Retrying(
+            retry=tenacity.retry_if_exception_type(UnreachableError),
+            stop=should_stop,
+            wait=tenacity.wait_fixed(0.1),
+            reraise=True,
+        )
+        return retry(self.get_status)
 
     def get_leader_status(self) -> JobStatus:
         """Like get_status, but never a status whose progress is unknown."""
