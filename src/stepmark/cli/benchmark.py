@@ -15,6 +15,7 @@ from typer import Argument, Option
 from stepmark.bench.settings import BenchSettings, FaultKind
 from stepmark.bench.spec import JobSpec
 from stepmark.bench.timing import Fault
+from stepmark.cli.help_panels import CLUSTER, INJECTED_FAULTS, MEASUREMENT, WORKLOAD
 from stepmark.cli.options import (
     DEFAULTS,
     MAX_WORKERS,
@@ -34,23 +35,35 @@ def create_spec(
         float, Option(help="Mean state per rank, in 10^6 bytes.")
     ] = SPEC_DEFAULTS.state_mb,
     state_skew: Annotated[
-        float, Option(help="States range from 1 - this to 1 + this times the mean.")
+        float,
+        Option(
+            help="States range from 1 - this to 1 + this times the mean.", rich_help_panel=WORKLOAD
+        ),
     ] = 0.0,
     arrays: Annotated[
-        int, Option(help="Number of arrays in a rank's state.")
+        int, Option(help="Number of arrays in a rank's state.", rich_help_panel=WORKLOAD)
     ] = SPEC_DEFAULTS.arrays,
     frozen_fraction: Annotated[
-        float, Option(help="Share of the state that no step changes.")
+        float, Option(help="Share of the state that no step changes.", rich_help_panel=WORKLOAD)
     ] = 0.0,
     exchange_mb: Annotated[
-        float, Option(help="Size of each step's float32 all_reduce.")
+        float, Option(help="Size of each step's float32 all_reduce.", rich_help_panel=WORKLOAD)
     ] = SPEC_DEFAULTS.exchange_mb,
-    records: int = SPEC_DEFAULTS.records,
-    shards: int = SPEC_DEFAULTS.shards,
-    batch_size: int = SPEC_DEFAULTS.batch_size,
-    seed: Annotated[int, Option(help="Selects the data, the state and the faults.")] = 0,
+    records: Annotated[
+        int, Option(help="Records in the dataset.", rich_help_panel=WORKLOAD)
+    ] = SPEC_DEFAULTS.records,
+    shards: Annotated[
+        int, Option(help="Shards in the dataset.", rich_help_panel=WORKLOAD)
+    ] = SPEC_DEFAULTS.shards,
+    batch_size: Annotated[
+        int, Option(help="Records per rank and step.", rich_help_panel=WORKLOAD)
+    ] = SPEC_DEFAULTS.batch_size,
+    seed: Annotated[
+        int, Option(help="Selects the data, the state and the faults.", rich_help_panel=WORKLOAD)
+    ] = 0,
     near_end: Annotated[
-        bool, Option("--near-end", help="End with the dataset's last batches.")
+        bool,
+        Option("--near-end", help="End with the dataset's last batches.", rich_help_panel=WORKLOAD),
     ] = False,
 ) -> JobSpec:
     return JobSpec(**locals())
@@ -62,35 +75,85 @@ def create_settings(
         int | None, Option(min=1, help="Default: enough for the checkpoints and the faults.")
     ] = None,
     hash_rounds: Annotated[
-        int | None, Option(min=1, help="Work per step. Default: calibrated to --step-seconds.")
+        int | None,
+        Option(
+            min=1,
+            help="Work per step. Default: calibrated to --step-seconds.",
+            rich_help_panel=WORKLOAD,
+        ),
     ] = None,
     control_plane_sleep: Annotated[
-        bool, Option("--control-plane-sleep", help="Sleep in each step; gives no lost time.")
+        bool,
+        Option(
+            "--control-plane-sleep",
+            help="Sleep in each step; gives no lost time.",
+            rich_help_panel=WORKLOAD,
+        ),
     ] = False,
     checkpoint_count: Annotated[
-        int, Option(min=0, help="Checkpoints to measure, after the warm-up.")
+        int,
+        Option(
+            min=0, help="Checkpoints to measure, after the warm-up.", rich_help_panel=MEASUREMENT
+        ),
     ] = 6,
     automatic_interval: Annotated[
-        bool, Option("--automatic-interval", help="Use sqrt(2CM), not one checkpoint in 6 steps.")
+        bool,
+        Option(
+            "--automatic-interval",
+            help="Use sqrt(2CM), not one checkpoint in 6 steps.",
+            rich_help_panel=MEASUREMENT,
+        ),
     ] = False,
     bare_loop: Annotated[
-        bool, Option("--bare-loop", help="Compare steps without checkpoints with a bare loop.")
+        bool,
+        Option(
+            "--bare-loop",
+            help="Compare steps without checkpoints with a bare loop.",
+            rich_help_panel=MEASUREMENT,
+        ),
     ] = False,
-    spares: Annotated[int, Option(min=0, max=MAX_WORKERS)] = 1,
-    coordinators: Annotated[int, Option(min=1, max=MAX_COORDINATORS)] = 1,
+    spares: Annotated[
+        int, Option(min=0, max=MAX_WORKERS, help="Agents without a rank.", rich_help_panel=CLUSTER)
+    ] = 1,
+    coordinators: Annotated[
+        int,
+        Option(
+            min=1,
+            max=MAX_COORDINATORS,
+            help="One leader; the others stand by.",
+            rich_help_panel=CLUSTER,
+        ),
+    ] = 1,
     cores_per_worker: Annotated[
-        int, Option(min=0, help="Pin each worker and its agent; 0 does not pin.")
+        int,
+        Option(
+            min=0,
+            help="Pin each worker and its agent; 0 does not pin.",
+            rich_help_panel=MEASUREMENT,
+        ),
     ] = 1,
     storage_cores: Annotated[
-        int, Option(min=0, help="Extra cores for the storage nodes; 0 shares the workers' cores.")
+        int,
+        Option(
+            min=0,
+            help="Extra cores for the storage nodes; 0 shares the workers' cores.",
+            rich_help_panel=MEASUREMENT,
+        ),
     ] = 0,
-    first_core: Annotated[int, Option(min=0, help="The lowest core to use.")] = 0,
-    fault: FaultKind = FaultKind.NONE,
-    fault_count: Annotated[int, Option(min=1)] = 1,
+    first_core: Annotated[
+        int, Option(min=0, help="The lowest core to use.", rich_help_panel=MEASUREMENT)
+    ] = 0,
+    fault: Annotated[FaultKind, Option(help="The kind of fault to inject.")] = FaultKind.NONE,
+    fault_count: Annotated[
+        int, Option(min=1, help="Number of faults.", rich_help_panel=INJECTED_FAULTS)
+    ] = 1,
     mean_fault_seconds: Annotated[
-        float | None, create_positive_option("Time faults exponentially, for the whole run.")
+        float | None,
+        create_positive_option("Time faults exponentially, for the whole run.", INJECTED_FAULTS),
     ] = None,
-    stall_seconds: Annotated[float, create_positive_option("Length of a stop or a hang.")] = 40.0,
+    stall_seconds: Annotated[
+        float, create_positive_option("Length of a stop or a hang.", INJECTED_FAULTS)
+    ] = 40.0,
 ) -> BenchSettings:
     return BenchSettings(**locals())
 
@@ -101,13 +164,26 @@ def run_benchmark(
     settings: BenchSettings,
     job: JobConfig,
     workers: Annotated[int, Option(min=1, max=MAX_WORKERS, help="Number of ranks.")] = 8,
-    storage_nodes: Annotated[int, Option(min=MINIMUM_VOTERS, max=MAX_WORKERS)] = 5,
+    storage_nodes: Annotated[
+        int,
+        Option(
+            min=MINIMUM_VOTERS,
+            max=MAX_WORKERS,
+            help="Processes that store the checkpoints.",
+            rich_help_panel=CLUSTER,
+        ),
+    ] = 5,
     parent_directory: Annotated[
         Path,
         Option("--dir", exists=True, file_okay=False, help="Holds a temporary run directory."),
     ] = Path(),
     keep_files: Annotated[
-        bool, Option("--keep-files", help="Keep the run directory and the timing files.")
+        bool,
+        Option(
+            "--keep-files",
+            help="Keep the run directory and the timing files.",
+            rich_help_panel=MEASUREMENT,
+        ),
     ] = False,
 ) -> None:
     """Measure the synthetic job on this machine and print JSON. Exit 1 if its output is wrong."""

@@ -7,13 +7,19 @@ from typing import Any
 
 from typer.core import TyperCommand, TyperGroup
 
+WORKLOAD = "Workload"
+MEASUREMENT = "Measurement"
+INJECTED_FAULTS = "Injected faults"
 ARCHIVE = "Archive"
 CLUSTER = "Cluster"
 FAILURES = "Failures"
 RESUME = "Resume"
 SECURITY = "Security"
 TUNING = "Tuning"
-_PARAMETER_PANELS = ("Arguments", "Options", ARCHIVE, CLUSTER, FAILURES, RESUME, SECURITY, TUNING)
+_PARAMETER_PANELS = (
+    *("Arguments", "Options", WORKLOAD, MEASUREMENT, INJECTED_FAULTS),
+    *(ARCHIVE, CLUSTER, FAILURES, RESUME, SECURITY, TUNING),
+)
 
 
 class PanelCommand(TyperCommand):
