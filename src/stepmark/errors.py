@@ -1,4 +1,14 @@
-"""Exceptions that are part of the public interface."""
+"""Exceptions that are part of the public interface, and what their messages must not show."""
+
+import re
+
+_URL_PASSWORD = re.compile(r"(://[^\s/:]*:)[^\s/]+(?=@)")
+_URL_QUERY = re.compile(r"(://[^\s?'\"]{0,2000}\?)[\w.-]+=[^\s'\"]*")
+
+
+def redact_credentials(text: str) -> str:
+    """Hide the password and the query, which may be a signature, of each URL in text."""
+    return _URL_QUERY.sub(r"\1***", _URL_PASSWORD.sub(r"\1***", text))
 
 
 class StepmarkError(Exception):

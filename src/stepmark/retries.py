@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NoReturn, TypeVar
 
-from stepmark.errors import StepmarkError
+from stepmark.errors import StepmarkError, redact_credentials
 
 ResultT = TypeVar("ResultT")
 
@@ -90,6 +90,11 @@ def _is_network_error(error: BaseException | None) -> bool:
     return error is not None
 
 
+def _format_error(error: BaseException | None) -> str:
+    """The repr of an aiohttp error lists the request's headers, Authorization included."""
+    return redact_credentials(f"{type(error).__name__}({str(error)!r})")
+
+
 def is_permanent(error: Exception) -> bool:
     """EINVAL includes a range that lies beyond the end of a truncated object."""
     error_number = getattr(error, "errno", None)
@@ -105,7 +110,7 @@ def call_with_retries(
     """Raise a permanent error as it is, and ConnectionError after the last retry."""
     import tenacity  # Only processes that use a remote file system pay for the import.
 
-    cancelled = cancelled or threading.Event()
+    cancelled, description = cancelled or threading.Event(), redact_credentials(description)
 
     def get_error(state: tenacity.RetryCallState) -> BaseException | None:
         return state.outcome.exception() if state.outcome else None
@@ -121,10 +126,11 @@ def call_with_retries(
 
     def raise_connection_error(state: tenacity.RetryCallState) -> NoReturn:
         # Not a StepmarkError: a restart of the worker can outlast the outage.
-        raise ConnectionError(f"{description}: {get_error(state)!r}") from get_error(state)
+        error = get_error(state)
+        raise ConnectionError(f"{description}: {_format_error(error)}") from error
 
     def log_retry(state: tenacity.RetryCallState) -> None:
-        set_error(error := repr(get_error(state)))
+        set_error(error := _format_error(get_error(state)))
         logger.warning("%s: %s; retrying in %s s", description, error, state.upcoming_sleep)
 
     def sleep_unless_cancelled(seconds: float) -> None:

@@ -4,6 +4,7 @@ import argparse
 import os
 import traceback
 
+from stepmark.errors import redact_credentials
 from stepmark.protocol.limits import describe_limit
 
 MAX_ERROR_CHARACTERS = 8000
@@ -18,7 +19,7 @@ def is_usage_exit(error: BaseException) -> bool:
 def describe_error(error: BaseException) -> str:
     """Return argparse's own message, or the error with a traceback of the user's frames."""
     text = _find_parser_message(error) or _format_traceback(error)
-    text = text.rstrip() + describe_limit(error)
+    text = redact_credentials(text.rstrip()) + describe_limit(error)
     return text[-MAX_ERROR_CHARACTERS:].encode(errors="backslashreplace").decode()
 
 

@@ -20,7 +20,7 @@ from stepmark.data.files.shard_files import (
     ShardFile,
     ShardFiles,
 )
-from stepmark.errors import DataError, UsageError
+from stepmark.errors import DataError, UsageError, redact_credentials
 from stepmark.retries import call_with_retries, store_monitor
 
 _REMOTE_THREAD_COUNT = 16
@@ -126,7 +126,7 @@ class _RemoteFiles(ShardFiles):
         try:
             self._filesystem, _ = fsspec.url_to_fs(urls[0], **storage_options)
         except (ImportError, ValueError) as error:
-            raise UsageError(f"cannot open {urls[0]!r}: {error}") from error
+            raise UsageError(redact_credentials(f"cannot open {urls[0]!r}: {error}")) from error
         self._listed_entries: dict[str, Any] = {}
         paths = [fsspec.core.strip_protocol(url) for url in urls]
         url_prefix = "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://"

@@ -12,7 +12,7 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
-from stepmark.errors import DataError
+from stepmark.errors import DataError, redact_credentials
 from stepmark.retries import is_permanent
 
 InputT = TypeVar("InputT")
@@ -60,7 +60,8 @@ class ShardFiles(ABC):
 
     def get_path(self, name: str) -> str:
         """Return the path or URL of `name`, for messages."""
-        return self._url_prefix + self.root + name
+        path = self._url_prefix + self.root + name
+        return redact_credentials(path) if self.is_remote else path
 
     def list_files(self) -> list[ShardFile]:
         """Return the matching files in sorted path order. Every pattern must match a file."""
@@ -181,6 +182,6 @@ class ShardFiles(ABC):
 
 def _raise_read_error(error: OSError, description: str) -> NoReturn:
     if is_permanent(error):
-        raise DataError(f"cannot read {description}: {error!s}") from error
+        raise DataError(redact_credentials(f"cannot read {description}: {error!s}")) from error
     error.add_note(f"while reading {description}")
     raise error
