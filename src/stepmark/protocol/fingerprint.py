@@ -1,12 +1,10 @@
 """Comparison of named settings that affect a job's results."""
 
-import re
 from collections.abc import Collection, Mapping
-from itertools import zip_longest
+
+from stepmark.arguments import describe_argument_difference
 
 ARITHMETIC_SETTING = "arithmetic"
-_JSON_STRING = re.compile(r'"((?:[^"\\]|\\.)*)"')
-_OPTION_NAME = re.compile(r"--[a-z][a-z_.-]*(?==|$)")
 
 
 def describe_differences(
@@ -25,15 +23,6 @@ def describe_differences(
 
 
 def _describe_difference(name: str, expected: str, actual: str) -> str:
-    if name != "args":
-        return f"{name} is {actual}, expected {expected}"
-    # Arguments may hold secrets, so only option names are shown. A long JSON list is truncated.
-    pairs = zip_longest(_JSON_STRING.findall(expected), _JSON_STRING.findall(actual))
-    previous = ""
-    for position, (old, new) in enumerate(pairs, 1):
-        if old != new:
-            matches = (_OPTION_NAME.match(text or "") for text in (new, old, previous))
-            option = next((f" ({match[0]})" for match in matches if match), "")
-            return f"args differ at argument {position}{option}"
-        previous = new
-    return "args differ"
+    if name == "args":
+        return describe_argument_difference(expected, actual)
+    return f"{name} is {actual}, expected {expected}"

@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple, Self
 from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
+from stepmark.arguments import digest_arguments
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.failure_log import FailureLog
 from stepmark.quorum.speeds import Speeds
@@ -227,8 +228,10 @@ class ControlRecord(Struct, frozen=True):
     """The milestones that were not retained, because the storage nodes had no room."""
 
     def __post_init__(self) -> None:
-        """Infer input_step for format versions 1 and 2. The input is fixed within a generation."""
-        if self.input_step < 0:
+        """Convert a record of format version 1 or 2."""
+        if "args" in self.environment:
+            self.environment["args"] = digest_arguments(self.environment["args"])
+        if self.input_step < 0:  # The input is fixed within a generation.
             generation = self.checkpoints[-1].generation if self.checkpoints else None
             steps = [c.step for c in self.checkpoints if c.generation == generation] or [0]
             # An archive or a rollback may have dropped the checkpoints of a later generation.

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import xxhash
 
+from stepmark.arguments import digest_arguments, format_arguments
 from stepmark.errors import MismatchError
 from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
@@ -97,11 +98,8 @@ class Program:
 
 
 def _describe_environment(target: str, args: tuple[str, ...], entry_file: Path) -> dict[str, str]:
-    arguments = json.dumps(args)
-    if len(arguments) > 200:
-        arguments = f"{arguments[:160]}... ({xxhash.xxh3_64_hexdigest(arguments.encode())})"
     return {
-        "args": arguments,
+        "args": digest_arguments(format_arguments(args)),
         "code": f"{split_target(target)[1]}@{_compute_code_digest(entry_file)}",
         "python": ".".join(platform.python_version_tuple()[:2]),
         **{name: str(sys.modules[name].__version__) for name in LIBRARIES if name in sys.modules},

@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 import xxhash
 
+from stepmark.arguments import format_arguments
 from stepmark.data.digests import compute_batch_digest, compute_released_batch_digest
 from stepmark.errors import ReplayError
 from stepmark.protocol.text import join_names
@@ -53,8 +54,10 @@ class ReplayCheck:
         self._unverified_keys = unverified_keys
         self._batch_digest = 0
         assignment = session.assignment
+        # The references of earlier format versions have the same digest, so they are compared too.
+        arguments = {"args": format_arguments(session.config.job.args)}
         self._next_reference = own = reference = Reference(
-            _hash_settings(assignment.environment),
+            _hash_settings(assignment.environment | arguments),
             _hash_settings(assignment.input_fingerprint),
             [],
             session.generation,

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 import xxhash
 
+from stepmark.arguments import digest_arguments
 from stepmark.state.snapshot.format import (
     Array,
     AttributeTable,
@@ -38,6 +39,8 @@ _KEY_INDEX = re.compile(r"\('(?:enum|instance|parameter|tensor|module|global|red
 def migrate_structure(old: Structure | StructureV1, initial_objects: dict[str, Any]) -> Structure:
     """Before version 3, all attributes of a module or optimizer were among its node's items."""
     structure = old if isinstance(old, Structure) else _migrate_version_1(old, initial_objects)
+    arguments, separator, code = structure.program.rpartition(" ")
+    structure.program = digest_arguments(arguments) + separator + code
     node: Any
     for index, node in enumerate(structure.nodes if initial_objects else ()):
         if node.kind in ("module", "optimizer") and len(node.items) > 3:
