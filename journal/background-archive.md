@@ -92,9 +92,13 @@ Simulated with 512 ranks, two copies took 76 ms of the leader's CPU time, and at
 ## Tests
 
 The simulator runs the production `ArchiveUpdate`, with faults between any two requests, and checks the whole archive
-after each change. Seeds 37,000,000 to 37,001,899 pass, with 16,000 copies. Four rules were removed in turn. The scenarios caught
+after each change. Seeds 37,000,000 to 37,000,999 pass, with 8,400 copies. Four rules were removed in turn. The scenarios caught
 the three for milestones, but not the listing after the record, which now has its own test.
 
 A trial with dropped packets found that agents were tried in order: 2 machines without a route to the store delayed
 the last copy by 125 s, and a rack would have exceeded the hour. Agents that have reached the store now come first,
 and after a failure the order is random.
+
+A review found that a machine without the archive's mount could open a copy on its own disk, and then write all
+of it because the other agents had failed. That counted as archived. The record of a directory is now written by another
+machine than the one that opened the copy, and two agents that see different stores are both avoided.

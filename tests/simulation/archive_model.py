@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
+from stepmark.agent.archive_tasks import create_error_result
 from stepmark.errors import CorruptionError, UsageError
 from stepmark.parts.archive import CopyId
 from stepmark.parts.archive_update import ArchiveUpdate
@@ -24,6 +25,8 @@ class ArchiveStore:
         self.record: ControlRecord | None = None
         self.writes: list[tuple[str, str, int]] = []
         """The host, the file name and the size."""
+        self.private_files: dict[object, dict[str, bytes]] = {}
+        """What each host that lacks the mount has on its own disk."""
         self.outages: list[list] = []
         """For each outage, the hosts whose requests fail."""
         self.get_delay: Callable[..., float] = lambda host, method, name: (
@@ -40,16 +43,17 @@ class ArchiveStore:
     def execute_request(self, host, method: str, name: str, data: bytes) -> object:
         if any(host in hosts for hosts in self.outages):
             return ConnectionError("the store is unreachable")
+        files = self.private_files.get(host, self.files)
         if method == "list":
-            paths = ((path.rpartition("/"), len(content)) for path, content in self.files.items())
+            paths = ((path.rpartition("/"), len(content)) for path, content in files.items())
             return {base: size for (parent, _, base), size in paths if parent == name}
         if method == "read":
-            return self.files.get(name, FileNotFoundError(name))
+            return files.get(name, FileNotFoundError(name))
         if method == "write":
-            require(self.files.setdefault(name, data) == data, "archive", f"{name} was overwritten")
+            require(files.setdefault(name, data) == data, "archive", f"{name} was overwritten")
             self.writes.append((host.name, name, len(data)))
         else:
-            self.files.pop(name, None)
+            files.pop(name, None)
         if method == "delete" or name.startswith("record"):
             self._check_newest_record()
         return None
@@ -170,6 +174,4 @@ def run_archive_task(agent, task) -> Iterator[float]:
         stored = yield from call_update(ArchiveUpdate.write_object, *arguments)
         return ArchiveResult(task.task_id, stored=stored)
     except (OSError, CorruptionError, UsageError, TransferFailed) as error:
-        return ArchiveResult(
-            task.task_id, error=str(error), is_refusal=isinstance(error, UsageError)
-        )
+        return create_error_result(task, error)

@@ -5,6 +5,7 @@ import pytest
 from stepmark.coordinator.archive.checkpoint_copy import PROGRESS_TIMEOUT_SECONDS
 from stepmark.coordinator.checkpoint import retention
 from stepmark.parts import archive_update
+from stepmark.parts.archive import get_object_name
 from stepmark.protocol.control import FINAL_STATES, Command
 from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import Cluster, Settings
@@ -120,12 +121,12 @@ def test_new_leader_completes_the_last_copy():
     cluster = create_cluster(archive_seconds=1000.0)
     cluster.run_until_step(40)
     delay_next_request(cluster, "write", "record", 5.0)
-    write_count = len(cluster.archive_store.writes)
+    earlier_files = set(cluster.archive_store.files)
     cluster.crash(cluster.find_leader())
     assert wait_for_final_status(cluster).archive.step == 40
     assert len(cluster.list_events("assignment")) == 1
-    parts = {o.digest.hex() for o in cluster.archive_store.record.checkpoints[-1].list_objects()}
-    assert not [n for _, n, _ in cluster.archive_store.writes[write_count:] if n[8:40] in parts]
+    parts = cluster.archive_store.record.checkpoints[-1].list_objects()
+    assert earlier_files.issuperset(map(get_object_name, parts))
 
 
 @pytest.mark.parametrize(
@@ -146,6 +147,23 @@ def test_machine_that_cannot_reach_the_store_is_avoided():
     cluster.archive_store.outages.append(cluster.list_hosts("agent")[:1])
     cluster.run_to_end()
     assert cluster.archive_store.record.finished and not cluster.list_events("archive_failed")
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize("host_indexes", [[0], [1], [2], [0, 1], [0, 1, 2]])
+def test_directory_on_the_disk_of_one_machine_is_no_archive(worker_count, host_indexes):
+    settings = {"workers": worker_count, "spares": 3 - worker_count, "step_count": 12}
+    cluster = create_cluster(
+        settings, archive_destination="/archive", milestone_steps=5, archive_timeout=20.0
+    )
+    store, hosts = cluster.archive_store, cluster.list_hosts("agent")
+    store.private_files = {hosts[index]: {} for index in host_indexes}
+    cluster.run_until_step(12)
+    archive = wait_for_final_status(cluster).archive
+    if len(host_indexes) == 1:
+        assert not archive.error and store.record.finished
+    else:
+        assert archive.is_abandoned and archive.step is None and "same store" in archive.error
 
 
 def test_rack_whose_requests_hang_is_not_tried_one_machine_at_a_time():

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from stepmark.errors import CorruptionError, UsageError
 from stepmark.parts.archive import CopyId
-from stepmark.parts.archive_update import ArchiveUpdate
+from stepmark.parts.archive_update import ArchiveUpdate, OtherStoreError
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockHasher, BlockView, combine_digests
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.parts.transfer import Transfer
@@ -20,6 +20,15 @@ MINIMUM_BYTES_PER_SECOND = 10e6
 MAX_PAUSE_SECONDS = 10.0
 MAX_RETRIES = 2
 """Of one request. The leader retries the task, and shows the error meanwhile."""
+
+
+def create_error_result(task: ArchiveTask, error: Exception) -> ArchiveResult:
+    return ArchiveResult(
+        task.task_id,
+        error=str(error) or repr(error),
+        is_refusal=isinstance(error, UsageError),
+        is_other_store=isinstance(error, OtherStoreError),
+    )
 
 
 class _GatedView(BlockView):
@@ -56,8 +65,7 @@ class ArchiveTaskRunner:
         except (
             Exception
         ) as error:  # fsspec backends share no base class, and none may end an agent.
-            message, is_refusal = str(error) or repr(error), isinstance(error, UsageError)
-            return ArchiveResult(self.task.task_id, error=message, is_refusal=is_refusal)
+            return create_error_result(self.task, error)
 
     def _run_work(self) -> ArchiveResult:
         task, work = self.task, self.task.work

@@ -3,7 +3,6 @@
 import functools
 import inspect
 import math
-import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
@@ -13,7 +12,7 @@ from typer import Option
 
 from stepmark.cli.help_panels import ARCHIVE, FAILURES, RESUME, SECURITY, TUNING
 from stepmark.errors import UsageError
-from stepmark.parts.external_directory import open_external_directory
+from stepmark.parts.archive import open_archive
 from stepmark.protocol.config import JobConfig
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job
@@ -24,7 +23,6 @@ from stepmark.transport.tokens import read_secret
 DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
 DEFAULTS = JobConfig()
-_URL_CREDENTIALS = re.compile(r"://[^/@]*:[^@]*@|\?")
 ArchiveUrl = Annotated[str | None, Option(help="Read this archive (a directory or URL) instead.")]
 RunDirectory = Annotated[Path | None, Option("--dir", help="The run directory.")]
 JoinedHosts = Annotated[
@@ -235,13 +233,7 @@ def create_job_config(
 
 
 def parse_archive_url(url: str) -> str:
-    """The result appears in the control record, in the status and in logs."""
-    if "://" in url and _URL_CREDENTIALS.search(url):
-        raise UsageError(
-            "the URL of --archive must have no password and no query; "
-            "pass credentials in the backend's environment variables"
-        )
-    open_external_directory(url)  # Refuses a protocol whose backend is not installed.
+    open_archive(url)  # Refuses credentials, and a protocol whose backend is not installed.
     return url.rstrip("/") if "://" in url else str(Path(url).expanduser().absolute())
 
 

@@ -274,7 +274,7 @@ class Leader:
                 self.group.assignments if self.group else (),
             )
             agents = self._list_spares() + [key for key in ranks if key in live]
-            self.archive.start_tasks(now, record, self.storage, agents)
+            self.archive.copy.start_tasks(now, record, self.storage, agents)
 
     def _write_record(self, now: float) -> None:
         """Propose everything that is ready, in one write."""

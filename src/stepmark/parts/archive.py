@@ -21,10 +21,14 @@ from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
 
 RECORD_NAME = "record"
+WRITER_NAME = "writer"
 OBJECT_DIRECTORY = "objects"
 MAX_LISTING_ATTEMPTS = 5
 VERIFY_BUFFER_BYTES = 32 << 20
-_NAME_PATTERN = re.compile(r"(\w+)\.(\d+)-(\d+)-(\d+)-(\d+)(-\d+)?", re.ASCII)
+_URL_CREDENTIALS = re.compile(r"://[^/@]*:[^@]*@|://.*\?")
+_NAME_PATTERN = re.compile(
+    rf"({RECORD_NAME}|{WRITER_NAME}|[0-9a-f]{{16,}})\.(\d+)-(\d+)-(\d+)-(\d+)(-\d+)?", re.ASCII
+)
 
 
 class CopyId(NamedTuple):
@@ -134,6 +138,12 @@ class Archive:
 
 
 def open_archive(url: str) -> Archive:
+    """url appears in the control record, in the status, in reports and in logs."""
+    if _URL_CREDENTIALS.search(url):
+        raise UsageError(
+            "the URL of an archive must have no password and no query; "
+            "pass credentials in the backend's environment variables"
+        )
     return Archive(open_external_directory(url))
 
 
@@ -168,4 +178,4 @@ def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
 
 def read_archive_object(url: str, stored: StoredObject, buffer: memoryview) -> None:
     """Raises OSError or CorruptionError."""
-    open_archive(url).read_object(stored, BlockView(buffer))
+    Archive(open_external_directory(url)).read_object(stored, BlockView(buffer))

@@ -20,6 +20,7 @@ from stepmark.parts.archive import (
     COMMAND_COPY,
     OBJECT_DIRECTORY,
     RECORD_NAME,
+    WRITER_NAME,
     Archive,
     CopyId,
     get_file_name,
@@ -41,11 +42,14 @@ from stepmark.quorum.record import (
     truncate_output,
 )
 
-WRITER_NAME = "writer"
 KEPT_CHECKPOINTS = 2
 """Apart from milestones. A command that is reading the newest has one interval to finish."""
 _EMPTY_RECORD = ControlRecord(job_id=0, version=NO_VERSION, world_size=0, voters=())
 logger = logging.getLogger(__name__)
+
+
+class OtherStoreError(OSError):
+    """The URL names different stores on two machines, as when one of them lacks a mount."""
 
 
 class ArchiveUpdate:
@@ -79,8 +83,9 @@ class ArchiveUpdate:
         objects = {}
         for name, size in files.items():
             if name in named or base_id < parse_copy_id(name) < self._id:
-                with suppress(ValueError):  # Not a name that a copy writes.
-                    objects[bytes.fromhex(name[:32])] = (size, name[32:])
+                digest = name.partition(".")[0]
+                with suppress(ValueError):  # Not the name of an object.
+                    objects[bytes.fromhex(digest)] = (size, name.removeprefix(digest))
         output_sizes = {rank: _count_kept_bytes(s, files) for rank, s in base.outputs.items()}
         return ArchiveInventory(self._id.epoch, output_sizes, objects)
 
@@ -111,8 +116,7 @@ class ArchiveUpdate:
         self._write_record(record)
         obsolete = self._list_older_files(self._list_unless_fenced(), RECORD_NAME)
         for name in sorted(files.keys() - set(map(get_file_name, record.iterate_objects()))):
-            copy_id = parse_copy_id(name.removesuffix(PARTIAL_SUFFIX))
-            if COMMAND_COPY < copy_id <= self._id:
+            if COMMAND_COPY < parse_copy_id(name.removesuffix(PARTIAL_SUFFIX)) <= self._id:
                 obsolete.append(f"{OBJECT_DIRECTORY}/{name}")
         self._delete_files(obsolete)
 
@@ -186,8 +190,8 @@ class ArchiveUpdate:
         url = self._directory.url
         return UsageError(f"{url} is the archive of another job; pass another --archive")
 
-    def _create_missing_file_error(self, name: str) -> UsageError:
-        return UsageError(
+    def _create_missing_file_error(self, name: str) -> OtherStoreError:
+        return OtherStoreError(
             f"{self._directory.url} lacks {name}, which this job has written; "
             "--archive must name the same store on every machine"
         )

@@ -48,9 +48,11 @@ class ExternalDirectory(Protocol):
 def open_external_directory(url: str, max_retries: float = math.inf) -> ExternalDirectory:
     if not url:
         raise UsageError("the directory or URL is empty")
-    if "://" in url and not url.startswith("file://"):
-        return _RemoteDirectory(url, max_retries)
-    return _LocalDirectory(url)
+    return _LocalDirectory(url) if is_local_path(url) else _RemoteDirectory(url, max_retries)
+
+
+def is_local_path(url: str) -> bool:
+    return "://" not in url or url.startswith("file://")
 
 
 class _LocalDirectory:
@@ -150,6 +152,7 @@ class _RemoteDirectory:
                 try:
                     for chunk in iterate_chunks():
                         file.write(chunk)
+                    file.close()
                 except BaseException:
                     if isinstance(file, AbstractBufferedFile):
                         file.closed = True  # close() would publish the bytes written so far.

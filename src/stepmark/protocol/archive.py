@@ -60,6 +60,8 @@ class ArchiveResult(Struct, frozen=True):
     error: str = ""
     is_refusal: bool = False
     """Only an operator can remove the cause of the error."""
+    is_other_store: bool = False
+    """The agent does not see the file that the opening of the copy has written."""
 
 
 def create_archive_record(

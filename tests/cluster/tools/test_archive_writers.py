@@ -77,9 +77,10 @@ def test_interrupted_and_superseded_copies_are_invisible(directory):
     with pytest.raises(UsageError, match="newer writer"):
         publish_first()
     assert list_steps(directory) == [2]
+    directory.write("objects/notes.1-2-3-4", b"a file of the user")
     for step in (4, 5):
         start_copy(directory, 7, step)()
-    assert list_steps(directory) == [4, 5] and len(directory.list_sizes("objects")) == 2
+    assert list_steps(directory) == [4, 5] and len(directory.list_sizes("objects")) == 3
 
 
 def test_writer_that_pauses_before_its_record_prunes_nothing_that_is_reused(directory):
@@ -136,6 +137,15 @@ def test_verification_in_chunks_finds_damage_in_the_last(directory, damage, monk
         Archive(directory).verify_object(stored)
 
 
+def test_multipart_upload_is_aborted_if_its_last_part_fails(s3_server, proxy):
+    directory = open_external_directory(f"s3://{s3_server.bucket}/aborted")
+    proxy.faults.extend([None, None, 403])
+    with pytest.raises(PermissionError):
+        directory.write_chunks("file", lambda: [bytes(1 << 20)] * 9, 9 << 20)
+    uploads = s3_server.create_filesystem().list_multipart_uploads(s3_server.bucket)
+    assert not [upload for upload in uploads if "aborted" in upload["Key"]]
+
+
 @pytest.mark.parametrize("changed_access", [None, 1, 75])
 def test_part_is_downloaded_only_if_the_worker_overwrites_its_buffer(directory, changed_access):
     """The part has 40 blocks, so access 75 follows the first part of a multipart upload."""
@@ -169,4 +179,4 @@ def test_part_is_downloaded_only_if_the_worker_overwrites_its_buffer(directory, 
 
     other_store = replace(task, url=f"{directory.url}/on-another-machine")
     result = archive_tasks.ArchiveTaskRunner(other_store, transfer, download).run_task()
-    assert result.is_refusal and "the same store on every machine" in result.error
+    assert result.is_other_store and "the same store on every machine" in result.error

@@ -155,3 +155,9 @@ def test_invalid_options_are_refused_before_the_job_starts(options, message, tmp
     with pytest.raises(UsageError, match=message) as raised:
         read_command_output("run", TARGET, "--workers", 1, "--dir", tmp_path / "run", *options)
     assert "hunter2" not in str(raised.value) and not (tmp_path / "run").exists()
+
+
+@pytest.mark.parametrize("read_archive", [read_archive_record, stepmark.load_state])
+def test_readers_refuse_a_url_with_a_password(read_archive):
+    with pytest.raises(UsageError, match="no password"):
+        read_archive("memory://user:hunter2@archive/run")

@@ -7,8 +7,10 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.archive.agent_ranking import AgentRanking
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.parts.external_directory import is_local_path
 from stepmark.protocol.agent import ArchiveTask
 from stepmark.protocol.archive import (
     ArchiveInventory,
@@ -47,7 +49,9 @@ class _RunningTask:
 
 
 class CheckpointCopy:
-    def __init__(self, context: CoordinatorContext, checkpoint: Checkpoint) -> None:
+    def __init__(
+        self, context: CoordinatorContext, checkpoint: Checkpoint, ranking: AgentRanking
+    ) -> None:
         self.checkpoint = checkpoint
         """The caller updates it, because a repair may replace its objects."""
         self.failure: ArchiveResult | None = None
@@ -57,6 +61,8 @@ class CheckpointCopy:
         self.written_bytes = 0
         self.inventory: ArchiveInventory | None = None
         self._context = context
+        self._ranking = ranking
+        self._opener_id, self._opener_machine = 0, ""
         self._task_id = ArchiveTaskId(0, 0, 0)
         self._queue: dict[Item, float] = {}
         """The earliest start time of each item."""
@@ -79,19 +85,16 @@ class CheckpointCopy:
         fraction = f", files {len(self._files)}/{self._file_count}" if self.inventory else ""
         return f"archiving step {self.checkpoint.step}{fraction}"
 
-    def collect_results(self, now: float, record: ControlRecord) -> dict[int, bool]:
-        """Return, for each agent whose task has ended, whether it has succeeded."""
-        successes = {}
+    def collect_results(self, now: float, record: ControlRecord) -> None:
         for process_id, running in list(self._running.items()):
             if (result := self._find_result(now, process_id, running)) is None:
                 continue
             del self._running[process_id]
-            successes[process_id] = not result.error
+            self._ranking.add_result(process_id, self._opener_id, result)
             if result.error:
                 self._handle_failure(now, running.item, result)
             else:
                 self._handle_success(now, record, running, result)
-        return successes
 
     def start_tasks(
         self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
@@ -105,6 +108,14 @@ class CheckpointCopy:
         if self.failure or not self._queue:
             return
         reports = self._context.registry.agents
+        if "publish" in self._queue and is_local_path(
+            self._context.config.archive_destination or ""
+        ):
+            # Only a second machine can show that the directory is not on the first one's disk.
+            agents = [
+                key for key in agents if reports[key].info.machine != self._opener_machine
+            ] or agents
+        agents = self._ranking.choose_agents(agents)
         owners: dict[Item, int] = {d: key for key in agents for d in reports[key].part_digests}
         idle = dict.fromkeys(key for key in agents if key not in self._running)
         sources = {stored.digest: stored for stored in self.checkpoint.list_objects()}
@@ -116,6 +127,11 @@ class CheckpointCopy:
                 del idle[process_id], self._queue[item]
                 task = self._create_task(record, storage, self._create_work(record, item, sources))
                 self._running[process_id] = _RunningTask(item, task, now)
+                if item == "open":
+                    self._opener_id, self._opener_machine = (
+                        process_id,
+                        reports[process_id].info.machine,
+                    )
 
     def _find_result(
         self, now: float, process_id: int, running: _RunningTask
@@ -139,7 +155,8 @@ class CheckpointCopy:
         self._task_limit = max(1, self._task_limit // 2)  # The store may be overloaded.
         self._failure_counts[item] += 1
         count = self._failure_counts[item]
-        if result.is_refusal or item == "publish" or count >= TASK_FAILURE_LIMIT:
+        is_final = result.is_refusal or result.is_other_store or item == "publish"
+        if is_final or count >= TASK_FAILURE_LIMIT:
             self.failure = result
         else:
             self._queue[item] = now + count * self._context.config.retry_seconds

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from stepmark.coordinator.archive.agent_ranking import AgentRanking
 from stepmark.coordinator.archive.checkpoint_copy import CheckpointCopy, OutputRange, list_segments
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import retire_checkpoints
@@ -30,9 +31,7 @@ class ArchiveSchedule:
         """The newest that was committed before the interval had passed."""
         self._retry_time = 0.0
         """Infinite while an attempt runs."""
-        self._failed_agents: set[int] = set()
-        """In the current copy."""
-        self._last_successes: dict[int, bool] = {}
+        self._ranking = AgentRanking()
         self._error = self._final_error = ""
         self._end_time: float | None = None
         self._has_failed_since_end = False
@@ -78,19 +77,6 @@ class ArchiveSchedule:
             if self._retry_time < math.inf and (is_stopped or is_refused or is_late):
                 self._final_error = self._error
 
-    def start_tasks(
-        self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
-    ) -> None:
-        """An agent whose task has failed gets no other until every agent has failed."""
-        if self._failed_agents.issuperset(agents):
-            self._failed_agents.clear()
-        if self.copy:
-            usable = [key for key in agents if key not in self._failed_agents]
-            if self._failed_agents:  # Process ids are random, and neighbours may share a fault.
-                usable.sort()
-            usable.sort(key=lambda key: (True, None, False).index(self._last_successes.get(key)))
-            self.copy.start_tasks(now, record, storage, usable)
-
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
         """Note a copy that has ended. The caller must propose the result."""
         state, final_error, self._final_error = record.archive, self._final_error, ""
@@ -135,8 +121,7 @@ class ArchiveSchedule:
             self._set_copy(None)
             return
         copy.checkpoint = current
-        self._last_successes |= (successes := copy.collect_results(now, record))
-        self._failed_agents.update(key for key in successes if not successes[key])
+        copy.collect_results(now, record)
         if copy.failure and not copy.get_tasks() and self._retry_time == math.inf:
             self._handle_failure(now, current.step, copy.failure.error)
 
@@ -154,7 +139,7 @@ class ArchiveSchedule:
             self._handle_failure(now, candidates[-1].step, _describe_unreadable(candidates[-1]))
             return
         if copy is None or copy.checkpoint.step != checkpoint.step:
-            self._set_copy(copy := CheckpointCopy(self._context, checkpoint))
+            self._set_copy(copy := CheckpointCopy(self._context, checkpoint, self._ranking))
             self._start_seconds = elapsed_seconds
         self._copy_count, self._retry_time = self._copy_count + 1, math.inf
         copy.start_attempt(now, self._generation, self._copy_count)
@@ -178,7 +163,7 @@ class ArchiveSchedule:
         self.copy, self._retry_time = copy, 0.0
         self._context.archiving_step = copy.checkpoint.step if copy else None
         if copy is None:
-            self._failed_agents.clear()
+            self._ranking.clear_exclusions()
 
 
 def _list_required(record: ControlRecord) -> list[Checkpoint]:
