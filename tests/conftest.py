@@ -61,11 +61,11 @@ def create_cluster(tmp_path):
     """Return a function that makes a Cluster. Its processes are killed after the test."""
     clusters = []
 
-    def create(name="run"):
+    def create_named_cluster(name="run"):
         clusters.append(Cluster(tmp_path / name))
         return clusters[-1]
 
-    yield create
+    yield create_named_cluster
     for cluster in clusters:
         cluster.kill()
 

@@ -116,7 +116,7 @@ def measure_phases(pipe):
         for name, transfer in (("ungated", Transfer(JOB_ID)), ("gated", gated)):
             send_command("delete")
             with measure_phase(name):
-                stored = uploader.upload(view, key, digest, Placement(holders, 2), transfer)
+                stored = uploader.upload_object(view, key, digest, Placement(holders, 2), transfer)
         with measure_phase("read-back"):
             send_command("read-back")
         with measure_phase("download"):

@@ -25,7 +25,7 @@ def measure_rank(rank, barrier, results):
     os.sched_setaffinity(0, {2 * rank, 2 * rank + 1})
     source = np.ones(SIZE, np.uint8)
     buffer = SharedBuffer(create_memory_file("snapshot"))
-    buffer.prefault(SIZE)
+    buffer.prefault_pages(SIZE)
     huge = mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE)
     huge.madvise(mmap.MADV_HUGEPAGE)
     targets = {"shared": np.frombuffer(buffer.get_view(SIZE), np.uint8)}

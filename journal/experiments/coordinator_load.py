@@ -77,7 +77,7 @@ class Storage(Node):
         self.leader_channel = None
 
     def tick(self):
-        self.dispatch(self.machine.tick)
+        self.dispatch(self.machine.handle_tick)
         self.call_later(self.job.config.retry_seconds, self.tick)
 
     def handle_change(self, channel, is_connected):
@@ -130,7 +130,7 @@ class Agent(Node):
                 generation, "stepping", step, 50_000, NOT_WAITING, step, False, totals
             )
             self.dispatch(machine.handle_worker_message, VariableReport(generation, (), ()))
-        self.dispatch(machine.tick, progress)
+        self.dispatch(machine.handle_tick, progress)
         if assignment and (assignment.rank, generation) == (0, self.job.killed_generation.value):
             self.replace_worker()
         self.call_later(self.job.config.heartbeat_seconds, self.tick)

@@ -129,7 +129,7 @@ class Experiment:
         self.schedule(advance_time - self.now, self._advance, advance_time)
 
     def _advance_and_encode(self) -> list:
-        actions = self.machine.advance(self.now)
+        actions = self.machine.handle_tick(self.now)
         sends = (action for action in actions if not isinstance(action, LogEvent))
         self.sent_bytes += sum(len(encode_frame(send.message)) for send in sends)
         return actions
@@ -160,7 +160,7 @@ class Storage:
         self.machine._apply_commit = lambda committed: []
 
     def tick(self) -> None:
-        self._execute(self.machine.tick(self._experiment.now))
+        self._execute(self.machine.handle_tick(self._experiment.now))
         self._experiment.schedule(self._experiment.config.retry_seconds, self.tick)
 
     def receive(self, message) -> None:
@@ -203,7 +203,7 @@ class Agent:
         step, progress = int(experiment.now / STEP_SECONDS), Progress()
         if directive.assignment and (directive.restored or not directive.assignment.start_step):
             progress = Progress(directive.generation, "stepping", step, 50_000, NOT_WAITING, step)
-        self._call(self._machine.tick, progress)
+        self._call(self._machine.handle_tick, progress)
         if directive.permit and step % CHECKPOINT_STEPS == 0 and step > self._snapshot_step:
             self._snapshot_step, attempt = step, directive.permit.attempt
             sizes = (PART_BYTES, 0, 0, step, False, False)

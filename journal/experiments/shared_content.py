@@ -109,11 +109,11 @@ def measure_plans():
     print(f"state={len(part)} CPU seconds of an agent's sample and unit ids: {np.diff(times)}")
     for count in (8, 64, 512):
         planner, start_time = SharingPlanner(), time.thread_time()
-        planner.advance(uploads[:count])
+        planner.update_plan(uploads[:count])
         sample_seconds = time.thread_time() - start_time
         listed = [replace(uploads[r], unit_ids=b"".join(units[r])) for r in range(count)]
         start_time = time.thread_time()
-        planner.advance(listed)
+        planner.update_plan(listed)
         plan_seconds, total = time.thread_time() - start_time, 0
         for rank, plan in planner.plans.items():
             extents, references = list(units[rank].values()), []

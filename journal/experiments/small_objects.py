@@ -30,14 +30,14 @@ def create_loop_state(state):
 
 
 def take_snapshot(loop_state):
-    capture = loop_state.capture(None)
+    capture = loop_state.capture_snapshot(None)
     capture.write_into(buffer := memoryview(bytearray(capture.size_bytes)), 1)
     return buffer
 
 
 def restore_snapshot(buffer):
     loop_state = create_loop_state(state := {"rows": []})
-    loop_state.restore(buffer, 1)
+    loop_state.restore_snapshot(buffer, 1)
     next(loop_state.wrap_batches(iter([0])))
     return state
 

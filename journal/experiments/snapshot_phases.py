@@ -106,7 +106,7 @@ def main():
     state, update_state = create_adam() if "adam" in sys.argv else create_arrays()
     with measure_phase("constructor"):
         loop_state = LoopState(state, "", lambda _: False)
-    size = loop_state.capture(None).size_bytes + (1 << 20)
+    size = loop_state.capture_snapshot(None).size_bytes + (1 << 20)
     shared_buffer = SharedBuffer(os.memfd_create("snapshot"))
     with measure_phase("blocked_by_prefault", read_blocked_seconds):
         prefault_in_background([shared_buffer], size)
@@ -117,7 +117,7 @@ def main():
     for _ in range(SNAPSHOT_COUNT):
         with measure_phase("pause"):
             with measure_phase("capture"):
-                capture = loop_state.capture(None)
+                capture = loop_state.capture_snapshot(None)
             copier.write_snapshot(capture, buffer, False, size)
             del capture
             copier.call_when_copied(lambda error: error and print(error))
@@ -130,10 +130,10 @@ def main():
         run_step(update_state, "2")
         copier.end_step()
     run_step(update_state, "quiet")
-    (capture := loop_state.capture(None)).write_into(buffer, THREAD_COUNT)
+    (capture := loop_state.capture_snapshot(None)).write_into(buffer, THREAD_COUNT)
     resumed = LoopState(state, "", lambda _: False)
     with measure_phase("restore"):
-        resumed.restore(buffer[: capture.size_bytes], THREAD_COUNT)
+        resumed.restore_snapshot(buffer[: capture.size_bytes], THREAD_COUNT)
     with measure_phase("first_batch"):
         next(resumed.wrap_batches(iter([0])))
     source = np.ones(size, np.uint8)

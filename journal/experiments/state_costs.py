@@ -63,7 +63,7 @@ def start_loop(state, buffer=None):
     start_time = time.process_time()
     loop_state = LoopState(state, "", lambda _: False)
     if buffer:
-        loop_state.restore(buffer, 1)
+        loop_state.restore_snapshot(buffer, 1)
     next(loop_state.wrap_batches(iter([0])))
     return loop_state, time.process_time() - start_time
 
@@ -71,10 +71,13 @@ def start_loop(state, buffer=None):
 def measure_costs(create_state):
     loop_state, start_seconds = start_loop(state := create_state())
     run_step(state)
-    buffer, pauses = memoryview(bytearray(b"\1") * (loop_state.capture(0).size_bytes + 9999)), []
+    buffer, pauses = (
+        memoryview(bytearray(b"\1") * (loop_state.capture_snapshot(0).size_bytes + 9999)),
+        [],
+    )
     for _ in range(5):
         start_time = time.process_time()
-        (capture := loop_state.capture(0)).write_into(buffer, 1)
+        (capture := loop_state.capture_snapshot(0)).write_into(buffer, 1)
         pauses.append(time.process_time() - start_time)
     seconds = start_seconds, statistics.median(pauses), start_loop(create_state(), buffer)[1]
     template = "start {:.0f} ms, pause {:.0f} ms, resume {:.0f} ms, {:.2f} MB"

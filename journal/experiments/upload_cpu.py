@@ -58,7 +58,7 @@ def measure_upload(storage, view, node_count):
     start_time = time.thread_time()
     digest = fragment_cluster.compute_digest(view)
     seal_time = time.thread_time()
-    uploader.upload(view, key, digest, placement, upload.Transfer(fragment_cluster.JOB_ID))
+    uploader.upload_object(view, key, digest, placement, upload.Transfer(fragment_cluster.JOB_ID))
     end_time = time.thread_time()
     for server in storage.servers.values():
         server.store.delete(server.store.list_fragments())

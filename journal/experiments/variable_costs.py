@@ -23,8 +23,8 @@ def measure_milliseconds(function, *arguments):
 
 def measure_captures(label, loop_state, start):
     startup = 1000 * (time.perf_counter() - start)
-    capture = measure_milliseconds(loop_state.capture, None)
-    size = loop_state.capture(None).size_bytes
+    capture = measure_milliseconds(loop_state.capture_snapshot, None)
+    size = loop_state.capture_snapshot(None).size_bytes
     print(f"{label}: startup {startup:.0f} ms, capture {capture}, {size} bytes")
     yield
 

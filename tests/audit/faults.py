@@ -15,7 +15,7 @@ FAULTS = {}
 FAULT_WEIGHTS = {}
 LIFECYCLE_WEIGHTS = {}
 AGENT_CHILD_ROLES = ("worker", "standby")
-FOREVER_SECONDS = 100_000
+UNLIMITED_SECONDS = 100_000
 SUCCESSOR_TIMEOUT_SECONDS = 8
 TARGET_TIMEOUT_SECONDS = 30
 SIGTERM_SECONDS = 1.5
@@ -24,12 +24,12 @@ COMMAND_TIMEOUT = ("--timeout", 60)
 
 
 def register_fault(weights, weight, name=None):
-    def register(function):
+    def register_function(function):
         FAULTS[name or function.__name__] = function
         weights[name or function.__name__] = weight
         return function
 
-    return register
+    return register_function
 
 
 def find_targets(run, role):
@@ -141,7 +141,7 @@ def suspend_worker_forever(run, rng):
 
 def request_user_fault(modes, run, rng):
     rank = rng.randrange(run.scenario.workload.world_size)
-    request = [rng.choice(modes), rng.choice([rng.uniform(1, 4), FOREVER_SECONDS])]
+    request = [rng.choice(modes), rng.choice([rng.uniform(1, 4), UNLIMITED_SECONDS])]
     path = run.directory / f"request-{rank}"
     run.write_control_file(path.name, json.dumps(request))
     run.wait_until(lambda: not path.exists() or run.is_at_last_step(), "a step in user code")

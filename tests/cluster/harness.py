@@ -21,15 +21,15 @@ COMMAND = [sys.executable, "-m", "stepmark"]
 TIMEOUT_SECONDS = 90
 
 
-def run_command(*arguments, check=True, **options):
+def run_command(*arguments, check_condition=True, **options):
     result = subprocess.run(
         [*COMMAND, *map(str, arguments)], capture_output=True, timeout=TIMEOUT_SECONDS, **options
     )
-    assert not check or result.returncode == 0, result.stderr.decode()
+    assert not check_condition or result.returncode == 0, result.stderr.decode()
     return result
 
 
-def read_command_output(*arguments, check=True):
+def read_command_output(*arguments, check_condition=True):
     """Run a read-only command in this process, which saves a process start, and return stdout.
 
     With check=False, return None if the command reports an error.
@@ -38,7 +38,7 @@ def read_command_output(*arguments, check=True):
     try:
         result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
     except (StepmarkError, OSError):
-        if check:
+        if check_condition:
             raise
         return None
     finally:
@@ -139,22 +139,22 @@ class Cluster:
             return job.get_status()
 
     def wait_for_status(self, condition):
-        def check():
+        def check_condition():
             has_exited = self.process.poll() is not None
             status = self.get_status()
             if status and condition(status):
                 return status
             assert not has_exited, f"the run ended with {status}\n{self.read_log()}"
 
-        return wait_until(check, lambda: f"{self.get_status()}\n{self.read_log()}")
+        return wait_until(check_condition, lambda: f"{self.get_status()}\n{self.read_log()}")
 
     def find_node(self, **fields):
         """Wait for a live node with these NodeStatus fields, such as rank=1 or leader=True."""
 
-        def select(status):
+        def select_nodes(status):
             return [n for n in status.nodes if all(getattr(n, k) == v for k, v in fields.items())]
 
-        return select(self.wait_for_status(select))[0]
+        return select_nodes(self.wait_for_status(select_nodes))[0]
 
     def kill_node(self, **fields):
         node = self.find_node(**fields)

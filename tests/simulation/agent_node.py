@@ -40,7 +40,7 @@ class AgentNode(Node):
         self.worker = WorkerProcess(self)
         # A constant delay keeps the order of the socket pair.
         self._pipe_seconds = cluster.rng.choice((0.0001, 0.002, 0.05))
-        self.call_periodically(cluster.config.heartbeat_seconds, self._tick)
+        self.call_periodically(cluster.config.heartbeat_seconds, self._handle_tick)
 
     def handle_message(self, source, directive) -> None:
         actions = self.machine.handle_directive(self.read_clock(), directive)
@@ -62,17 +62,17 @@ class AgentNode(Node):
         super().kill()
         self.worker.kill()
 
-    def _tick(self) -> None:
+    def _handle_tick(self) -> None:
         progress = self.worker.read_progress()
         self.machine.standby_is_ready |= progress.activity == "stepping" and progress.step % 4 == 3
-        self._execute(self.machine.tick(self.read_clock(), progress))
+        self._execute(self.machine.handle_tick(self.read_clock(), progress))
         if self.worker.waiting_for >= 0:  # A partition may have ended, or a peer died.
             self.worker.call_later(0.0, self.worker.wake)
 
     def _handle_worker_message(self, message) -> None:
         self._execute(self.machine.handle_worker_message(self.read_clock(), message))
         if isinstance(message, ProgressMessage):
-            self._tick()
+            self._handle_tick()
 
     def _handle_exit(self, exit_code: int) -> None:
         step, has_standby = self.worker.read_progress().step, self.machine.standby_is_ready
@@ -97,36 +97,42 @@ class AgentNode(Node):
                 case BufferIndex() if self.cluster.config.uses_local_snapshots:
                     self.host.buffer_index = action
                 case StartSeal():
-                    self._start("seal", transfers.seal(action), machine.handle_upload_done)
+                    self._start_task(
+                        "seal", transfers.seal_snapshot(action), machine.handle_upload_done
+                    )
                 case StartUnitListing():
                     work = transfers.list_unit_ids(action)
-                    self._start("upload", work, machine.handle_upload_done)
+                    self._start_task("upload", work, machine.handle_upload_done)
                 case StartUpload():
                     if local := machine.directive.local_snapshot:
                         self.cluster.checker.observe_set_upload(
                             local.generation, action.snapshot.generation
                         )
-                    self._start("upload", transfers.upload(action), machine.handle_upload_done)
+                    self._start_task(
+                        "upload", transfers.upload_part(action), machine.handle_upload_done
+                    )
                 case StartRewrite():
-                    self._start("rewrite", transfers.rewrite(action), machine.handle_rewrite_done)
+                    self._start_task(
+                        "rewrite", transfers.rewrite(action), machine.handle_rewrite_done
+                    )
                 case StartArchiveTask():
                     work = run_archive_task(self, action.task)
-                    self._start("archive", work, machine.handle_archive_done)
+                    self._start_task("archive", work, machine.handle_archive_done)
                 case StartRestore():
                     if action.download:
                         self._log_event("download", rank=action.restore.rank)
                     if action.download and machine.directive.is_last:
                         self._log_event("early_download", rank=action.restore.rank)
-                    self._start(
+                    self._start_task(
                         "restore",
-                        transfers.restore(action),
+                        transfers.restore_part(action),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
 
     def _log_event(self, name: str, **fields: object) -> None:
         self.cluster.log_event(self.info.name, name, **fields)
 
-    def _start(self, task: str, work: Iterator[float], finish: Callable[..., list]) -> None:
+    def _start_task(self, task: str, work: Iterator[float], finish: Callable[..., list]) -> None:
         def run() -> Iterator[float]:
             result = yield from work
             self._execute(finish(self.read_clock(), result))

@@ -89,7 +89,9 @@ class ArchiveStore:
         retained = {c.step for c in (*newest.checkpoints, *record.checkpoints) if c.is_milestone}
         require(retained.issuperset(milestones), "milestone", f"{name} lacks one of {milestones}")
         for checkpoint in record.checkpoints:
-            contents = {stored.key: self._read(stored) for stored in checkpoint.list_objects()}
+            contents = {
+                stored.key: self._read_object(stored) for stored in checkpoint.list_objects()
+            }
             for rank, part in enumerate(checkpoint.parts):
                 data = contents[part.base.key]
                 if part.delta:
@@ -100,10 +102,12 @@ class ArchiveStore:
                 )
                 require(is_equal, "archive", f"step {checkpoint.step} has a wrong state")
         for rank, size in enumerate(self._reference.output_sizes[get_step(record)]):
-            output = b"".join(self._read(s.stored)[: s.size] for s in record.outputs.get(rank, ()))
+            output = b"".join(
+                self._read_object(s.stored)[: s.size] for s in record.outputs.get(rank, ())
+            )
             require(output == self._reference.outputs[rank][:size], "archive", "wrong output")
 
-    def _read(self, stored: StoredObject) -> bytes:
+    def _read_object(self, stored: StoredObject) -> bytes:
         data = self.files.get(f"objects/{stored.digest.hex()}{stored.archive_suffix}")
         is_intact = data is not None and job.compute_digest(data) == stored.digest
         require(is_intact, "archive", f"the newest record names a missing file for {stored.key}")
@@ -123,22 +127,22 @@ class _ReplayingDirectory:
         self._replies = list(reversed(replies))
 
     def list_sizes(self, subdirectory=""):
-        return self._request("list", subdirectory)
+        return self._send_request("list", subdirectory)
 
     def read_into(self, name, buffer):
-        buffer[:] = self._request("read", name)
+        buffer[:] = self._send_request("read", name)
         return len(buffer)
 
     def write(self, name, data):
-        self._request("write", name, data)
+        self._send_request("write", name, data)
 
     def write_chunks(self, name, iterate_chunks, size=0):
         self.write(name, b"".join(iterate_chunks()))
 
     def delete(self, name):
-        self._request("delete", name)
+        self._send_request("delete", name)
 
-    def _request(self, method, name, data=b""):
+    def _send_request(self, method, name, data=b""):
         reply = self._replies.pop() if self._replies else _PendingRequest(method, name, data)
         if isinstance(reply, BaseException):
             raise reply

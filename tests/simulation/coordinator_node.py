@@ -20,7 +20,7 @@ class CoordinatorNode(Node):
             self.machine.context.upload_modes = RandomUploadModes(cluster, rng)
         self._is_advance_scheduled = False
         self._committed = self._proposed = None
-        self.call_periodically(config.heartbeat_seconds, self._wake)
+        self.call_periodically(config.heartbeat_seconds, self._schedule_tick)
         self.call_periodically(
             config.retry_seconds, lambda: self.publish(self.machine.create_report())
         )
@@ -31,14 +31,14 @@ class CoordinatorNode(Node):
 
     def handle_message(self, source, message) -> None:
         if self.machine.handle_message(self.read_clock(), message):
-            self._wake()
+            self._schedule_tick()
         if isinstance(message, CoordinatorReport) and source is not self:
             self.update_addresses((*self.coordinator_addresses, message.info.address))
             self.network.send(self, source, self.machine.get_coordinator_list())
 
     def handle_disconnect(self, peer) -> None:
         self.machine.handle_disconnect(peer.info.process_id)
-        self._wake()
+        self._schedule_tick()
 
     def _probe_silent_agents(self) -> None:
         """The kernel of a paused process acknowledges."""
@@ -49,16 +49,16 @@ class CoordinatorNode(Node):
                 if agent and self.network.can_connect(self.host, agent.host):
                     stopped.handle_acknowledgement(key, now)
 
-    def _wake(self) -> None:
+    def _schedule_tick(self) -> None:
         if not self._is_advance_scheduled:
             self._is_advance_scheduled = True
-            self.call_later(0.03 * self.cluster.rng.random(), self._advance)
+            self.call_later(0.03 * self.cluster.rng.random(), self._handle_tick)
 
-    def _advance(self) -> None:
+    def _handle_tick(self) -> None:
         self._is_advance_scheduled = False
         self.machine.context.unix_time_offset = self.loop.now - self.read_clock()
         try:
-            actions = self.machine.advance(self.read_clock())
+            actions = self.machine.handle_tick(self.read_clock())
         finally:  # A wrong commit is reported as such, also if the leader then crashes on it.
             proposer = self.machine.proposer
             if (

@@ -9,26 +9,26 @@ LONG_STEP_SECONDS = 90.0
 def call_after_read_back(cluster, callback, condition=lambda: True):
     """Call callback with the disk and the new fragments of the next holder that has read some."""
 
-    def observe(source, _target, message):
+    def observe_message(source, _target, message):
         if isinstance(message, FragmentsConfirmed) and message.lost == () and condition():
             attempt = (message.generation, message.attempt)
             fragments = [f for f in source.disk.fragments if f.key[:2] == attempt]
             if fragments and message.round_number == 1:
-                cluster.network.filters.remove(observe)
+                cluster.network.filters.remove(observe_message)
                 callback(source.disk, fragments)
 
-    cluster.network.filters.append(observe)
+    cluster.network.filters.append(observe_message)
 
 
 def call_during_upload(agent, callback):
     """Call callback with the buffer's index, after the next upload has started."""
 
-    def upload(action):
-        del agent.transfers.upload
+    def upload_with_damage(action):
+        del agent.transfers.upload_part
         agent.call_later(0.0001, callback, action.buffer_index)
-        return agent.transfers.upload(action)
+        return agent.transfers.upload_part(action)
 
-    agent.transfers.upload = upload
+    agent.transfers.upload_part = upload_with_damage
 
 
 class LateDamage:
@@ -46,7 +46,7 @@ class LateDamage:
     def _corrupt_buffer(self):
         cluster, offset = self._cluster, self._rng.randrange(1 << 16)
 
-        def corrupt(index):
+        def corrupt_buffer(index):
             content = agent.machine.buffers.contents[index]
             # Nothing protects a snapshot before its seal, or a verified part during its restore.
             if content.snapshot and content.seal:
@@ -56,9 +56,9 @@ class LateDamage:
         if agents := cluster.list_nodes("agent"):
             agent = self._rng.choice(agents)
             if self._rng.random() < 0.5:
-                call_during_upload(agent, corrupt)
+                call_during_upload(agent, corrupt_buffer)
             else:
-                corrupt(self._rng.randrange(len(agent.buffers)))
+                corrupt_buffer(self._rng.randrange(len(agent.buffers)))
 
     def _damage_after_read_back(self):
         call_after_read_back(self._cluster, self._damage_fragments)

@@ -42,11 +42,11 @@ class Network:
             return
         draw = self._random()
         if draw >= self.loss_probability:
-            self.deliver(source, target, message)
+            self.deliver_message(source, target, message)
         if 1 - draw < self.duplicate_probability:
-            self.deliver(source, target, message)
+            self.deliver_message(source, target, message)
 
-    def deliver(self, source: "Node", target: "Node", message: object) -> None:
+    def deliver_message(self, source: "Node", target: "Node", message: object) -> None:
         is_delayed = self.delay_probability and self._random() < self.delay_probability
         delay = self._random() * (self.max_delay_seconds if is_delayed else 0.005)
         self._loop.schedule(delay, target, target.receive, source, message)

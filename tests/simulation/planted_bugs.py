@@ -112,16 +112,21 @@ def plant_no_probe_round() -> AbstractContextManager:
 
 @contextmanager
 def plant_no_holder_confirmation() -> Iterator[None]:
-    with patch.object(HolderConfirmation, "advance", lambda *_: True), plant_unchecked_output():
+    with (
+        patch.object(HolderConfirmation, "confirm_objects", lambda *_: True),
+        plant_unchecked_output(),
+    ):
         yield
 
 
 def plant_unverified_base() -> AbstractContextManager:
-    def initialize(original, confirmation, context, generation, attempt, objects, *others) -> None:
+    def initialize_instance(
+        original, confirmation, context, generation, attempt, objects, *others
+    ) -> None:
         uploaded = [stored for stored in objects if stored.key[:2] == (generation, attempt)]
         original(confirmation, context, generation, attempt, uploaded, *others)
 
-    return _wrap_method(HolderConfirmation, "__init__", initialize)
+    return _wrap_method(HolderConfirmation, "__init__", initialize_instance)
 
 
 def plant_unread_fragments() -> AbstractContextManager:
@@ -203,12 +208,12 @@ def plant_absent_as_wiped() -> AbstractContextManager:
 
 
 def plant_incomplete_set() -> AbstractContextManager:
-    def search(original, commit, now, record, can_store, may_wait) -> None:
+    def search_sets(original, commit, now, record, can_store, may_wait) -> None:
         original(
             commit, now, replace(record, world_size=record.world_size - 1), can_store, may_wait
         )
 
-    return _wrap_method(local_sets.SetCommit, "_search", search)
+    return _wrap_method(local_sets.SetCommit, "_search_sets", search_sets)
 
 
 @contextmanager
@@ -313,11 +318,11 @@ def plant_unrecorded_loss() -> AbstractContextManager:
 
 
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
-    def initialize(original, acceptor, state, process_id) -> None:
+    def initialize_instance(original, acceptor, state, process_id) -> None:
         original(acceptor, state, process_id)
         acceptor.confirmed = condition(state)
 
-    return _wrap_method(Acceptor, "__init__", initialize)
+    return _wrap_method(Acceptor, "__init__", initialize_instance)
 
 
 PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {

@@ -157,8 +157,8 @@ class RandomFaults:
         kinds = [getattr(self, name) for name in FAULT_KINDS]
         kinds = rng.sample(kinds, rng.randint(2, len(kinds)))
         for _ in range(rng.randint(4, 20)):
-            self._call_later(rng.uniform(0, FAULT_SECONDS), self._arm, rng.choice(kinds))
-        self._operate()
+            self._call_later(rng.uniform(0, FAULT_SECONDS), self._schedule_fault, rng.choice(kinds))
+        self._run_operator()
 
     def crash_process(self) -> None:
         if nodes := list(self._cluster.network.nodes_by_id.values()):
@@ -322,23 +322,23 @@ class RandomFaults:
     def _draw_storage_host(self) -> Host:
         return self._rng.choice(self._cluster.list_hosts("storage"))
 
-    def _arm(self, fault: Callable[[], None]) -> None:
+    def _schedule_fault(self, fault: Callable[[], None]) -> None:
         cluster, trigger = self._cluster, self._rng.choice(TRIGGERS)
 
-        def inject() -> None:
+        def inject_fault() -> None:
             cluster.log_event("faults", fault.__name__)
             fault()
 
-        def observe(_source, _target, message) -> None:
+        def observe_message(_source, _target, message) -> None:
             is_late = cluster.loop.now > FAULT_SECONDS
             if is_late or isinstance(message, trigger):
-                cluster.network.filters.remove(observe)
-                self._call_later(0.02 * self._rng.random() ** 2, inject)
+                cluster.network.filters.remove(observe_message)
+                self._call_later(0.02 * self._rng.random() ** 2, inject_fault)
 
         if trigger:
-            cluster.network.filters.append(observe)
+            cluster.network.filters.append(observe_message)
         else:
-            inject()
+            inject_fault()
 
     def _observe_confirmation(self) -> None:
         node = self._rolled_back and self._rolled_back.find_acceptor()
@@ -365,10 +365,10 @@ class RandomFaults:
             and (host.disk is None or self._can_lose(host))
         )
 
-    def _operate(self) -> None:
+    def _run_operator(self) -> None:
         """Take disk images, repeat the current command, and react to the job's final states."""
         cluster = self._cluster
-        self._call_later(0.5, self._operate)
+        self._call_later(0.5, self._run_operator)
         disk = self._rng.choice([host.disk for host in cluster.hosts if host.disk])
         self._images[disk.state.node_id] = disk.create_image()
         self._observe_confirmation()
@@ -379,20 +379,20 @@ class RandomFaults:
             self._progress_time = cluster.loop.now
         for status in statuses:
             if status.state == "stopped":
-                self._relaunch()
+                self._relaunch_job()
             elif "--accept-bare-majority" in status.message and self._needs_bare_majority():
                 if cluster.loop.now < self._progress_time + OPERATOR_DELAY_SECONDS:
                     continue
                 cluster.log_event(
                     "operator", "bare_majority", cause=self._describe_missing_evidence()
                 )
-                self._relaunch(accept_bare_majority=True)
+                self._relaunch_job(accept_bare_majority=True)
             elif REFUSAL_REASON in status.message or "process_local" in status.message:
                 model = cluster.launch_model
                 require(not model.are_variables_declared, "liveness", status.message)
                 model.are_variables_declared = True
                 cluster.log_event("operator", "declaration", message=status.message)
-                self._relaunch()
+                self._relaunch_job()
             elif status.state == "failed":
                 require(False, "liveness", f"the job failed: {status.message}")
             elif self._command and self._command.machine in status.drained:
@@ -423,7 +423,7 @@ class RandomFaults:
             return "every witness was lost without a restart"
         return "a witness was lost too" if named - existing else "no witness was named"
 
-    def _relaunch(self, **options: object) -> None:
+    def _relaunch_job(self, **options: object) -> None:
         self._command = None
         self._cluster.log_event("operator", "relaunch", **options)
         self._cluster.shut_down()
@@ -437,7 +437,7 @@ class RandomFaults:
                 self._cluster.destroy(host)
                 self._cluster.add_hosts([host.roles])
             else:
-                self._relaunch()
+                self._relaunch_job()
 
 
 FAULT_KINDS = (

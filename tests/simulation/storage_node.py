@@ -26,11 +26,12 @@ class StorageNode(Node):
         self._leader: Node | None = None
         self._unsynced: AcceptorState | None = None
         self.call_periodically(
-            config.retry_seconds, lambda: self._execute(self.machine.tick(self.read_clock()))
+            config.retry_seconds,
+            lambda: self._execute_actions(self.machine.handle_tick(self.read_clock())),
         )
 
     def handle_message(self, source, message) -> None:
-        self._execute(self.machine.handle_message(self.read_clock(), message), source)
+        self._execute_actions(self.machine.handle_message(self.read_clock(), message), source)
         if (
             isinstance(message, StorageDirective)
             and message.coordinator_id == self.machine.acceptor.state.promised_to
@@ -40,7 +41,7 @@ class StorageNode(Node):
 
     def handle_disconnect(self, peer) -> None:
         if peer is self._leader:
-            self._execute(self.machine.handle_leader_disconnected(self.read_clock()))
+            self._execute_actions(self.machine.handle_leader_disconnected(self.read_clock()))
 
     def kill(self) -> None:
         """A write that was not synced may or may not have reached the disk."""
@@ -83,7 +84,7 @@ class StorageNode(Node):
         self.discard_if_damaged([fragment])
         return self.disk.fragments.get(fragment, "lost")
 
-    def _execute(self, actions, sender: Node | None = None) -> None:
+    def _execute_actions(self, actions, sender: Node | None = None) -> None:
         network = self.network
         for action in actions:
             match action:
@@ -95,18 +96,22 @@ class StorageNode(Node):
                     self._unsynced = action.state
                     self.call_later(self._draw_sync_seconds(), self._finish_sync)
                 case VerifyFragments():
-                    self.call_later(self._draw_sync_seconds(), self._verify, action.request, sender)
+                    self.call_later(
+                        self._draw_sync_seconds(), self._verify_fragments, action.request, sender
+                    )
                 case ApplyCommit():
-                    self.call_later(self._draw_sync_seconds(), self._delete, action.retired)
+                    self.call_later(
+                        self._draw_sync_seconds(), self._delete_fragments, action.retired
+                    )
                 case Relay():
                     network.send(self, network.nodes_by_address.get(action.address), action.message)
 
-    def _verify(self, request: ConfirmFragments, sender: Node) -> None:
+    def _verify_fragments(self, request: ConfirmFragments, sender: Node) -> None:
         attempt = (request.generation, request.attempt)
         self.cluster.checker.observe_read_back(attempt, request.fragments)
         self.discard_if_damaged(request.fragments)
         self.discard_if_damaged(request.presence_only, check_data=False)
-        self._execute(self.machine.handle_verified(self.read_clock(), request), sender)
+        self._execute_actions(self.machine.handle_verified(self.read_clock(), request), sender)
 
     def _draw_sync_seconds(self) -> float:
         return 2 * self.disk.sync_seconds * self.cluster.rng.random()
@@ -117,13 +122,13 @@ class StorageNode(Node):
         if not has_failed or self.cluster.rng.random() < 0.3:
             self._write_state(state)
         result = None if has_failed else state
-        self._execute(self.machine.handle_persisted(self.read_clock(), result))
+        self._execute_actions(self.machine.handle_persisted(self.read_clock(), result))
 
     def _write_state(self, state: AcceptorState) -> None:
         self.cluster.checker.observe_sync(self.disk.state, state)
         self.disk.state = state
 
-    def _delete(self, fragments) -> None:
+    def _delete_fragments(self, fragments) -> None:
         for fragment in fragments:
             self.cluster.checker.observe_deletion(self.disk, fragment)
             self.disk.fragments.pop(fragment, None)

@@ -31,11 +31,11 @@ def wait_for_final_status(cluster, timeout=60.0):
 def delay_next_request(cluster, method, prefix, seconds):
     """Run until an agent has sent such a request, and return its host."""
     store, hosts = cluster.archive_store, []
-    get_usual_delay = store.get_delay
+    get_default_delay = store.get_delay
 
     def get_delay(host, actual_method, name):
         if hosts or actual_method != method or not name.startswith(prefix):
-            return get_usual_delay(host, actual_method, name)
+            return get_default_delay(host, actual_method, name)
         hosts.append(host)
         return seconds
 
@@ -207,7 +207,7 @@ def test_milestone_survives_a_fault_during_its_upload(fault, snapshot_seconds):
 
 
 @pytest.mark.parametrize("milestone_steps", [1, 4, 7, 9, 20])
-def test_trial_restore_takes_place_between_milestones(milestone_steps):
+def test_trial_restore_runs_between_milestones(milestone_steps):
     cluster = create_cluster(
         archive_destination=None,
         checkpoint_steps=100,
@@ -219,7 +219,7 @@ def test_trial_restore_takes_place_between_milestones(milestone_steps):
 
 
 @pytest.mark.parametrize("limit", ["count", "capacity"])
-def test_milestones_without_room_are_reported_and_do_not_stop_the_job(limit, monkeypatch):
+def test_milestones_without_capacity_are_reported_and_do_not_stop_the_job(limit, monkeypatch):
     cluster = create_cluster(archive_destination=None, milestone_steps=5)
     cluster.run_until_step(15)
     if limit == "count":

@@ -119,7 +119,7 @@ def test_delayed_commit_announcements_delete_neither_the_next_attempt_nor_a_repa
     def replay_history(source, target, message) -> None:
         if isinstance(message, StorageDirective | WriteRecord):
             history.append((source, target, message))
-            network.deliver(*cluster.rng.choice(history))
+            network.deliver_message(*cluster.rng.choice(history))
 
     network.filters.append(replay_history)
     cluster.run_until_step(10)

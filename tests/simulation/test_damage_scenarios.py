@@ -50,8 +50,10 @@ def test_disk_that_corrupts_every_write_is_avoided():
 def test_long_verification_is_aborted_only_if_it_stalls(makes_progress):
     cluster = start_cluster(storage_nodes=5, step_count=5)
     node = cluster.list_nodes("storage")[0]
-    verify = node._verify
-    node._verify = lambda *arguments: node.call_later(LONG_WAIT_SECONDS, verify, *arguments)
+    verify = node._verify_fragments
+    node._verify_fragments = lambda *arguments: node.call_later(
+        LONG_WAIT_SECONDS, verify, *arguments
+    )
 
     def count_read() -> None:
         node.machine.read_count += makes_progress

@@ -58,7 +58,7 @@ def test_promise_that_an_old_disk_image_forgot_is_not_counted():
     old_b, node_c, delayed = b.processes["storage"], c.processes["storage"], []
     image = b.disk.create_image()
 
-    def drop(source, target, message) -> bool:
+    def should_drop_message(source, target, message) -> bool:
         if source is candidate and target is node_c and isinstance(message, StorageDirective):
             delayed.append(message)
             return True
@@ -71,7 +71,7 @@ def test_promise_that_an_old_disk_image_forgot_is_not_counted():
         return False
 
     # B promises generation 2, and the candidate is paused with that promise in hand.
-    cluster.network.filters.append(drop)
+    cluster.network.filters.append(should_drop_message)
     reports = candidate.machine.registry.storage
     cluster.run_until(lambda: reports[b.disk.state.node_id].promised_generation == 2)
     candidate.pause()
@@ -80,7 +80,7 @@ def test_promise_that_an_old_disk_image_forgot_is_not_counted():
     cluster.start(b)
     cluster.run_until(lambda: b.processes["storage"].machine.acceptor.confirmed)
     # C promises too, and then A and B commit a record that C lacks.
-    cluster.network.deliver(candidate, node_c, delayed[0])
+    cluster.network.deliver_message(candidate, node_c, delayed[0])
     cluster.run_until(lambda: c.disk.state.promised_generation == 2)
     cluster.run_until(lambda: cluster.checker.newest.version > c.disk.state.accepted)
     leader.pause()
@@ -142,7 +142,7 @@ def test_manifest_on_a_minority_is_written_back_before_it_is_restored():
     cluster.run_to_end()
 
 
-def test_manifest_on_an_unreachable_minority_is_buried_for_good():
+def test_manifest_on_an_unreachable_minority_is_superseded_permanently():
     cluster = start_cluster(coordinators=3, options={"data_fragments": 1})
     a = cluster.list_hosts("storage")[0]
     write_manifest_to_one_node(cluster, a)
@@ -227,7 +227,7 @@ def test_restarted_coordinator_does_not_win_the_same_generation_twice():
     assert [event["generation"] for event in cluster.list_events("generation")] == [1, 3]
 
 
-def test_standby_that_cannot_hear_the_leader_does_not_depose_it():
+def test_standby_that_cannot_hear_the_leader_does_not_replace_it():
     cluster = start_cluster(step_count=50)
     first, second = cluster.list_hosts("coordinator")
     cluster.network.partitions.append({(first, second), (second, first)})

@@ -96,11 +96,11 @@ def test_attempts_with_steps_of_minutes_read_each_fragment_once():
     cluster = Cluster(Settings(step_count=3, step_seconds=120.0, step_noise=0.0))
     rounds = defaultdict(set)
 
-    def observe(_source, _target, message):
+    def observe_message(_source, _target, message):
         if isinstance(message, ConfirmFragments):
             rounds[message.attempt].add((message.round_number, bool(message.fragments)))
 
-    cluster.network.filters.append(observe)
+    cluster.network.filters.append(observe_message)
     cluster.run_to_end(timeout=500.0)
     assert list(rounds.values()) == [{(1, True), (2, False)}] * 2
 

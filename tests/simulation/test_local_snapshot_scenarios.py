@@ -167,7 +167,7 @@ def test_paused_agent_blocks_the_commit_only_until_its_deadline():
     assert cluster.checker.start_steps[2] == COMMITTED_STEP
 
 
-def test_commit_that_timed_out_cannot_land_after_the_fallback():
+def test_commit_that_timed_out_cannot_complete_after_the_fallback():
     cluster = start_cluster(storage_nodes=5)
     step, fault_target = get_set_step(cluster), find_agent(cluster, 2).host
     first, *others = cluster.list_hosts("storage")

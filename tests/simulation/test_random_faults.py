@@ -35,7 +35,7 @@ from tests.simulation.random_faults import (
 from tests.simulation.sweep import run_seed
 
 SEEDS_PER_TEST = 60
-CATCHING_SCENARIOS = {
+DETECTING_SCENARIOS = {
     "prefetch_cursor": (
         checkpoints.test_restore_applies_the_batches_that_were_only_prefetched,
         "exactly_once",
@@ -219,7 +219,7 @@ def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unre
 
 @pytest.mark.parametrize("bug", PLANTED_BUGS)
 def test_planted_bug_is_caught_by_its_scenario(bug):
-    scenario, check = CATCHING_SCENARIOS[bug]
+    scenario, check = DETECTING_SCENARIOS[bug]
     with PLANTED_BUGS[bug](), pytest.raises(Violation) as raised:
         scenario()
     assert raised.value.check == check

@@ -134,7 +134,7 @@ def test_noise_moves_nothing(step_noise):
     assert list_moved_ranks(cluster) == []
 
 
-def test_job_that_ends_before_a_move_repays_does_not_move():
+def test_job_that_ends_before_a_move_is_amortized_does_not_move():
     cluster = start_job(step_count=25)
     slow_down_rank(cluster, 0, 1.3)
     cluster.run_to_end()

@@ -47,7 +47,7 @@ class Transfers:
     def update_holders(self, holders: Iterable[Holder]) -> None:
         self._holders.update((holder.node_id, holder) for holder in holders)
 
-    def seal(self, action: StartSeal) -> Iterator[float]:
+    def seal_snapshot(self, action: StartSeal) -> Iterator[float]:
         yield self._draw_seconds(0.002)
         return Upload(action.snapshot, seal=self._compute_seal(action.buffer_index))
 
@@ -58,7 +58,7 @@ class Transfers:
         unit_ids = sharing_model.encode_unit_ids(self._agent.buffers[action.buffer_index][0])
         return Upload(action.snapshot, seal=action.seal, unit_ids=unit_ids)
 
-    def upload(self, action: StartUpload) -> Iterator[float]:
+    def upload_part(self, action: StartUpload) -> Iterator[float]:
         buffers = self._agent.buffers
         content = buffers[action.buffer_index]
         try:
@@ -70,7 +70,7 @@ class Transfers:
         self._cluster.checker.observe_upload_end(content, buffers[action.buffer_index])
         return upload
 
-    def restore(self, action: StartRestore) -> Iterator[float]:
+    def restore_part(self, action: StartRestore) -> Iterator[float]:
         part, buffers = action.restore.part, self._agent.buffers
         if not action.download:
             yield self._draw_seconds(0.02)
@@ -79,13 +79,13 @@ class Transfers:
             buffers[action.buffer_index] = (b"partly downloaded", b"")
             buffers[1 - action.buffer_index] = (b"parity fragments", b"")
             try:
-                data = base = yield from self._download(part.base)
+                data = base = yield from self._download_object(part.base)
                 if part.delta:
-                    data = base[:SLOW_BLOCK_BYTES] + (yield from self._download(part.delta))
+                    data = base[:SLOW_BLOCK_BYTES] + (yield from self._download_object(part.delta))
                 objects = {}
                 for share in chain(*action.restore.contents):
                     for stored in share.list_objects():
-                        objects[stored.key] = yield from self._download(stored)
+                        objects[stored.key] = yield from self._download_object(stored)
                     self._share_bases[share.base.digest] = objects[share.base.key]
                 data = sharing_model.assemble_part(data, part, action.restore.contents, objects)
             except ObjectLost as error:
@@ -102,7 +102,7 @@ class Transfers:
         rewrite = action.rewrite
         try:
             data = yield from self.download_sources(rewrite)
-            stored = yield from self._store("rewrite", data, rewrite.key, action.placement)
+            stored = yield from self._store_object("rewrite", data, rewrite.key, action.placement)
         except TransferFailed as error:
             return RewriteResult(rewrite.key, None, str(error))
         return RewriteResult(rewrite.key, stored)
@@ -110,7 +110,7 @@ class Transfers:
     def download_sources(self, work) -> Iterator[float]:
         data = b""
         for source, size in zip(work.sources, work.sizes, strict=True):
-            data += (yield from self._download(source))[:size]
+            data += (yield from self._download_object(source))[:size]
         return data
 
     def _read_buffer(self, action: StartUpload) -> Iterator[float]:
@@ -131,7 +131,7 @@ class Transfers:
     def _draw_seconds(self, mean: float) -> float:
         return 2 * mean * self._cluster.rng.random()
 
-    def _connect(self, holder: Holder):
+    def _connect_holder(self, holder: Holder):
         network = self._cluster.network
         node = network.nodes_by_address.get(holder.address)
         is_up = node and node.is_running and network.can_connect(self._agent.host, node.host)
@@ -157,12 +157,12 @@ class Transfers:
         part = sharing_model.extract_remainder(part, references)
         base_block = base and self._slow_blocks.get(base.digest)
         if self._cluster.settings.has_deltas and base_block == part[:SLOW_BLOCK_BYTES]:
-            delta = yield from self._store("upload", part[SLOW_BLOCK_BYTES:], key, placement)
+            delta = yield from self._store_object("upload", part[SLOW_BLOCK_BYTES:], key, placement)
         else:
-            base = yield from self._store("upload", part, key, placement)
+            base = yield from self._store_object("upload", part, key, placement)
             self._slow_blocks[digest] = part[:SLOW_BLOCK_BYTES]
         if output:
-            stored = yield from self._store(
+            stored = yield from self._store_object(
                 "upload", output, key._replace(kind="output"), placement
             )
             segment = OutputSegment(snapshot.output_offset, len(output), stored)
@@ -183,14 +183,14 @@ class Transfers:
         base_data = self._share_bases.get(base.digest, b"") if base else b""
         changed = find_changed_blocks(base_data, data)
         if not self._cluster.settings.has_deltas or 2 * len(changed) > len(data):
-            base = yield from self._store("upload", data, key, placement)
+            base = yield from self._store_object("upload", data, key, placement)
             self._share_bases[digest] = data
         elif changed:
             changed_bytes = bytes(data[index] for index in changed)
-            delta = yield from self._store("upload", changed_bytes, key, placement)
+            delta = yield from self._store_object("upload", changed_bytes, key, placement)
         return Share(len(data), digest, base, delta, encode_bitmap(changed) if delta else b"")
 
-    def _store(
+    def _store_object(
         self, task: str, data: bytes, key: ObjectKey, placement: Placement
     ) -> Iterator[float]:
         """Redirect the fragments of failed nodes, and narrow the code when no node is spare."""
@@ -224,7 +224,7 @@ class Transfers:
             raise TransferFailed("cancelled")
         job_id, errors, admitted = self._agent.machine.directive.job_id, {}, []
         for fragment, holder in streams:
-            if (node := self._connect(holder)) is None:
+            if (node := self._connect_holder(holder)) is None:
                 errors[fragment.number] = "timeout"
             elif refusal := node.machine.check_access(job_id, fragment.key.generation):
                 errors[fragment.number] = refusal.reason
@@ -232,7 +232,7 @@ class Transfers:
                 admitted.append((fragment, holder, node))
         yield self.upload_seconds * (0.5 + self._cluster.rng.random())
         for fragment, holder, node in admitted:
-            is_connected = self._connect(holder) is node
+            is_connected = self._connect_holder(holder) is node
             if error := node.write_fragment(fragment, data) if is_connected else "timeout":
                 errors[fragment.number] = error
         if "fenced" in errors.values():
@@ -241,11 +241,11 @@ class Transfers:
             yield self._cluster.config.failure_timeout * self._cluster.rng.random()
         return list(errors)
 
-    def _download(self, stored: StoredObject) -> Iterator[float]:
+    def _download_object(self, stored: StoredObject) -> Iterator[float]:
         yield self._draw_seconds(0.02)
         directive, replies = self._agent.machine.directive, []
         for fragment, node_id in stored.list_fragments():
-            if node := self._connect(self._holders[node_id]):
+            if node := self._connect_holder(self._holders[node_id]):
                 replies.append(
                     node.read_fragment(directive.job_id, directive.read_generation, fragment)
                 )

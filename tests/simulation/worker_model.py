@@ -43,7 +43,7 @@ class WorkerProcess(Process):
         self._activity = (0, "idle", 0)
         self._change_count = 0
         self.totals = StepTotals()
-        self._main = self._run()
+        self._main = self._run_process()
         if not is_standby:
             self.call_later(0.2 * agent.cluster.rng.random(), agent.send_from_worker, LOADED)
 
@@ -72,7 +72,7 @@ class WorkerProcess(Process):
             self.totals,
         )
 
-    def _run(self) -> Iterator[None]:
+    def _run_process(self) -> Iterator[None]:
         while not self.directive.assignment:
             yield
         yield from Session(self, self.directive.generation, self.directive.assignment).run()
@@ -107,7 +107,7 @@ class Session:
         machine, checker = self._machine, self._cluster.checker
         self._set_activity("starting")
         if self._assignment.start_step is not None:
-            yield from self._restore()
+            yield from self._restore_snapshot()
         checker.observe_start(self._generation, self._rank, machine.step, self._state)
         yield from self._run_collective(0)
         machine.start_stepping(len(self._expected_states))
@@ -116,11 +116,11 @@ class Session:
         yield from self._report_lost_variables()
         while not machine.is_at_end():
             yield from self._run_step()
-            yield from self._execute(machine.end_step())
+            yield from self._execute_actions(machine.end_step())
             self._set_activity("stepping")
             if not machine.is_at_end():
-                yield from self._execute(machine.decide_checkpoint())
-        yield from self._execute(machine.commit_final_checkpoint())
+                yield from self._execute_actions(machine.decide_checkpoint())
+        yield from self._execute_actions(machine.commit_final_checkpoint())
         self._set_activity("finishing")
         yield from self._run_collective(0)
         checker.observe_return(self._rank, self._state)
@@ -138,7 +138,7 @@ class Session:
         while not condition(worker.directive) and (timeout is None or worker.loop.now < end_time):
             yield
 
-    def _restore(self) -> Iterator[None]:
+    def _restore_snapshot(self) -> Iterator[None]:
         yield from self._wait_until(lambda directive: directive.restored)
         part, _ = self.worker.agent.buffers[self.worker.directive.restored.buffer_index]
         content = job.decode_part(part)
@@ -154,7 +154,7 @@ class Session:
             yield from self._wait_until(lambda _: False)
         declared = self.worker.directive.lost_variables if model.are_variables_declared else ()
         self._send(VariableReport(self._generation, names, declared))
-        yield from self._execute(self._machine.wait_until_recorded(names))
+        yield from self._execute_actions(self._machine.wait_until_recorded(names))
         model.observe_loss(self._generation, step, names)
 
     def _run_step(self) -> Iterator[None]:
@@ -212,7 +212,7 @@ class Session:
         work = self.worker.host.slowness * settings.rank_weights.get(self._rank, 1.0)
         return settings.step_seconds * work * rng.lognormvariate(0.0, settings.step_noise)
 
-    def _execute(self, actions: Iterator[WorkerAction]) -> Iterator[None]:
+    def _execute_actions(self, actions: Iterator[WorkerAction]) -> Iterator[None]:
         for action in actions:
             match action:
                 case RunBarrier():

@@ -74,7 +74,7 @@ def patch_storage(changes):
         write(store, fragment, size, begin, receive, receive_digest)
 
     if "direct" in changes:
-        FragmentServer._read = read_with_direct_io
+        FragmentServer._serve_read = read_with_direct_io
     if "fence" not in changes:
         check_access = StorageMachine.check_access
         StorageMachine.check_access = lambda *arguments: (
@@ -88,7 +88,7 @@ def patch_worker(changes):
     from stepmark.state import loop_state
     from stepmark.worker import worker
 
-    log_calls(loop_state, "Restore", "copy")
+    log_calls(loop_state, "StateRestore", "copy")
     if "prefault" not in changes:
         worker.prefault_state = lambda _: None
 

@@ -23,7 +23,7 @@ def patch_agent():
     from stepmark.parts import upload
     from stepmark.protocol.process import list_children
 
-    upload_part, cores = Transfers.upload, sorted(os.sched_getaffinity(0))
+    upload_part, cores = Transfers.upload_part, sorted(os.sched_getaffinity(0))
 
     def upload_variant(self, action, transfer):
         settings = get_variant(action.snapshot.attempt, action.rank).split("+")
@@ -38,7 +38,7 @@ def patch_agent():
             transfer.bytes_per_second = 1e6 * int(numbers["rate"])
         return upload_part(self, action, transfer)
 
-    Transfers.upload = upload_variant
+    Transfers.upload_part = upload_variant
 
 
 def print_delays(directory):

@@ -41,7 +41,7 @@ def patch_agent():
     from stepmark.agent import part_upload, transfers
     from stepmark.parts import blocks, upload
 
-    upload_part, round_bytes = transfers.Transfers.upload, upload.ROUND_BYTES
+    upload_part, round_bytes = transfers.Transfers.upload_part, upload.ROUND_BYTES
     delta_fraction = part_upload.MAX_DELTA_FRACTION
     compute_digests = blocks.BlockView.compute_block_digests
 
@@ -64,13 +64,13 @@ def patch_agent():
         )
         return call_and_log("send", attempt, upload_part, self, action, transfer)
 
-    transfers.Transfers.upload = upload_variant
+    transfers.Transfers.upload_part = upload_variant
 
 
 def patch_storage():
     from stepmark.storage import fragment_server, fragment_store
 
-    write_fragment = fragment_server.FragmentServer._write
+    write_fragment = fragment_server.FragmentServer._serve_write
 
     def write_variant(self, connection, request):
         attempt = request.fragment.key.attempt
@@ -78,7 +78,7 @@ def patch_storage():
             fragment_server.lower_thread_priority = lambda: set_priority(settings)
         return call_and_log("receive", attempt, write_fragment, self, connection, request)
 
-    fragment_server.FragmentServer._write = write_variant
+    fragment_server.FragmentServer._serve_write = write_variant
     is_intact = fragment_store.FragmentStore.is_intact
 
     def verify_variant(self, fragment, check_data=True, *arguments):

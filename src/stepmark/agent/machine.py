@@ -98,7 +98,7 @@ class AgentMachine:
             self._last_rank = directive.assignment.rank
         elif directive.spare_buffer_size is not None:
             self._last_rank = None
-        return self._reconcile(now)
+        return self._reconcile_state(now)
 
     def handle_worker_message(self, now: float, message: WorkerMessage) -> list[AgentAction]:
         directive, actions = self.directive, list[AgentAction]()
@@ -128,7 +128,7 @@ class AgentMachine:
                 self._cost_seconds = (message.cost_seconds, message.local_cost_seconds)
                 self.part_size = message.part_size
                 actions.append(self.buffers.start_seal(directive.assignment, message))
-        return actions + self._reconcile(now)
+        return actions + self._reconcile_state(now)
 
     def handle_worker_exit(
         self, now: float, exit_code: int, step: int = 0, successor: WorkerLoaded | None = None
@@ -146,11 +146,13 @@ class AgentMachine:
             self._load_error = self._load_error or f"{message} while importing the job"
         self._worker = WorkerState(start_generation=self.directive.read_generation)
         self._progress, self.standby_is_ready = Progress(), False
-        return self.handle_worker_message(now, successor) if successor else self._reconcile(now)
+        return (
+            self.handle_worker_message(now, successor) if successor else self._reconcile_state(now)
+        )
 
     def handle_upload_done(self, now: float, upload: Upload) -> list[AgentAction]:
         self.buffers.finish_upload(upload)
-        return self._reconcile(now)
+        return self._reconcile_state(now)
 
     def handle_restore_done(
         self, now: float, verified: bool, damage: str | None = None
@@ -162,28 +164,28 @@ class AgentMachine:
             step = directive.restore.step
             message = f"cannot restore the checkpoint of step {step}: {damage}"
             self._failure = Failure(directive.generation, "fatal", step, message)
-        return self._reconcile(now)
+        return self._reconcile_state(now)
 
     def handle_rewrite_done(self, now: float, result: RewriteResult) -> list[AgentAction]:
         self._running_rewrite, self._rewrite_result = None, result
-        return self._reconcile(now)
+        return self._reconcile_state(now)
 
     def handle_archive_done(self, now: float, result: ArchiveResult) -> list[AgentAction]:
         self._archive.finish_task(result)
-        return self._reconcile(now)
+        return self._reconcile_state(now)
 
     def get_step_times(self) -> StepTimes | None:
         return self._steps.times
 
-    def tick(self, now: float, progress: Progress) -> list[AgentAction]:
+    def handle_tick(self, now: float, progress: Progress) -> list[AgentAction]:
         if progress.change_count != self._progress.change_count or self.buffers.running_restore:
             self._progress_time = now
         self._progress = progress
         self._steps.observe_progress(progress)
         self._published = ()
-        return self._reconcile(now)
+        return self._reconcile_state(now)
 
-    def _reconcile(self, now: float) -> list[AgentAction]:
+    def _reconcile_state(self, now: float) -> list[AgentAction]:
         directive = self.directive
         has_no_writer = not self._worker.is_fenced(directive)
         actions = [

@@ -82,14 +82,14 @@ class AgentNode:
             config.job.failure_timeout,
             msgspec.msgpack.Decoder(AgentDirective | CoordinatorList),
             self._handle_directive,
-            lambda _channel, _connected: self._tick(),
+            lambda _channel, _connected: self._handle_tick(),
         )
 
     async def run(self, _listener: socket.socket) -> None:
         """The listener is the worker's. The agent keeps it open so that its address is stable."""
         self._tasks.create_task(self._workers.run(self._handle_exit))
         while True:
-            self._tick()
+            self._handle_tick()
             await asyncio.sleep(self._config.job.heartbeat_seconds)
 
     def close(self) -> None:
@@ -102,7 +102,7 @@ class AgentNode:
             return decode_envelope(os.pread(self._index_descriptor, size, 0), BufferIndex)
         return BufferIndex(contents=(BufferContent(),) * len(self._buffers))
 
-    def _tick(self) -> None:
+    def _handle_tick(self) -> None:
         progress, permit = self._workers.read_progress(), self._machine.directive.permit
         self._machine.standby_is_ready = self._workers.prepare_standby(self._machine.part_size)
         if upload := self._running.get("upload"):
@@ -113,7 +113,7 @@ class AgentNode:
             self._machine.archive_progress = archive.total_bytes
         now, pid = time.monotonic(), self._workers.worker.process.pid
         self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
-        self._execute(self._machine.tick(now, progress))
+        self._execute(self._machine.handle_tick(now, progress))
 
     def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
         if isinstance(directive, CoordinatorList):
@@ -134,7 +134,7 @@ class AgentNode:
     def _handle_worker_message(self, message: WorkerMessage) -> None:
         self._execute(self._machine.handle_worker_message(time.monotonic(), message))
         if isinstance(message, ProgressMessage):
-            self._tick()
+            self._handle_tick()
 
     def _handle_exit(self, exit_code: int, progress: Progress) -> None:
         self._gate.open()
@@ -158,15 +158,17 @@ class AgentNode:
                     size = os.pwrite(self._index_descriptor, encode_envelope(action), 0)
                     os.ftruncate(self._index_descriptor, size)
                 case StartSeal():
-                    self._start("seal", partial(transfers.seal, action), machine.handle_upload_done)
+                    self._start_task(
+                        "seal", partial(transfers.seal_snapshot, action), machine.handle_upload_done
+                    )
                 case StartUnitListing():
                     work = partial(transfers.list_unit_ids, action)
-                    self._start("upload", work, machine.handle_upload_done)
+                    self._start_task("upload", work, machine.handle_upload_done)
                 case StartUpload():
                     if machine.directive.local_snapshot:  # The last worker's pages would idle.
                         self._reserve_state_memory(action.snapshot.part_size)
-                    work = partial(transfers.upload, action)
-                    self._start(
+                    work = partial(transfers.upload_part, action)
+                    self._start_task(
                         "upload", work, machine.handle_upload_done, *self._plan_upload(action)
                     )
                 case StartRewrite():
@@ -176,17 +178,19 @@ class AgentNode:
                         self._pacer.bytes_per_second,
                         Gating(self._gate, 0.0) if self._may_gate else None,
                     )
-                    self._start("rewrite", rewrite, machine.handle_rewrite_done, *plan)
+                    self._start_task("rewrite", rewrite, machine.handle_rewrite_done, *plan)
                 case StartArchiveTask():
                     copy, gating = (
                         partial(transfers.run_archive_task, action),
                         Gating(self._gate, 0.0),
                     )
-                    self._start("archive", copy, machine.handle_archive_done, gating=gating)
+                    self._start_task("archive", copy, machine.handle_archive_done, gating=gating)
                 case StartRestore():
-                    self._start(
+                    self._start_task(
                         "restore",
-                        partial(transfers.restore, action, report_wait=self._post_progress_message),
+                        partial(
+                            transfers.restore_part, action, report_wait=self._post_progress_message
+                        ),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
 
@@ -214,7 +218,7 @@ class AgentNode:
             self._loop, self._tasks, self._handle_worker_message, ProgressMessage(text)
         )
 
-    def _start(
+    def _start_task(
         self,
         task: str,
         work: Callable[[Transfer], ResultT],

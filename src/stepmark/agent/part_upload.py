@@ -114,4 +114,4 @@ class PartUpload:
         return Share(view.size, digest, self._upload_object(view, key, digest))
 
     def _upload_object(self, view: BlockView, key: ObjectKey, digest: bytes) -> StoredObject:
-        return self.uploader.upload(view, key, digest, self.action.placement, self.transfer)
+        return self.uploader.upload_object(view, key, digest, self.action.placement, self.transfer)

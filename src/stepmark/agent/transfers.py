@@ -46,7 +46,7 @@ class Transfers:
         self._sealed: dict[int, tuple[Snapshot, list[bytes]]] = {}
         """By buffer index: the last sealed snapshot, and the digests of its part's blocks."""
 
-    def seal(self, action: StartSeal, _transfer: Transfer) -> Upload:
+    def seal_snapshot(self, action: StartSeal, _transfer: Transfer) -> Upload:
         lower_thread_priority()
         if action.snapshot.error:
             return Upload(action.snapshot, error=action.snapshot.error)
@@ -69,7 +69,7 @@ class Transfers:
             return Upload(action.snapshot, error=str(error))
         return Upload(action.snapshot, seal=action.seal, unit_ids=b"".join(units))
 
-    def upload(self, action: StartUpload, transfer: Transfer) -> Upload:
+    def upload_part(self, action: StartUpload, transfer: Transfer) -> Upload:
         part, output = self._split_buffer(action.snapshot, action.buffer_index)
         known_bases = ChainMap(*self._known_bases)
         try:
@@ -81,7 +81,7 @@ class Transfers:
         self._cache_bases(upload.used_bases)
         return Upload(action.snapshot, prepared, seal=action.seal)
 
-    def restore(
+    def restore_part(
         self, action: StartRestore, transfer: Transfer, report_wait: Callable[[str], object]
     ) -> tuple[bool, str | None]:
         """Return whether the buffer holds the part, and the damage if it never can."""
@@ -112,7 +112,9 @@ class Transfers:
         key = action.rewrite.key
         try:
             view, digest = self._spool_sources(action.rewrite, transfer)
-            stored = self._rewrite_uploader.upload(view, key, digest, action.placement, transfer)
+            stored = self._rewrite_uploader.upload_object(
+                view, key, digest, action.placement, transfer
+            )
         except (TransferError, CorruptionError, OSError) as error:
             return RewriteResult(key, None, str(error))
         return RewriteResult(key, stored)
@@ -138,7 +140,7 @@ class Transfers:
         index = action.buffer_index
         is_sealed = index in self._sealed and self._sealed[index][0] == action.snapshot
         start_seal = StartSeal(action.snapshot, index)
-        if not is_sealed and self.seal(start_seal, transfer).seal != action.seal:
+        if not is_sealed and self.seal_snapshot(start_seal, transfer).seal != action.seal:
             raise CorruptionError(CHANGED_BUFFER_ERROR)
         return self._sealed[index][1]
 
@@ -149,7 +151,7 @@ class Transfers:
     def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> tuple[BlockView, bytes]:
         """Concatenate the sources in a temporary file. Return it with the digest it must have."""
         spool = Spool(self._data_dir)
-        buffer = spool.allocate(sum(source.size for source in rewrite.sources))
+        buffer = spool.allocate_buffer(sum(source.size for source in rewrite.sources))
         offset, hasher = 0, BlockHasher()
         for source, size in zip(rewrite.sources, rewrite.sizes, strict=True):
             target = buffer[offset : offset + source.size]

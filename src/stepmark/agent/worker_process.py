@@ -53,7 +53,9 @@ class WorkerProcess:
         self._exit_descriptor = open_pidfd(self.process.pid)
         self.log_thread = threading.Thread(target=self._copy_log, daemon=True)
         self.log_thread.start()
-        self.exit_code = tasks.create_task(self._run(parent_socket, delay_seconds, handle_message))
+        self.exit_code = tasks.create_task(
+            self._run_process(parent_socket, delay_seconds, handle_message)
+        )
 
     def send(self, directive: WorkerDirective) -> None:
         if directive.assignment:
@@ -69,7 +71,7 @@ class WorkerProcess:
             return 0
         return (int(fields[1]) - int(fields[2])) * os.sysconf("SC_PAGE_SIZE")
 
-    async def _run(
+    async def _run_process(
         self,
         connection: socket.socket,
         delay_seconds: float,

@@ -30,7 +30,7 @@ class Spool(Workspace):
         self._mappings: list[mmap.mmap] = []
         self._accessed_bytes = 0
 
-    def allocate(self, size: int) -> memoryview:
+    def allocate_buffer(self, size: int) -> memoryview:
         with tempfile.TemporaryFile(dir=self._directory) as file:
             os.posix_fallocate(file.fileno(), 0, size)
             mapping = mmap.mmap(file.fileno(), size)
@@ -38,7 +38,7 @@ class Spool(Workspace):
         return memoryview(mapping)
 
     def get_parity_buffer(self, index: int, size: int) -> memoryview:
-        return self.allocate(size)
+        return self.allocate_buffer(size)
 
     def count_access(self, size: int) -> None:
         self._accessed_bytes += size

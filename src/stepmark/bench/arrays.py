@@ -44,12 +44,12 @@ class StateArrays:
 
     def compare_words(self, total_key: int) -> tuple[int, int]:
         """Return how many words equal the closed form, and how many differ."""
-        word_count = wrong_count = 0
+        word_count = mismatch_count = 0
         for chunk, expected, is_dense in self._iterate_chunks():
             expected ^= np.uint64(total_key * is_dense)
             word_count += len(chunk)
-            wrong_count += int(np.count_nonzero(chunk != expected))
-        return word_count - wrong_count, wrong_count
+            mismatch_count += int(np.count_nonzero(chunk != expected))
+        return word_count - mismatch_count, mismatch_count
 
     def measure_copy_seconds(self, run_barrier: Callable[[], object]) -> float:
         """Time one np.copyto of this many bytes into touched memory, on all ranks at once."""

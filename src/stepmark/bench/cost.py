@@ -149,10 +149,10 @@ def find_local_cycles(log: RunLog, periods: list[Period]) -> list[Cycle]:
         candidates = _select_upload_periods(log, periods, event) if is_overlapping else quiet
         distances = {abs(p.step - step - 0.4): p for p in candidates if p.generation == generation}
         baseline = [distances[distance] for distance in sorted(distances)[:BASELINE_PERIODS]]
-        is_disturbed = any(
+        has_excluded_event = any(
             p.begin_time <= time <= p.end_time for p in busy for time in excluded_times
         )
-        if baseline and len(busy) == len(keys) and not is_disturbed:
+        if baseline and len(busy) == len(keys) and not has_excluded_event:
             cycles.append(Cycle(event, busy, baseline, baseline))
     return cycles
 

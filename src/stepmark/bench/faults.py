@@ -77,7 +77,9 @@ class FaultInjector:
                 os.kill(run.wait_until(lambda: list_children(node.pid))[0], signal.SIGKILL)
             elif kind is FaultKind.STOP:
                 os.killpg(node.pid, signal.SIGSTOP)
-                self._wake_threads.append(threading.Thread(target=self._wake, args=(node.pid,)))
+                self._wake_threads.append(
+                    threading.Thread(target=self._resume_process, args=(node.pid,))
+                )
                 self._wake_threads[-1].start()
             else:
                 if kind is FaultKind.LOSE_MEMORY:
@@ -93,7 +95,7 @@ class FaultInjector:
         else:
             run.wait_for_step(0, generation + 1)
 
-    def _wake(self, pid: int) -> None:
+    def _resume_process(self, pid: int) -> None:
         if not self.run.ended.wait(self.settings.stall_seconds):
             with suppress(ProcessLookupError):
                 os.killpg(pid, signal.SIGCONT)

@@ -85,19 +85,19 @@ def drain_machine(
         )
     command = Command("drain", machine=matches[0])
     storage_names = {n.name for n in status.nodes if (n.role, n.machine) == ("storage", matches[0])}
-    is_seen, drained_time, drained_pids = False, math.inf, set[int]()
+    is_acknowledged, drained_time, drained_pids = False, math.inf, set[int]()
 
     def is_drained(status: JobStatus) -> bool:
         """A coordinator that missed the request may take over, so wait for the launcher to act."""
-        nonlocal is_seen, drained_time, drained_pids
+        nonlocal is_acknowledged, drained_time, drained_pids
         pids = {node.pid for node in status.nodes if node.machine == command.machine}
         is_relaunched = bool(drained_pids) and drained_pids.isdisjoint(pids)
         if _has_ended(status):
             return True
-        if status.is_leader and (is_relaunched or (is_seen and not pids)):
+        if status.is_leader and (is_relaunched or (is_acknowledged and not pids)):
             # The machine may have failed instead. Repairs then replace its fragments.
             return bool(drained_pids) or not _holds_fragments(job, storage_names)
-        is_seen = is_seen or command.machine in (*status.draining, *status.drained)
+        is_acknowledged = is_acknowledged or command.machine in (*status.draining, *status.drained)
         if command.machine not in status.drained:
             drained_time = math.inf
             return False
@@ -145,8 +145,8 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
 
 def check_can_drain(status: JobStatus, machine: str) -> None:
     """Refuse a drain that the coordinator could only answer by stopping the job."""
-    leaving = {machine, *status.draining, *status.drained}
-    remaining = [(n.role, n.failure_domain) for n in status.nodes if n.machine not in leaving]
+    departing = {machine, *status.draining, *status.drained}
+    remaining = [(n.role, n.failure_domain) for n in status.nodes if n.machine not in departing]
     shortages = find_shortages(remaining, status.workers, status.parity_count)
     for node in status.nodes:
         if node.machine == machine and (shortage := shortages.get(node.role)):
@@ -170,7 +170,7 @@ def _repeat_until(
 ) -> JobStatus:
     """Once a coordinator has answered, silence of up to FAILOVER_SECONDS is waited out."""
     deadline = time.monotonic() + timeout
-    status, answer_time = job.get_status([command]), time.monotonic()
+    status, reply_time = job.get_status([command]), time.monotonic()
     while not is_done(status):
         if time.monotonic() > deadline:
             raise StepmarkError(
@@ -178,9 +178,9 @@ def _repeat_until(
             )
         time.sleep(POLL_SECONDS)
         try:
-            status, answer_time = job.get_status([command]), time.monotonic()
+            status, reply_time = job.get_status([command]), time.monotonic()
         except StepmarkError as error:
-            if time.monotonic() - answer_time > FAILOVER_SECONDS:
+            if time.monotonic() - reply_time > FAILOVER_SECONDS:
                 message = f"{command.action} was delivered and may have taken effect, but {error}"
                 raise StepmarkError(message) from error
     return status
@@ -191,13 +191,15 @@ def _edit_record(
 ) -> None:
     """An edit needs a quorum, so the storage nodes of a local job that has ended are started."""
 
-    def apply(running: Job) -> None:
+    def apply_command(running: Job) -> None:
         _repeat_until(running, command, timeout, lambda _: is_applied(job.get_view(True).record))
 
     if job.local_dir is None or job.is_running():
-        apply(job)
+        apply_command(job)
         return
     with ExitStack() as resources:
         config = JobConfig(storage_nodes=MINIMUM_VOTERS)
         plan = plan_local_cluster(resources, job.local_dir, config, 0, 1)
-        run_launch(plan, SilentObserver(), serve=lambda: apply(Job.open_directory(plan.run_dir)))
+        run_launch(
+            plan, SilentObserver(), serve=lambda: apply_command(Job.open_directory(plan.run_dir))
+        )

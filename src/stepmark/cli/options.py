@@ -33,22 +33,22 @@ JoinedHosts = Annotated[
 def use_options(**builders: Callable[..., Any]) -> Callable[[Any], Any]:
     """Replace each named parameter of a function with the parameters of its builder."""
 
-    def decorate(function: Callable[..., Any]) -> Callable[..., Any]:
+    def decorate_function(function: Callable[..., Any]) -> Callable[..., Any]:
         groups = {name: inspect.signature(build).parameters for name, build in builders.items()}
         own = {n: p for n, p in inspect.signature(function).parameters.items() if n not in groups}
         merged = own | {name: p for group in groups.values() for name, p in group.items()}
 
         @functools.wraps(function)
-        def call(**values: Any) -> Any:
+        def call_function(**values: Any) -> Any:
             built = {n: builders[n](**{key: values[key] for key in groups[n]}) for n in groups}
             return function(**{name: values[name] for name in own}, **built)
 
         parameters = [p.replace(kind=inspect.Parameter.KEYWORD_ONLY) for p in merged.values()]
-        call.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
-        call.__annotations__ = {name: p.annotation for name, p in merged.items()}
-        return call
+        call_function.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+        call_function.__annotations__ = {name: p.annotation for name, p in merged.items()}
+        return call_function
 
-    return decorate
+    return decorate_function
 
 
 def check_positive(value: float | None) -> float | None:

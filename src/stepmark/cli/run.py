@@ -83,7 +83,7 @@ def run_local_job(
         job, target=target, args=tuple(args or ()), workers=workers, storage_nodes=storage_nodes
     )
     with ExitStack() as resources:
-        _launch(plan_local_cluster(resources, run_dir, job, spares, coordinators))
+        _launch_job(plan_local_cluster(resources, run_dir, job, spares, coordinators))
 
 
 @use_options(job=create_job_config, credentials=create_credentials)
@@ -192,10 +192,10 @@ def run_machine(
         parse_host(bind),
     )
     with ExitStack() as resources:
-        _launch(plan_machine(resources, run_dir, job, options), keep_serving or target is None)
+        _launch_job(plan_machine(resources, run_dir, job, options), keep_serving or target is None)
 
 
-def _launch(plan: LaunchPlan, keep_serving: bool = False) -> None:
+def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
     if plan.job.create and plan.job.archive_url:
         # Every machine refuses a damaged archive.
         read_archive_record(plan.job.archive_url, plan.job.archive_step)

@@ -44,7 +44,7 @@ class Campaign:
         self._contested_time: float | None = None
         self._unrecoverable_time: float | None = None
 
-    def advance(self, now: float, may_start_election: bool) -> None:
+    def advance_election(self, now: float, may_start_election: bool) -> None:
         proposer, registry = self._proposer, self._registry
         if proposer.committed is None:
             registry.select_most_common_job()

@@ -58,7 +58,7 @@ class Directives:
     def send(self, now: float, inputs: DirectiveInputs) -> None:
         context, agents = self._context, self._context.registry.agents
         if inputs != self._inputs or agents.keys() != self._directives.keys():
-            self._rebuild(inputs)
+            self._rebuild_directives(inputs)
         retry_seconds = 2 * context.config.heartbeat_seconds
         timeout = context.config.failure_timeout
         for process_id, send_time in list(self._send_times.items()):
@@ -71,7 +71,7 @@ class Directives:
                 context.send(process_id, directive)
                 self._send_times[process_id] = now
 
-    def _rebuild(self, inputs: DirectiveInputs) -> None:
+    def _rebuild_directives(self, inputs: DirectiveInputs) -> None:
         self._inputs = inputs
         self._sequence += 1
         checkpoint = inputs.record.get_newest_checkpoint()

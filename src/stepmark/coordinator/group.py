@@ -54,7 +54,7 @@ class RankGroup:
         self._start_time = self._event_time = now
         self._preloads: dict[int, int] = {}
 
-    def observe(self, now: float) -> FailureDiagnosis | None:
+    def observe_reports(self, now: float) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
         if lost := tuple(a.rank for key, a in self.assignments.items() if key not in agents):
             return FailureDiagnosis(
@@ -72,7 +72,7 @@ class RankGroup:
         # An eviction loses no memory, so it costs the commit of the local snapshots instead.
         latency = self._context.costs.latency_seconds
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
-        return self.detector.check(now, reports, now - rollback_time)
+        return self.detector.diagnose_failure(now, reports, now - rollback_time)
 
     def choose_awaited_agents(self, now: float) -> list[int]:
         """Return the silent agents that do not count as lost yet."""
@@ -97,9 +97,9 @@ class RankGroup:
         if any(report.progress.step == milestone for report in holding):
             trial.handle_milestone_wait(milestone, record.get_committed_step())
         is_length_unknown = self.is_running and self.step_count is None
-        trial.advance(
+        trial.update_schedule(
             now - self._start_time,
-            math.inf if is_length_unknown else self.get_seconds_left(now) or 0.0,
+            math.inf if is_length_unknown else self.get_remaining_seconds(now) or 0.0,
             max(self.step, checkpoints.local_step),  # No snapshot may follow its checkpoint.
             checkpoints.committed.step if checkpoints.committed else -1,
             is_allowed=not (due or hold or is_at_end),
@@ -136,7 +136,7 @@ class RankGroup:
             return False
         is_ending = self.checkpoints.is_held(failed or self.reports)
         if is_ending and failed:
-            self.checkpoints.waive_references()
+            self.checkpoints.skip_reference_digests()
         return is_ending
 
     def get_detection_seconds(self, ranks: Collection[int]) -> float:
@@ -146,7 +146,7 @@ class RankGroup:
         delays = (agents[k].stalled_seconds if k in agents else timed_out.get(k, 0.0) for k in keys)
         return max(delays, default=0.0)
 
-    def get_seconds_left(self, now: float) -> float | None:
+    def get_remaining_seconds(self, now: float) -> float | None:
         if self.step_count is None or self.step <= self._start_step:
             return None
         seconds_per_step = (now - self._start_time) / (self.step - self._start_step)

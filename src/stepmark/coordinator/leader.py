@@ -104,7 +104,7 @@ class Leader:
         confirmations = (attempt and attempt.confirmation, *(t.confirmation for t in tasks))
         return any(each.handle_reply(reply) for each in confirmations if each)
 
-    def advance(self, now: float) -> LeaderDecision:
+    def advance_generation(self, now: float) -> LeaderDecision:
         self._observe_commit(now)
         self._observe_storage(now)
         is_running = bool(self.group and self.group.is_running and not self._outcome)
@@ -122,7 +122,9 @@ class Leader:
             self._end_job("failed", str(error))
         if self.group and self.group.is_running:
             ends = decision is not LeaderDecision.CONTINUE or self._outcome is not None
-            self._profile_log.advance(now, self.group.reports, self.moves.speeds.weights, ends)
+            self._profile_log.record_reports(
+                now, self.group.reports, self.moves.speeds.weights, ends
+            )
             if not ends:
                 self._outage_log.observe_reports(self.group.reports, self.group.step)
         if decision is not LeaderDecision.RELEASE_LEADERSHIP:
@@ -154,17 +156,17 @@ class Leader:
         draining = self._operations.choose_draining_processes(record)
         self._must_stop, self.draining = draining is None, draining or set()
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
-        self._membership.observe(now, record, registry.get_acceptors())
-        self.rewrites.plan(record, self.storage, self._membership.recently_absent)
+        self._membership.observe_nodes(now, record, registry.get_acceptors())
+        self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent)
 
     def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
         if self.group is None:
             self._form_group(now)
         if (group := self.group) is None:
-            is_leaving = context.info.process_id in self.draining
-            return LeaderDecision.RELEASE_LEADERSHIP if is_leaving else LeaderDecision.CONTINUE
-        if diagnosis := group.observe(now):
+            is_draining = context.info.process_id in self.draining
+            return LeaderDecision.RELEASE_LEADERSHIP if is_draining else LeaderDecision.CONTINUE
+        if diagnosis := group.observe_reports(now):
             seconds = group.get_detection_seconds(diagnosis.ranks)
             nodes = [report.info for report in group.reports]
             diagnosis = self.recorder.add_failure(record, diagnosis, nodes, group.step, seconds)
@@ -189,9 +191,11 @@ class Leader:
                 context.log_event("move", step=group.step, moves=moves)
             if is_moving or not moves:
                 context.log_event("drain", step=group.step)
-            is_leaving = context.info.process_id in self.draining
+            is_draining = context.info.process_id in self.draining
             return (
-                LeaderDecision.RELEASE_LEADERSHIP if is_leaving else LeaderDecision.START_GENERATION
+                LeaderDecision.RELEASE_LEADERSHIP
+                if is_draining
+                else LeaderDecision.START_GENERATION
             )
         elif group.trial.phase is TrialPhase.COMPLETE and record.trial_step and not self._must_stop:
             context.log_event(
@@ -228,7 +232,7 @@ class Leader:
             return
         if has_agents and not is_launch_recorded(context, record):
             return
-        if assignments := self.formation.assign(now, record, self.draining):
+        if assignments := self.formation.assign_ranks(now, record, self.draining):
             failed_steps = self.recorder.create_attribution(record).list_failed_steps()
             self.group = RankGroup(
                 context,
@@ -263,11 +267,11 @@ class Leader:
             agents = self._list_spares()
             if self.group and (not agents or self.rewrites.redundancy == 0):
                 agents += self.group.assignments
-        self.rewrites.advance(now, self.record, self.storage, agents)
+        self.rewrites.advance_tasks(now, self.record, self.storage, agents)
 
     def _advance_archive(self, now: float) -> None:
         record, elapsed_seconds = self.record, self.recorder.log.elapsed_seconds
-        self.archive.advance(now, record, self.storage, elapsed_seconds, self._must_stop)
+        self.archive.schedule_copy(now, record, self.storage, elapsed_seconds, self._must_stop)
         if self.archive.copy and (record.outcome or not self._is_restoring()):
             live, ranks = (
                 self._context.registry.agents,
@@ -322,7 +326,7 @@ class Leader:
             record, next_attempt=self._next_attempt, open_attempts=tuple(open_attempts)
         )
         record = replace(record, timeline=self._encode_timeline(record))
-        proposer.propose(update_node_names(record, nodes), nodes)
+        proposer.propose_record(update_node_names(record, nodes), nodes)
 
     def _encode_timeline(self, record: ControlRecord) -> bytes:
         """Include the events that record's commit causes, because no later write may follow."""

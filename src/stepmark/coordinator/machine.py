@@ -61,7 +61,7 @@ class CoordinatorMachine:
         self._clock: float | None = None
         self._start_time = self._announcement_time = self._reader_deadline = 0.0
         self._report_count = 0
-        self._outnumbered_time: float | None = None
+        self._minority_start_time: float | None = None
 
     def handle_message(self, now: float, message: CoordinatorMessage) -> bool:
         """Return whether advance() should be called before the next tick."""
@@ -87,7 +87,7 @@ class CoordinatorMachine:
     def handle_disconnect(self, process_id: int) -> None:
         self.registry.remove_process(process_id)
 
-    def advance(self, now: float) -> list[CoordinatorAction]:
+    def handle_tick(self, now: float) -> list[CoordinatorAction]:
         """Call at least every config.heartbeat_seconds."""
         self._observe_clock(now)
         context, proposer, registry = self.context, self.proposer, self.registry
@@ -96,11 +96,11 @@ class CoordinatorMachine:
         context.leases = {step: end for step, end in context.leases.items() if end > now}
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
-        may_start_election = not self._is_leaving() and not self._is_outnumbered(now)
-        self._campaign.advance(now, may_start_election)
-        proposer.advance(now, registry.get_acceptors())
+        may_start_election = not self._is_draining() and not self._is_in_minority(now)
+        self._campaign.advance_election(now, may_start_election)
+        proposer.handle_reports(now, registry.get_acceptors())
         if proposer.phase is ProposerPhase.LEADING:
-            self._lead(now)
+            self._advance_leader(now)
         if proposer.phase is not ProposerPhase.LEADING:
             self.leader = None
             self._announce_coordinators(now)
@@ -217,21 +217,21 @@ class CoordinatorMachine:
             for info in registry.list_processes():
                 self.context.send(info.process_id, message)
 
-    def _is_leaving(self) -> bool:
+    def _is_draining(self) -> bool:
         """Whether it is draining and another coordinator can take over. No other creates a job."""
         registry, draining = self.registry, self._operations.list_draining_processes()
         has_successor = bool(registry.job_id and registry.coordinators.keys() - draining)
         return self.context.info.process_id in draining and has_successor
 
-    def _is_outnumbered(self, now: float) -> bool:
+    def _is_in_minority(self, now: float) -> bool:
         """Whether another coordinator has long reached enough agents while this one has not."""
         config, registry = self.context.config, self.registry
         others = max((r.agent_count for r in registry.coordinators.values()), default=0)
-        is_outnumbered = len(registry.agents) < config.workers <= others
-        self._outnumbered_time = (self._outnumbered_time or now) if is_outnumbered else None
-        return now - (self._outnumbered_time or now) > 2 * config.failure_timeout
+        is_in_minority = len(registry.agents) < config.workers <= others
+        self._minority_start_time = (self._minority_start_time or now) if is_in_minority else None
+        return now - (self._minority_start_time or now) > 2 * config.failure_timeout
 
-    def _lead(self, now: float) -> None:
+    def _advance_leader(self, now: float) -> None:
         context, proposer = self.context, self.proposer
         if self.leader is None or self.leader.generation != proposer.generation:
             self.leader = Leader(
@@ -246,8 +246,8 @@ class CoordinatorMachine:
                 launch_id=context.info.launch_id,
                 uptime_seconds=now - self._start_time,
             )
-        decision = self.leader.advance(now)
+        decision = self.leader.advance_generation(now)
         if decision is LeaderDecision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)
-        elif decision is LeaderDecision.RELEASE_LEADERSHIP or self._is_outnumbered(now):
+        elif decision is LeaderDecision.RELEASE_LEADERSHIP or self._is_in_minority(now):
             proposer.release_leadership(self.registry.get_acceptors())

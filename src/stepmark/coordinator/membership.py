@@ -26,7 +26,7 @@ class Membership:
         self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
         self._absence_times: dict[int, float] = {}
 
-    def observe(self, now: float, record: ControlRecord, nodes: LiveNodes) -> None:
+    def observe_nodes(self, now: float, record: ControlRecord, nodes: LiveNodes) -> None:
         """An absence counts only while a majority is live: a partition heals node by node."""
         if not has_majority(record, nodes):
             self._absence_times = {}
@@ -103,11 +103,11 @@ class Membership:
         # An absent node starts no change, but is left out of one: it would enlarge the quorum.
         if target | (voters & self.recently_absent) == voters:
             return voters
-        leaving = sorted(
+        departing = sorted(
             voters - target,
             key=lambda node: (node not in nodes, node not in self.recently_absent, node),
         )
-        return target.union(leaving[: max(0, MINIMUM_VOTERS - len(target))])
+        return target.union(departing[: max(0, MINIMUM_VOTERS - len(target))])
 
 
 def update_node_names(record: ControlRecord, nodes: LiveNodes) -> ControlRecord:

@@ -70,7 +70,7 @@ class CoordinatorNode:
 
     async def run(self, listener: socket.socket) -> None:
         gc.set_threshold(GC_THRESHOLD)
-        await serve_channels(listener, self._config.credentials, self._serve, self._tasks)
+        await serve_channels(listener, self._config.credentials, self._serve_channel, self._tasks)
         self._tasks.create_task(self._send_heartbeats())
         if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
             self._tasks.create_task(self._batch_reads())
@@ -80,7 +80,7 @@ class CoordinatorNode:
         while True:
             self._wake.clear()
             start_time = time.monotonic()
-            self._advance(start_time)
+            self._handle_tick(start_time)
             self._is_idle = self._machine.is_idle(start_time)
             await asyncio.sleep(min(0.05, ADVANCE_GAP_FACTOR * (time.monotonic() - start_time)))
             with suppress(TimeoutError):
@@ -90,10 +90,10 @@ class CoordinatorNode:
     def close(self) -> None:
         self._event_writer.shutdown()
 
-    def _advance(self, now: float) -> None:
+    def _handle_tick(self, now: float) -> None:
         self._machine.context.unix_time_offset = time.time() - now
         self._polled_status = None
-        for action in self._machine.advance(now):
+        for action in self._machine.handle_tick(now):
             if isinstance(action, LogEvent):
                 entry = {"time": time.time(), "event": action.name}
                 future = self._event_writer.submit(self._append_event, entry | action.fields)
@@ -142,7 +142,7 @@ class CoordinatorNode:
             self._status_deadline = now + self._config.job.heartbeat_seconds / 2
         return self._polled_status
 
-    async def _serve(self, channel: Channel) -> None:
+    async def _serve_channel(self, channel: Channel) -> None:
         machine = self._machine
         process_id: int | None = None
 

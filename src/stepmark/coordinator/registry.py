@@ -59,7 +59,7 @@ class Registry:
         report = self._reports.pop(process_id, None)
         report_time = self._report_times.pop(process_id, 0.0)
         if agent := self.agents.pop(process_id, None):
-            self._leave_stage(agent)
+            self._remove_from_stage(agent)
             self.agent_exit_time = max(self.agent_exit_time, report_time)
         self.coordinators.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
@@ -128,11 +128,11 @@ class Registry:
         previous = self.agents.get(report.info.process_id)
         self.agents[report.info.process_id] = report
         self._stage_counts[_get_upload_stage(report)] += 1
-        if previous is None or self._leave_stage(previous):
+        if previous is None or self._remove_from_stage(previous):
             return True
-        return _summarize(previous) != _summarize(report)
+        return _summarize_report(previous) != _summarize_report(report)
 
-    def _leave_stage(self, report: AgentReport) -> bool:
+    def _remove_from_stage(self, report: AgentReport) -> bool:
         """Return whether no agent is left in the upload stage of report."""
         stage = _get_upload_stage(report)
         self._stage_counts[stage] -= 1
@@ -169,7 +169,7 @@ def _get_upload_stage(report: AgentReport) -> tuple[object, ...]:
     )
 
 
-def _summarize(report: AgentReport) -> tuple[object, ...]:
+def _summarize_report(report: AgentReport) -> tuple[object, ...]:
     return (
         report.worker_is_ready,
         report.load_error,

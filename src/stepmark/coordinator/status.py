@@ -37,7 +37,7 @@ def add_leader_status(
         step=max(status.step, group.step if group and state != "stopped" else 0),
         committed_step=0 if leader.rewrites.import_count else status.committed_step,
         step_count=group.step_count if group else None,
-        seconds_left=group.get_seconds_left(now) if group else None,
+        seconds_left=group.get_remaining_seconds(now) if group else None,
         checkpoint_interval_seconds=intervals.checkpoint_seconds if intervals else None,
         snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
         redundancy=None if leader.rewrites.import_count else leader.rewrites.redundancy,

@@ -56,7 +56,7 @@ class ProfileLog:
         self._rank_event_time = float("-inf")
         self._has_ended = False
 
-    def advance(
+    def record_reports(
         self, now: float, reports: Sequence[AgentReport], heavy_ranks: Collection[int], ends: bool
     ) -> None:
         self._event_time = self._event_time or now

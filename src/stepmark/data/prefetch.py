@@ -29,7 +29,9 @@ class Prefetcher(Generic[ItemT]):
         if depth:
             for _ in range(depth):
                 self._requests.put(None)
-            self._thread = threading.Thread(target=self._run, name="stepmark-prefetch", daemon=True)
+            self._thread = threading.Thread(
+                target=self._run_thread, name="stepmark-prefetch", daemon=True
+            )
             self._thread.start()
 
     @property
@@ -56,7 +58,7 @@ class Prefetcher(Generic[ItemT]):
             self._requests.put(None)
             self._thread.join(_JOIN_TIMEOUT_SECONDS)
 
-    def _run(self) -> None:
+    def _run_thread(self) -> None:
         while True:
             self._requests.get()
             if self._cancelled.is_set() or not self._produce_item():

@@ -78,15 +78,17 @@ class JobCheck:
         run = CheckedRun(run_dir, self.job, self.step_limit, self.observer, faults)
         status = run.run_job()
         restored = {f: run.plan.read_restored_step(f) for f in run.plan.list_fired_faults()}
-        lines = [fault.describe(step) for fault, step in restored.items()]
+        lines = [fault.describe_recovery(step) for fault, step in restored.items()]
         if refusal := _find_refusal(status):
             return CheckResult(False, [*lines, _REFUSED, refusal])
-        if difference := self._compare(reference, run_dir, status):
+        if difference := self._compare_runs(reference, run_dir, status):
             self.observer.show_log_line(
                 b"check: the runs differ; running the job without faults again"
             )
             run_dir = self.directory / "repeat"
-            if variation := self._compare(reference, run_dir, self._run_without_faults(run_dir)):
+            if variation := self._compare_runs(
+                reference, run_dir, self._run_without_faults(run_dir)
+            ):
                 return CheckResult(False, [_NOT_DETERMINISTIC, variation])
             return CheckResult(False, [*lines, _DIVERGED, difference])
         restore_count = sum(step > 0 for step in restored.values())
@@ -114,7 +116,7 @@ class JobCheck:
                 raise StepmarkError(f"the run without faults had a failure: {event.message}")
         return status
 
-    def _compare(self, reference: JobStatus, run_dir: Path, status: JobStatus) -> str | None:
+    def _compare_runs(self, reference: JobStatus, run_dir: Path, status: JobStatus) -> str | None:
         if difference := find_state_difference(self._reference_dir, run_dir, self.job.workers):
             return difference
         if status.state == "failed":

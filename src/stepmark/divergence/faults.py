@@ -14,7 +14,7 @@ FaultKind = Literal["rank", "job"]
 _KINDS: tuple[FaultKind, ...] = ("rank", "job", "rank")
 
 
-class Fault(msgspec.Struct, frozen=True):
+class PlannedFault(msgspec.Struct, frozen=True):
     """After the commit of checkpoint_step, rank dies, or every process, as step kill_step ends."""
 
     kind: FaultKind
@@ -22,7 +22,7 @@ class Fault(msgspec.Struct, frozen=True):
     checkpoint_step: int
     kill_step: int
 
-    def describe(self, restored_step: int) -> str:
+    def describe_recovery(self, restored_step: int) -> str:
         fault_target = f"rank {self.rank}" if self.kind == "rank" else "the whole job"
         return f"killed {fault_target} in step {self.kill_step}; resumed from step {restored_step}"
 
@@ -30,20 +30,20 @@ class Fault(msgspec.Struct, frozen=True):
 class FaultPlan(msgspec.Struct, frozen=True):
     target: str
     directory: str
-    faults: tuple[Fault, ...]
+    faults: tuple[PlannedFault, ...]
 
-    def get_marker_path(self, fault: Fault) -> Path:
+    def get_marker_path(self, fault: PlannedFault) -> Path:
         """The file is created when the fault fires. It then gets the step of the restore."""
         return Path(self.directory) / f"fault-{fault.kill_step}"
 
-    def read_restored_step(self, fault: Fault) -> int:
+    def read_restored_step(self, fault: PlannedFault) -> int:
         return int(self.get_marker_path(fault).read_text() or 0)
 
-    def list_fired_faults(self) -> list[Fault]:
+    def list_fired_faults(self) -> list[PlannedFault]:
         return [fault for fault in self.faults if self.get_marker_path(fault).exists()]
 
 
-def choose_faults(step_count: int, worker_count: int, seed: int) -> tuple[Fault, ...]:
+def choose_faults(step_count: int, worker_count: int, seed: int) -> tuple[PlannedFault, ...]:
     """Each fault has its own range of steps, and repeats at least one step."""
     if step_count <= len(_KINDS):
         raise UsageError(f"a check needs at least {len(_KINDS) + 1} steps, got {step_count}")
@@ -56,5 +56,5 @@ def choose_faults(step_count: int, worker_count: int, seed: int) -> tuple[Fault,
         kill_step = rng.randrange(checkpoint_step, min(end, checkpoint_step + MAX_REPEATED_STEPS))
         # The two dead ranks differ, so every rank also rolls back in its own process.
         rank = (first_rank + index // 2) % worker_count
-        faults.append(Fault(kind, rank, checkpoint_step, kill_step))
+        faults.append(PlannedFault(kind, rank, checkpoint_step, kill_step))
     return tuple(faults)

@@ -5,7 +5,7 @@ import signal
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from stepmark.divergence.faults import Fault, FaultPlan
+from stepmark.divergence.faults import FaultPlan, PlannedFault
 from stepmark.worker.session import Session
 from stepmark.worker.worker import Worker, get_session
 
@@ -45,7 +45,7 @@ def _schedule_checkpoint(session: Session) -> None:
     session.machine.is_requested = True
 
 
-def _fire_fault(session: Session, plan: FaultPlan, fault: Fault) -> None:
+def _fire_fault(session: Session, plan: FaultPlan, fault: PlannedFault) -> None:
     if session.machine.pending:
         session.wait_until(session.machine.is_resolved)
     plan.get_marker_path(fault).touch()

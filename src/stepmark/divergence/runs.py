@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from stepmark.divergence.faults import PLAN_VARIABLE, Fault, FaultPlan
+from stepmark.divergence.faults import PLAN_VARIABLE, FaultPlan, PlannedFault
 from stepmark.divergence.traces import count_steps, terminate_torn_lines
 from stepmark.errors import StepmarkError
 from stepmark.launch.launcher import Observer, run_launch
@@ -32,7 +32,7 @@ class CheckedRun:
         job: JobConfig,
         step_limit: int | None,
         observer: Observer,
-        faults: tuple[Fault, ...] = (),
+        faults: tuple[PlannedFault, ...] = (),
     ) -> None:
         assert job.target
         self.run_dir = run_dir

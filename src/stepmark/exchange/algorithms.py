@@ -73,13 +73,13 @@ class Collective:
         """Combine all ranks' payloads, of any sizes, by recursive doubling."""
         if self._fold_peer is not None:
             if self._is_folded:
-                self._transfer(self._fold_peer, payload, None)
+                self._transfer_payloads(self._fold_peer, payload, None)
                 return self._swap_payload(self._fold_peer, None)
             payload = merge(payload, self._swap_payload(self._fold_peer, None))
         for peer_rank in self._cube_peers:
             payload = merge(payload, self._swap_payload(peer_rank, payload))
         if self._fold_peer is not None:
-            self._transfer(self._fold_peer, payload, None)
+            self._transfer_payloads(self._fold_peer, payload, None)
         return payload
 
     def route_messages(self, messages: list[RoutedMessage]) -> list[RoutedMessage]:
@@ -87,7 +87,7 @@ class Collective:
         fold_peers = [] if self._fold_peer is None else [self._fold_peer]
         for peer_rank in fold_peers:
             if self._is_folded:
-                self._transfer(peer_rank, memoryview(encode_value(messages)), None)
+                self._transfer_payloads(peer_rank, memoryview(encode_value(messages)), None)
                 return list(decode_value(self._swap_payload(peer_rank, None)))
             messages = messages + decode_value(self._swap_payload(peer_rank, None))
         for peer_rank in (*self._cube_peers, *fold_peers):
@@ -96,7 +96,7 @@ class Collective:
             messages = [message for message in messages if not (message[1] ^ self._rank) & bit]
             payload = memoryview(encode_value(outgoing))
             if peer_rank == self._fold_peer:
-                self._transfer(peer_rank, payload, None)
+                self._transfer_payloads(peer_rank, payload, None)
             else:
                 messages += decode_value(self._swap_payload(peer_rank, payload))
         return messages
@@ -149,7 +149,7 @@ class Collective:
     def _swap_elements(
         self, peer_rank: int, outgoing: Array | None, incoming: Array | None
     ) -> None:
-        self._transfer(
+        self._transfer_payloads(
             peer_rank,
             None if outgoing is None else view_bytes(outgoing),
             None if incoming is None else lambda _: view_bytes(incoming),
@@ -163,10 +163,12 @@ class Collective:
             incoming = np.empty(size, np.uint8).data
             return incoming
 
-        self._transfer(peer_rank, outgoing, allocate_payload)
+        self._transfer_payloads(peer_rank, outgoing, allocate_payload)
         return incoming
 
-    def _transfer(
+    def _transfer_payloads(
         self, peer_rank: int, payload: memoryview | None, allocate: Allocator | None
     ) -> None:
-        self.control = self._links[peer_rank].transfer(self.call, self.control, payload, allocate)
+        self.control = self._links[peer_rank].transfer_payload(
+            self.call, self.control, payload, allocate
+        )

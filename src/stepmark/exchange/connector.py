@@ -75,7 +75,7 @@ class Connector:
         self, listener: ExchangeListener, report_wait: Callable[[int], None]
     ) -> dict[int, socket.socket]:
         self.abort_signal.raise_if_set()
-        listener.subscribe(self._group_name, self)
+        listener.add_subscriber(self._group_name, self)
         for peer_rank in self._peer_addresses:
             if peer_rank < self._rank:
                 threading.Thread(target=self._run_client, args=[peer_rank], daemon=True).start()

@@ -77,7 +77,7 @@ class Link:
         self._waiter = waiter
         self._peer_control = 0
 
-    def transfer(
+    def transfer_payload(
         self,
         call: CollectiveCall,
         control: int,

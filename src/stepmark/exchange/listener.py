@@ -67,7 +67,7 @@ class ExchangeListener:
         )
         self._thread.start()
 
-    def subscribe(self, group_name: str, subscriber: Subscriber) -> None:
+    def add_subscriber(self, group_name: str, subscriber: Subscriber) -> None:
         """Pass this group's connections to subscriber."""
         with self._lock:
             if self._closed.is_set():

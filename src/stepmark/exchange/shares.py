@@ -69,12 +69,14 @@ class ShareGroup(ExchangeGroup):
             for slices in _iterate_chunks(np.array_split(elements, len(receivers))):
                 chunks = dict(zip(receivers, slices, strict=True))
                 if self.rank == root:
-                    self._transfer(collective.call, chunks, {})
-                    self._transfer(collective.call, {}, {})
+                    self._transfer_payloads(collective.call, chunks, {})
+                    self._transfer_payloads(collective.call, {}, {})
                 else:
                     own_chunk = chunks.pop(self.rank)
-                    self._transfer(collective.call, {}, {root: own_chunk})
-                    self._transfer(collective.call, dict.fromkeys(chunks, own_chunk), chunks)
+                    self._transfer_payloads(collective.call, {}, {root: own_chunk})
+                    self._transfer_payloads(
+                        collective.call, dict.fromkeys(chunks, own_chunk), chunks
+                    )
 
     def is_small(self, size_bytes: int) -> bool:
         """Whether the hypercube's few messages cost less than one for each peer."""
@@ -85,7 +87,7 @@ class ShareGroup(ExchangeGroup):
     ) -> None:
         terms = list(self._scratch.get_array((self.world_size, len(output)), output.dtype))
         outgoing, incoming = self._select_peers(chunks), self._select_peers(terms)
-        self._transfer(call, outgoing, incoming)
+        self._transfer_payloads(call, outgoing, incoming)
         sums = terms.copy()  # This rank's own chunk must not change.
         terms[self.rank] = chunks[self.rank]
         additions = list_additions(self.world_size)
@@ -99,12 +101,12 @@ class ShareGroup(ExchangeGroup):
 
     def _gather_chunks(self, call: CollectiveCall, chunks: list[Array]) -> None:
         incoming = self._select_peers(chunks)
-        self._transfer(call, dict.fromkeys(incoming, chunks[self.rank]), incoming)
+        self._transfer_payloads(call, dict.fromkeys(incoming, chunks[self.rank]), incoming)
 
     def _select_peers(self, arrays: list[Array]) -> dict[int, Array]:
         return {peer: arrays[peer] for peer in self.list_peer_ranks(self.rank, self.world_size)}
 
-    def _transfer(
+    def _transfer_payloads(
         self, call: CollectiveCall, outgoing: dict[int, Array], incoming: dict[int, Array]
     ) -> None:
         """Every pair swaps a header, so that ranks whose calls differ always compare them."""

@@ -56,12 +56,12 @@ class _StatusPoller:
             minimum_seconds = min(job.workers / TOTAL_POLLS_PER_SECOND, job.failure_timeout / 2)
             self._interval = max(POLL_SECONDS, 2 * job.heartbeat_seconds, minimum_seconds)
         self._closed = threading.Event()
-        threading.Thread(target=self._poll, daemon=True).start()
+        threading.Thread(target=self._poll_status, daemon=True).start()
 
     def close(self) -> None:
         self._closed.set()
 
-    def _poll(self) -> None:
+    def _poll_status(self) -> None:
         while not self._closed.wait(self._interval):
             if self.include_nodes or self.commands:
                 self.status = self.client.get_status(self.include_nodes, self.commands)
@@ -70,7 +70,7 @@ class _StatusPoller:
         self.client.close()
 
 
-def keep_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
+def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
     """During a failover the answer comes from a coordinator that does not know the progress."""
     if previous is None or status.generation >= previous.generation:
         return status
@@ -106,23 +106,23 @@ def run_launch(
         try:
             status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
             poller.commands = ()
-            supervisor.stop(["agent"])
+            supervisor.stop_nodes(["agent"])
             if serve:
                 serve()
             if keep_serving:
                 observer.show_status(status)
             while keep_serving and not is_terminating.is_set():
-                supervisor.poll(POLL_SECONDS)
+                supervisor.poll_nodes(POLL_SECONDS)
             if plan.machine and plan.machine not in status.drained and not keep_serving:
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
                     time.sleep(max(MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS, plan.job.failure_timeout))
                 _wait_for_readers(supervisor, poller, is_terminating)
-                supervisor.stop(["storage"])
+                supervisor.stop_nodes(["storage"])
                 _wait_for_other_machines(plan, supervisor, poller, status)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
-            supervisor.stop(["agent", "coordinator", "storage"], exit_timeout)
+            supervisor.stop_nodes(["agent", "coordinator", "storage"], exit_timeout)
     return status
 
 
@@ -135,17 +135,17 @@ def _wait_for_end(
 ) -> JobStatus:
     is_created = False
     shown: JobStatus | None = None
-    answer_time = progress_time = time.monotonic()
+    reply_time = progress_time = time.monotonic()
     own_addresses = [node.address for node in plan.nodes if node.role == "coordinator"]
     pause_monitor = PauseMonitor(_read_boot_time(), plan.job.failure_timeout)
     while True:
-        supervisor.poll(POLL_SECONDS, is_terminating.is_set())
-        pause_monitor.check(
+        supervisor.poll_nodes(POLL_SECONDS, is_terminating.is_set())
+        pause_monitor.check_quorum(
             _read_boot_time(),
             has_quorum=bool((latest := poller.status) and latest.has_quorum),
             are_coordinators_refusing=poller.client.are_coordinators_refusing(own_addresses),
         )
-        status = poller.status and keep_progress(shown, poller.status)
+        status = poller.status and retain_progress(shown, poller.status)
         shown = status or shown
         if is_terminating.is_set():
             poller.commands = [
@@ -163,11 +163,11 @@ def _wait_for_end(
         if status is None:
             if (error := poller.client.authentication_error) and not is_created:
                 raise UsageError(error)
-            if time.monotonic() - answer_time > plan.job.failure_timeout:
+            if time.monotonic() - reply_time > plan.job.failure_timeout:
                 silent = JobStatus(state="waiting", message="no coordinator answers")
-                observer.show_status(keep_progress(shown, silent))
+                observer.show_status(retain_progress(shown, silent))
             continue
-        answer_time = time.monotonic()
+        reply_time = time.monotonic()
         if status.generation and not is_created:
             replace_file(plan.run_dir / CREATED_NAME, b"")
             supervisor.forbid_creation()
@@ -195,7 +195,7 @@ def _wait_for_readers(
     while (status := poller.status) and status.has_readers and time.monotonic() < deadline:
         if is_terminating.is_set():
             return
-        supervisor.poll(POLL_SECONDS)
+        supervisor.poll_nodes(POLL_SECONDS)
 
 
 def _wait_for_other_machines(
@@ -210,7 +210,7 @@ def _wait_for_other_machines(
         roles = {node.role for node in poller.status.nodes} if poller.status else set()
         if roles == {"coordinator"} and time.monotonic() >= earliest_exit:
             return
-        supervisor.poll(POLL_SECONDS, is_terminating=True)
+        supervisor.poll_nodes(POLL_SECONDS, is_terminating=True)
 
 
 @contextmanager
@@ -227,12 +227,12 @@ def _forward_logs(observer: Observer) -> Iterator[int]:
     """Yield the descriptor that all nodes print to."""
     read_descriptor, write_descriptor = os.pipe()
 
-    def forward() -> None:
+    def forward_lines() -> None:
         with open(read_descriptor, "rb") as pipe:
             for line in pipe:
                 observer.show_log_line(line)
 
-    thread = threading.Thread(target=forward, daemon=True)
+    thread = threading.Thread(target=forward_lines, daemon=True)
     thread.start()
     try:
         yield write_descriptor

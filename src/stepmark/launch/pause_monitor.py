@@ -20,7 +20,7 @@ class PauseMonitor:
         self._check_time = self._reachable_time = now
         self._resume_time: float | None = None
 
-    def check(self, now: float, has_quorum: bool, are_coordinators_refusing: bool) -> None:
+    def check_quorum(self, now: float, has_quorum: bool, are_coordinators_refusing: bool) -> None:
         """Call it several times in each failure_timeout; a longer gap counts as a pause."""
         if now - self._check_time > self._failure_timeout:
             self._resume_time = self._reachable_time = now

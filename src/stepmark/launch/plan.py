@@ -94,7 +94,7 @@ class LaunchPlan:
             self.resources.callback(os.close, descriptor)
         self.nodes = [replace(n, gate=replace(gate, slot=slots.get(n.name, 0))) for n in self.nodes]
 
-    def complete(self, coordinators: tuple[Address, ...], token_file: Path) -> None:
+    def finalize_nodes(self, coordinators: tuple[Address, ...], token_file: Path) -> None:
         agent_count = min(self.job.workers, sum(node.role == "agent" for node in self.nodes))
         cores_per_worker = len(os.sched_getaffinity(0)) // max(1, agent_count)
         copy_threads = max(1, min(MAX_COPY_THREADS, cores_per_worker))
@@ -152,7 +152,7 @@ def plan_local_cluster(
         add_node("storage", name)
     for index in range(job.workers + spare_count if job.target else 0):
         add_node("agent", f"agent-{index}")
-    plan.complete(tuple(coordinators), token_file)
+    plan.finalize_nodes(tuple(coordinators), token_file)
     return plan
 
 
@@ -181,7 +181,7 @@ def plan_machine(
     if plan.nodes and not options.has_storage:  # On a storage node's disk it would prove nothing.
         plan.add_witness(0, f"{plan.machine}/witness", "witness")
     plan.add_gate()
-    plan.complete(options.join, options.token_file)
+    plan.finalize_nodes(options.join, options.token_file)
     return plan
 
 

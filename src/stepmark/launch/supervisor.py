@@ -81,15 +81,15 @@ class Supervisor:
         self._lease = lease
         self._suspension_check_time = self._lease_check_time = 0.0
 
-    def poll(self, timeout_seconds: float, is_terminating: bool = False) -> None:
+    def poll_nodes(self, timeout_seconds: float, is_terminating: bool = False) -> None:
         """Start the nodes that are due, and wait for one to exit."""
         now = time.monotonic()
         if now >= self._lease_check_time:
             self._lease_check_time = now + RENEWAL_SECONDS
-            self._lease.check()
+            self._lease.check_ownership()
         for slot in self._slots:
             if slot.process is None and now >= slot.start_time:
-                self._start(slot)
+                self._start_node(slot)
             elif not is_terminating:
                 self._kill_if_signalled(slot, now)
         if now >= self._suspension_check_time:
@@ -98,7 +98,7 @@ class Supervisor:
         for key, _ in self._selector.select(timeout_seconds):
             slot = key.data
             _read_reports(slot, now)
-            exit_code = self._reap(slot)
+            exit_code = self._reap_node(slot)
             if exit_code == PERMANENT_FAILURE_EXIT_CODE:
                 raise StepmarkError(f"{slot.config.name} cannot run; its error is above")
             slot.crash_count += exit_code not in (-signal.SIGKILL, -signal.SIGTERM)
@@ -116,7 +116,9 @@ class Supervisor:
         for slot in self._slots:
             slot.config = replace(slot.config, job=replace(slot.config.job, create=False))
 
-    def stop(self, roles: Collection[Role], timeout_seconds: float = EXIT_TIMEOUT_SECONDS) -> None:
+    def stop_nodes(
+        self, roles: Collection[Role], timeout_seconds: float = EXIT_TIMEOUT_SECONDS
+    ) -> None:
         """End the nodes with these roles for good, by force after timeout_seconds."""
         running = [s for s in self._slots if s.config.role in roles and s.process]
         deadline = time.monotonic() + timeout_seconds
@@ -128,20 +130,21 @@ class Supervisor:
                 with selectors.DefaultSelector() as selector:
                     selector.register(slot.exit_descriptor, selectors.EVENT_READ)
                     selector.select(max(0.0, deadline - time.monotonic()))
-            self._reap(slot)
+            self._reap_node(slot)
         for slot in self._slots:
             for descriptor in _list_memory_descriptors(slot.config) * (slot.config.role in roles):
                 os.close(descriptor)
         self._slots = [slot for slot in self._slots if slot.config.role not in roles]
 
-    def _start(self, slot: _Slot) -> None:
-        self._lease.check()  # A new storage node would fence that of the lease's new holder.
+    def _start_node(self, slot: _Slot) -> None:
+        # A new storage node would fence that of the lease's new holder.
+        self._lease.check_ownership()
         config = slot.config
-        slot.connection, theirs = socket.socketpair()
-        with theirs:
+        slot.connection, child_socket = socket.socketpair()
+        with child_socket:
             slot.process = subprocess.Popen(
                 [*PYTHON_COMMAND, "stepmark.launch.node_main", config.name],
-                stdin=theirs.fileno(),
+                stdin=child_socket.fileno(),
                 stdout=self._log_descriptor,
                 stderr=self._log_descriptor,
                 pass_fds=(*config.list_shared_descriptors(), *_list_memory_descriptors(config)),
@@ -153,7 +156,7 @@ class Supervisor:
         with suppress(ConnectionError):
             send_message(slot.connection, config)
 
-    def _reap(self, slot: _Slot) -> int:
+    def _reap_node(self, slot: _Slot) -> int:
         """Kill the process group, whose id stays reserved until its leader is waited for."""
         assert slot.process and slot.connection
         with suppress(ProcessLookupError):

@@ -54,7 +54,7 @@ class ErasureCode:
         chunks = driver.encode(cast(bytes, (ctypes.c_char * len(stripe)).from_buffer(stripe)))
         return [memoryview(chunk)[len(headers[0]) :] for chunk in chunks[self.data_count :]]
 
-    def reconstruct(self, missing: list[int], parity: Mapping[int, memoryview]) -> None:
+    def reconstruct_fragments(self, missing: list[int], parity: Mapping[int, memoryview]) -> None:
         """Fill in the missing data fragments from the others and as many parity fragments."""
         driver, headers = _create_driver(self.data_count, self.parity_count)
         present = [number for number in range(self.data_count) if number not in missing]

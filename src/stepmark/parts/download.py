@@ -112,16 +112,18 @@ def download_object(
     enough may exist on nodes that do not answer now.
     """
     code = ErasureCode(view, stored.data_count, len(stored.holders) - stored.data_count)
-    fragments = _read_enough_fragments(source, stored, code, transfer, workspace)
+    fragments = _read_required_fragments(source, stored, code, transfer, workspace)
     if parity := {n: ranges[0] for n, ranges in fragments.items() if code.is_parity(n)}:
-        code.reconstruct([n for n in range(stored.data_count) if n not in fragments], parity)
+        code.reconstruct_fragments(
+            [n for n in range(stored.data_count) if n not in fragments], parity
+        )
     block_digests = view.compute_block_digests()
     if combine_digests(block_digests) != stored.digest:
         raise CorruptionError(f"{describe_object(stored)} does not match its digest")
     return block_digests
 
 
-def _read_enough_fragments(
+def _read_required_fragments(
     source: FragmentSource,
     stored: StoredObject,
     code: ErasureCode,

@@ -114,7 +114,9 @@ class _RemoteDirectory:
         """`ls` is the only listing call of fsspec that reports every error."""
         prefix = f"{self._root}/{subdirectory}".rstrip("/") + "/"
         try:
-            listing = self._call("list", subdirectory, lambda: self._filesystem.ls(prefix, True))
+            listing = self._call_store(
+                "list", subdirectory, lambda: self._filesystem.ls(prefix, True)
+            )
         except FileNotFoundError:
             return {}
         sizes = {e["name"].removeprefix(prefix).rstrip("/"): e["size"] for e in listing}
@@ -132,13 +134,13 @@ class _RemoteDirectory:
                 raise
 
         offset = 0
-        while offset < len(buffer) and (data := self._call("read", name, read_next_range)):
+        while offset < len(buffer) and (data := self._call_store("read", name, read_next_range)):
             buffer[offset : offset + len(data)] = data
             offset += len(data)
         return offset
 
     def write(self, name: str, data: Chunk) -> None:
-        self._call(
+        self._call_store(
             "write", name, lambda: self._filesystem.pipe_file(self._prepare_path(name), bytes(data))
         )
 
@@ -160,11 +162,13 @@ class _RemoteDirectory:
                             file.discard()
                     raise
 
-        self._call("write", name, write_file)
+        self._call_store("write", name, write_file)
 
     def delete(self, name: str) -> None:
         with suppress(FileNotFoundError):
-            self._call("delete", name, lambda: self._filesystem.rm_file(f"{self._root}/{name}"))
+            self._call_store(
+                "delete", name, lambda: self._filesystem.rm_file(f"{self._root}/{name}")
+            )
 
     def _prepare_path(self, name: str) -> str:
         """The asynchronous backends are object stores, whose makedirs would create a bucket."""
@@ -173,7 +177,7 @@ class _RemoteDirectory:
             self._filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
         return path
 
-    def _call(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
+    def _call_store(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
         description = f"cannot {verb} {self.url}/{name}"
         try:
             return call_with_retries(function, description, max_retries=self._max_retries)

@@ -59,7 +59,9 @@ class RemoteFragmentSource:
 
     @contextmanager
     def open(self, fragment: FragmentId, node_id: int) -> Iterator[OpenFragment]:
-        with self._pool.borrow(self._get_address(node_id), self.timeout_seconds) as connection:
+        with self._pool.borrow_connection(
+            self._get_address(node_id), self.timeout_seconds
+        ) as connection:
             send_message(connection, ReadFragment(self.job_id, self.generation, fragment))
             reply = receive_message(connection, _REPLY_DECODER)
             if isinstance(reply, Refusal):
@@ -69,7 +71,9 @@ class RemoteFragmentSource:
     def report_corruption(self, fragment: FragmentId, node_id: int) -> None:
         with (
             suppress(OSError),
-            self._pool.take(self._get_address(node_id), self.timeout_seconds) as connection,
+            self._pool.acquire_connection(
+                self._get_address(node_id), self.timeout_seconds
+            ) as connection,
         ):
             send_message(connection, CheckFragment(fragment))
 

@@ -32,28 +32,28 @@ def check_object(source: FragmentSource, stored: StoredObject, transfer: Transfe
                 ranges = stripes.create_ranges(number)
                 reader = iterate_fragment(source, stored, number, ranges, transfer)
                 readers[number] = resources.enter_context(closing(reader))
-            pieces, used_count = _read_pieces(readers, errors), len(readers)
+            chunks, used_count = _read_chunks(readers, errors), len(readers)
             for start in stripes.starts:
-                if len(pieces) == used_count >= stored.data_count:
-                    stripes.check_stripe(start, pieces)
-                pieces = _read_pieces(readers, errors)
+                if len(chunks) == used_count >= stored.data_count:
+                    stripes.check_stripe(start, chunks)
+                chunks = _read_chunks(readers, errors)
         if len(readers) == used_count or len(readers) < stored.data_count:
             matches_digest = stripes.hasher.compute_digest() == stored.digest
             return ObjectCheck(errors, matches_digest, stripes.inconsistent)
 
 
-def _read_pieces(
+def _read_chunks(
     readers: dict[int, Generator[memoryview]], errors: dict[int, OSError]
 ) -> dict[int, memoryview]:
     """Return the next range of each reader. One that fails moves from readers to errors."""
-    pieces = {}
+    chunks = {}
     for number, reader in list(readers.items()):
         try:
-            pieces[number] = next(reader, memoryview(b""))
+            chunks[number] = next(reader, memoryview(b""))
         except OSError as error:
             errors[number] = error
             del readers[number]
-    return pieces
+    return chunks
 
 
 class _StripeChecker:
@@ -67,29 +67,29 @@ class _StripeChecker:
     def create_ranges(self, number: int) -> list[memoryview]:
         """Return a view for each stripe. All share one buffer."""
         buffer = memoryview(bytearray(min(ROUND_BYTES, self._share_size)))
-        return [buffer[: self._get_piece_size(number, start)] for start in self.starts]
+        return [buffer[: self._get_chunk_size(number, start)] for start in self.starts]
 
-    def check_stripe(self, start: int, pieces: Mapping[int, memoryview]) -> None:
-        """Decode the first data_count pieces, and compare the others with the result."""
+    def check_stripe(self, start: int, chunks: Mapping[int, memoryview]) -> None:
+        """Decode the first data_count chunks, and compare the others with the result."""
         data_count, size = self._stored.data_count, min(ROUND_BYTES, self._share_size - start)
         stripe = memoryview(bytearray(data_count * size))
         code = ErasureCode(BlockView(stripe), data_count, len(self._stored.holders) - data_count)
         shares = [stripe[offset : offset + size] for offset in range(0, len(stripe), size)]
-        used, others = list(pieces)[:data_count], list(pieces)[data_count:]
-        parity = {number: pieces[number] for number in used if code.is_parity(number)}
+        used, others = list(chunks)[:data_count], list(chunks)[data_count:]
+        parity = {number: chunks[number] for number in used if code.is_parity(number)}
         for number in used - parity.keys():
-            shares[number % data_count][: len(pieces[number])] = pieces[number]
+            shares[number % data_count][: len(chunks[number])] = chunks[number]
         if parity:
-            code.reconstruct([n for n in range(data_count) if n not in pieces], parity)
+            code.reconstruct_fragments([n for n in range(data_count) if n not in chunks], parity)
         for number, share in enumerate(shares):
-            data = share[: self._get_piece_size(number, start)]
+            data = share[: self._get_chunk_size(number, start)]
             self.hasher.update(number * self._share_size + start, data)
         expected = shares + code.encode_parity(stripe) if data_count > 1 and others else shares
         self.inconsistent.update(
-            n for n in others if bytes(pieces[n]) != bytes(expected[n % len(expected)])
+            n for n in others if bytes(chunks[n]) != bytes(expected[n % len(expected)])
         )
 
-    def _get_piece_size(self, number: int, start: int) -> int:
+    def _get_chunk_size(self, number: int, start: int) -> int:
         stored, fragment_size = self._stored, self._share_size
         if number < stored.data_count:
             fragment_size = min(fragment_size, stored.size - number * self._share_size)

@@ -34,11 +34,11 @@ class SharedBuffer:
 
     def get_view(self, size: int) -> memoryview:
         """Return the first size bytes. Views that were returned earlier stay valid."""
-        return memoryview(self._map(size))[:size]
+        return memoryview(self._map_memory(size))[:size]
 
-    def prefault(self, size: int) -> None:
+    def prefault_pages(self, size: int) -> None:
         """Allocate and map pages now, which is 10 to 40 times as slow as a copy into them."""
-        first_byte = ctypes.c_char.from_buffer(self._map(size))  # Keeps the mapping alive.
+        first_byte = ctypes.c_char.from_buffer(self._map_memory(size))  # Keeps the mapping alive.
         first = self.prefaulted_size // mmap.PAGESIZE * mmap.PAGESIZE
         for start in range(first, size, _PREFAULT_STEP_BYTES):
             length = min(_PREFAULT_STEP_BYTES, size - start)
@@ -47,7 +47,7 @@ class SharedBuffer:
             populate_pages(ctypes.addressof(first_byte) + start, length)
             self.prefaulted_size = start + length
 
-    def _map(self, size: int) -> mmap.mmap:
+    def _map_memory(self, size: int) -> mmap.mmap:
         with self._lock:
             if self._mapping is None or len(self._mapping) < size:
                 # Unused capacity costs no memory, and a growing state rarely needs a new mapping.
@@ -67,14 +67,14 @@ def list_used_buffers(buffers: list[SharedBuffer]) -> list[SharedBuffer]:
 def prefault_in_background(buffers: list[SharedBuffer], size: int) -> None:
     """Prefault buffers in their order, after all earlier requests."""
 
-    def prefault() -> None:
+    def prefault_pages() -> None:
         with _PREFAULT_LOCK, suppress(OSError):  # The snapshot reports the same error.
             for buffer in buffers:
-                buffer.prefault(size)
+                buffer.prefault_pages(size)
         for buffer in buffers:
             buffer.requested_size = 0
 
     if any(max(buffer.prefaulted_size, buffer.requested_size) < size for buffer in buffers):
         for buffer in buffers:
             buffer.requested_size = size
-        threading.Thread(target=prefault, daemon=True).start()
+        threading.Thread(target=prefault_pages, daemon=True).start()

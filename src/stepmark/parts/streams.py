@@ -41,7 +41,7 @@ class Stream:
     credit_deadline: float = 0.0
     error: OSError | None = None
 
-    def fail(self, error: OSError) -> None:
+    def close_with_error(self, error: OSError) -> None:
         self.error = error
         self.close()
 
@@ -150,7 +150,7 @@ class ObjectSender:
                 while stream.connection and has_buffered_input(stream.connection):
                     stream.read_reply()
             except OSError as error:
-                stream.fail(error)
+                stream.close_with_error(error)
 
     def _send_round(self, group: _StreamGroup, is_free: bool) -> None:
         start, end, transfer = group.offset, group.offset + ROUND_BYTES, self._transfer
@@ -181,7 +181,9 @@ class ObjectSender:
         others = statistics.fmean(stream.blocked_seconds for stream in active[:-1])
         if active[-1].blocked_seconds < seconds + 10 * others:
             return False
-        active[-1].fail(TimeoutError(f"blocked the upload for {active[-1].blocked_seconds:.1f} s"))
+        active[-1].close_with_error(
+            TimeoutError(f"blocked the upload for {active[-1].blocked_seconds:.1f} s")
+        )
         return True
 
 
@@ -194,6 +196,6 @@ def _send_ranges(stream: Stream, ranges: list[memoryview]) -> int:
             stream.connection.sendall(data)
             stream.sent_bytes += len(data)
     except OSError as error:
-        stream.fail(error)
+        stream.close_with_error(error)
     stream.blocked_seconds += time.monotonic() - start_time
     return stream.sent_bytes - earlier_bytes

@@ -28,7 +28,7 @@ class Uploader:
         self._timeout = config.failure_timeout
         self._avoid_until: dict[int, float] = {}
 
-    def upload(
+    def upload_object(
         self,
         view: BlockView,
         key: ObjectKey,
@@ -143,11 +143,11 @@ class Uploader:
         try:
             if stream.holder.address is None:
                 raise ConnectionError("node is unreachable")
-            stream.connection = self._pool.take(stream.holder.address, self._timeout)
+            stream.connection = self._pool.acquire_connection(stream.holder.address, self._timeout)
             send_message(stream.connection, request)
             stream.expect_acceptance()
         except OSError as error:
-            stream.fail(error)
+            stream.close_with_error(error)
 
     def _finish_streams(self, streams: list[Stream]) -> None:
         for stream in streams:
@@ -155,17 +155,17 @@ class Uploader:
                 if stream.connection:
                     send_message(stream.connection, FragmentEnd(stream.hasher.intdigest()))
             except OSError as error:
-                stream.fail(error)
+                stream.close_with_error(error)
         deadline = time.monotonic() + self._timeout
         for stream in streams:
             try:
                 if stream.connection and stream.holder.address:
                     stream.connection.settimeout(max(0.1, deadline - time.monotonic()))
                     stream.expect_acceptance()
-                    self._pool.release(stream.holder.address, stream.connection)
+                    self._pool.release_connection(stream.holder.address, stream.connection)
                     stream.connection = None
             except OSError as error:
-                stream.fail(error)
+                stream.close_with_error(error)
 
 
 def _count_timeouts(streams: list[Stream]) -> int:

@@ -148,10 +148,10 @@ class Timeline(Struct):
 
     def limit_size(self) -> None:
         """Remove details. No total changes."""
-        _thin_samples(self.points, itemgetter(0))
-        _thin_samples(self.commits, attrgetter("time"))
-        _thin_samples(self.failure_times, float)
-        _thin_samples(self.abort_times, float)
+        _downsample_series(self.points, itemgetter(0))
+        _downsample_series(self.commits, attrgetter("time"))
+        _downsample_series(self.failure_times, float)
+        _downsample_series(self.abort_times, float)
         _keep_largest_values(self.abort_counts)
         _keep_largest_values(self.delay_seconds)
         del self.rank_times[MAX_LISTED_ITEMS:]
@@ -182,7 +182,7 @@ def decode_timeline(encoded: bytes) -> Timeline:
     return msgspec.msgpack.decode(encoded, type=Timeline) if encoded else Timeline()
 
 
-def _thin_samples(samples: list[ItemT], get_time: Callable[[ItemT], float]) -> None:
+def _downsample_series(samples: list[ItemT], get_time: Callable[[ItemT], float]) -> None:
     """Remove samples where they are densest, but never the first or the last."""
     while len(samples) > MAX_SAMPLES:
         times = list(map(get_time, samples))

@@ -107,7 +107,7 @@ class TimelineBuilder:
             state.time_offset += downtime
         else:
             timeline.start_unix_time = state.time_offset = unix_time
-        self._interrupt(RELAUNCH if timeline.launch_count else STARTUP, event)
+        self._record_interruption(RELAUNCH if timeline.launch_count else STARTUP, event)
         timeline.launch_count += 1
         timeline.state = timeline.message = ""
         state.is_in_launch, state.next_launch_unix_time = True, None
@@ -127,25 +127,25 @@ class TimelineBuilder:
             state.step = max(state.step, event.step)
         match event.event:
             case "generation":
-                self._interrupt(FAILOVER, event, time - previous_time)
+                self._record_interruption(FAILOVER, event, time - previous_time)
             case "failure":
                 timeline.failure_times.append(time)
                 if event.cause == "straggler" and self._is_in_outage():
-                    self._charge_outage(event.machines)
-                self._interrupt(event.cause, event, event.detection_seconds)
+                    self._attribute_outage(event.machines)
+                self._record_interruption(event.cause, event, event.detection_seconds)
             case "quarantine" if history := timeline.machines.get(event.machine):
                 history.quarantine_count += history.quarantine_end_time <= time
                 history.quarantine_end_time = time + event.seconds
             case "outage":
-                self._interrupt(OUTAGE, event, event.detection_seconds)
+                self._record_interruption(OUTAGE, event, event.detection_seconds)
             case "outage_end":
                 self._end_interruption()
                 self._add_point(time, state.step)
             case "drain" | "trial" | "milestone_retry":
-                self._interrupt(event.event, event)
+                self._record_interruption(event.event, event)
             case "move":
                 lines = (f"rank {m.rank} moved from {m.source} to {m.target}" for m in event.moves)
-                self._interrupt("move", replace(event, message="\n".join(lines)))
+                self._record_interruption("move", replace(event, message="\n".join(lines)))
             case "snapshot":
                 state.boundary_cost += max(event.snapshot_cost_seconds, event.pause_seconds)
             case "profile" if event.profile:
@@ -153,7 +153,7 @@ class TimelineBuilder:
             case "assignment":
                 timeline.workers = event.workers
             case "running":
-                self._resume(event.step)
+                self._record_resume(event.step)
             case "progress":
                 self._add_point(time, event.step)
             case "commit":
@@ -207,7 +207,9 @@ class TimelineBuilder:
         state.boundary_step, state.boundary_cost = step, 0.0
         self._add_point(state.boundary_time, step)
 
-    def _interrupt(self, cause: str, event: Event, detection_seconds: float = 0.0) -> None:
+    def _record_interruption(
+        self, cause: str, event: Event, detection_seconds: float = 0.0
+    ) -> None:
         timeline, state, time = self.timeline, self._state, self.timeline.active_seconds
         if not state.is_interrupted:
             self._end_span(time - detection_seconds, state.step)
@@ -234,32 +236,32 @@ class TimelineBuilder:
             self._add_loss("recovery_seconds", time - state.boundary_time)
             state.boundary_time, state.is_interrupted = time, False
 
-    def _add_loss(self, field_name: str, amount: float) -> None:
+    def _add_loss(self, field_name: str, increment: float) -> None:
         """Add to a field of Losses, for the last interruption, its cause and its machines."""
         timeline = self.timeline
         interruption = timeline.interruptions[-1]
         totals = timeline.losses_by_cause.setdefault(interruption.cause, Losses())
         previous_seconds = interruption.get_lost_seconds()
         for losses in (interruption, totals):
-            setattr(losses, field_name, getattr(losses, field_name) + amount)
-        self._charge_machines(interruption.get_lost_seconds() - previous_seconds)
+            setattr(losses, field_name, getattr(losses, field_name) + increment)
+        self._attribute_to_machines(interruption.get_lost_seconds() - previous_seconds)
 
     def _is_in_outage(self) -> bool:
         return self._state.is_interrupted and self.timeline.interruptions[-1].cause == OUTAGE
 
-    def _charge_outage(self, machines: tuple[str, ...]) -> None:
+    def _attribute_outage(self, machines: tuple[str, ...]) -> None:
         """The other ranks have waited for these machines, so the outage is theirs."""
         if not self._state.failed_machines:
             interruption = self.timeline.interruptions[-1]
             self._state.failed_machines, interruption.machine_names = machines, join_names(machines)
-            self._charge_machines(interruption.get_lost_seconds())
+            self._attribute_to_machines(interruption.get_lost_seconds())
 
-    def _charge_machines(self, seconds: float) -> None:
+    def _attribute_to_machines(self, seconds: float) -> None:
         names = self._state.failed_machines
         for history in filter(None, map(self.timeline.machines.get, names)):
             history.lost_seconds += seconds / len(names)
 
-    def _resume(self, step: int) -> None:
+    def _record_resume(self, step: int) -> None:
         """Charge the work beyond step to the last interruption."""
         state, time = self._state, self.timeline.active_seconds
         self._end_interruption()

@@ -37,7 +37,7 @@ class Acceptor:
     def handle_directive(self, directive: StorageDirective) -> bool:
         """Grant the directive's generation if it is new. Return whether the sender holds it."""
         if directive.generation > self.state.promised_generation:
-            self._promise(directive.generation, directive.coordinator_id)
+            self._promise_generation(directive.generation, directive.coordinator_id)
         if directive.coordinator_id != self.state.promised_to:
             return False
         self.probe = max(self.probe, directive.probe)
@@ -52,7 +52,7 @@ class Acceptor:
         """Accept the record. Only the winner of a generation writes, whoever was granted it."""
         if write.version <= self.state.accepted:
             return
-        self._promise(write.version.generation, write.coordinator_id)
+        self._promise_generation(write.version.generation, write.coordinator_id)
         self.state = replace(
             self.state,
             job_id=write.job_id,
@@ -66,7 +66,7 @@ class Acceptor:
             return self.state
         return replace(self.state, shutdown_version=self.state.accepted)
 
-    def _promise(self, generation: int, coordinator_id: int) -> None:
+    def _promise_generation(self, generation: int, coordinator_id: int) -> None:
         if coordinator_id != self.state.promised_to:
             self.probe = 0
         self.state = replace(self.state, promised_generation=generation, promised_to=coordinator_id)

@@ -146,7 +146,7 @@ class Proposer:
         self._enter_phase(ProposerPhase.STANDBY)
         self.is_incumbent = False
 
-    def propose(self, record: ControlRecord, nodes: LiveNodes) -> None:
+    def propose_record(self, record: ControlRecord, nodes: LiveNodes) -> None:
         """Start writing record as the next version. It is committed once `pending` is None."""
         if self.phase is not ProposerPhase.LEADING or self.pending or not self.committed:
             raise RuntimeError(f"propose called in phase={self.phase} or during a write")
@@ -167,7 +167,7 @@ class Proposer:
             self.is_proven() and self._get_unconfirmed_processes(nodes) <= self._confirmable
         )
 
-    def advance(self, now: float, nodes: LiveNodes) -> None:
+    def handle_reports(self, now: float, nodes: LiveNodes) -> None:
         """Act on the latest reports of the live nodes."""
         if self.phase is ProposerPhase.ELECTING:
             self._advance_election(now, nodes)
@@ -211,12 +211,12 @@ class Proposer:
         ):
             return
         for probe, process_ids in self._probe_rounds:
-            steady = {
+            stable_nodes = {
                 node: report
                 for node, report in electors.items()
                 if report.info.process_id in process_ids and report.probe >= probe
             }
-            if self.has_quorum(record, steady):
+            if self.has_quorum(record, stable_nodes):
                 self._write_back(record, nodes)
                 return
         process_ids = {report.info.process_id for report in electors.values()}

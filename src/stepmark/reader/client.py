@@ -106,7 +106,7 @@ class ControlClient:
         def query_coordinator(address: Address) -> None:
             reply, is_refusing = None, False
             try:
-                with self._pool.borrow(address, self._timeout_seconds) as connection:
+                with self._pool.borrow_connection(address, self._timeout_seconds) as connection:
                     for message in messages:
                         send_message(connection, message)
                     reply = receive_message(connection, msgspec.msgpack.Decoder(reply_type))

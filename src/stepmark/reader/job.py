@@ -122,7 +122,7 @@ class Job:
         with self._lock:
             status = self._client.get_status(commands=commands)
             if self.local_dir is None:
-                return self._keep_progress(status or self._raise_unreachable())
+                return self._retain_progress(status or self._raise_unreachable())
         if commands and status is None and (holder := find_remote_holder(self.local_dir)):
             raise UsageError(f"the job runs on host {holder.host}; run this command there")
         status = merge_status(status, self._get_stored_status(self.local_dir))
@@ -204,7 +204,7 @@ class Job:
             for refresh in (False, True)
         )
 
-    def _keep_progress(self, status: JobStatus) -> JobStatus:
+    def _retain_progress(self, status: JobStatus) -> JobStatus:
         """A standby, or a leader without a quorum, may know less than an earlier reply showed."""
         previous = self._leader_status
         if previous and not status.has_quorum:

@@ -51,7 +51,7 @@ class DirectoryLease:
             self._write_holder(os.O_EXCL)
         except FileExistsError:
             raise UsageError(f"directory {run_dir} is in use by another host") from None
-        self.check()  # After a long pause here, the number may be that of a deleted file.
+        self.check_ownership()  # After a long pause here, the number may be that of a deleted file.
         for number in _list_numbers(self._directory):
             if number < self._number:
                 (self._directory / str(number)).unlink(missing_ok=True)
@@ -59,7 +59,7 @@ class DirectoryLease:
         self._thread = threading.Thread(target=self._renew_periodically, daemon=True)
         self._thread.start()
 
-    def check(self) -> None:
+    def check_ownership(self) -> None:
         """Raise StepmarkError if another launch has taken over."""
         with suppress(OSError):  # A failing disk is no evidence of that.
             number, holder = _read_newest(self._directory)
@@ -74,7 +74,7 @@ class DirectoryLease:
         self._is_closed.set()
         self._thread.join()
         self._holder = replace(self._holder, is_released=True)
-        self._renew()
+        self._renew_lease()
 
     def _wait_for_expiry(self) -> int:
         """Return the number of the last holder's file. No clocks are compared."""
@@ -92,11 +92,11 @@ class DirectoryLease:
 
     def _renew_periodically(self) -> None:
         while not self._is_closed.wait(RENEWAL_SECONDS):
-            self._renew()
+            self._renew_lease()
 
-    def _renew(self) -> None:
+    def _renew_lease(self) -> None:
         with suppress(OSError, StepmarkError):
-            self.check()
+            self.check_ownership()
             self._directory.mkdir(mode=0o700, exist_ok=True)  # The disk may have been wiped.
             self._write_holder()
 

@@ -19,7 +19,7 @@ def keep_readable(job: Job, step: int | None = None) -> Iterator[None]:
     commands = [] if step is None else [Command("lease", step)]
     is_done = threading.Event()
 
-    def keep_renewing() -> None:
+    def renew_periodically() -> None:
         while not is_done.wait(RENEWAL_SECONDS):
             job.send_commands(commands)
 
@@ -28,7 +28,7 @@ def keep_readable(job: Job, step: int | None = None) -> Iterator[None]:
     if job.local_dir is None and not (status and status.state in FINAL_STATES):
         commands.append(Command("read"))
         job.send_commands(commands)
-    thread = threading.Thread(target=keep_renewing, daemon=True)
+    thread = threading.Thread(target=renew_periodically, daemon=True)
     thread.start()
     try:
         yield

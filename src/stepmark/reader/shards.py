@@ -64,11 +64,11 @@ class _OptimizerMerger:
 
 class _TensorMerger:
     def __init__(self, path: str, shard: Any, rank: int) -> None:
-        from stepmark.state.torch.dtensors import Layout, Mesh
+        from stepmark.state.torch.dtensors import Mesh, ShardLayout
 
         self._description = shard[1:]
         self._mesh = mesh = msgspec.json.decode(shard.mesh, type=Mesh)
-        self._layout = msgspec.json.decode(shard.layout, type=Layout)
+        self._layout = msgspec.json.decode(shard.layout, type=ShardLayout)
         names = [name for name, _ in self._layout.placements]
         if "Partial" in names:
             raise UsageError(f"cannot merge {path!r}, a DTensor with a Partial placement")

@@ -12,7 +12,7 @@ from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.origins import Origins, Target
-from stepmark.state.snapshot.restore import STATE_CHANGE, Restore
+from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.variables.check import VariableCheck
@@ -33,7 +33,7 @@ class LoopState:
         accepted_changes: The arguments of --allow-change that apply to the checkpoint.
 
     Attributes:
-        changed_names: The undeclared variables that had changed at the last `capture`.
+        changed_names: The undeclared variables that had changed at the last `capture_snapshot`.
         lost_names: The undeclared variables that lack their values after the restore. It is
             complete once the loop has asked for its first batch.
     """
@@ -68,10 +68,10 @@ class LoopState:
         """None until the loop has asked for its first batch."""
 
     @suspend_garbage_collection()
-    def restore(self, buffer: memoryview, thread_count: int) -> object:
+    def restore_snapshot(self, buffer: memoryview, thread_count: int) -> object:
         """Return the saved cursor. Called inside Worker.steps; buffer is invalid afterwards."""
         saved_variables = SavedVariables(self._check.scopes.list_variables(), self.declarations)
-        restore = Restore(
+        restore = StateRestore(
             self._state,
             buffer,
             thread_count,
@@ -85,7 +85,9 @@ class LoopState:
         self._saved_callables = structure.callables
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
-        self.lost_names = [n for n in structure.changed_names if not self.declarations.covers(n)]
+        self.lost_names = [
+            n for n in structure.changed_names if not self.declarations.covers_name(n)
+        ]
         separated_objects = restore.list_separated_objects(graph)
         self.lost_names += self._check.list_referring_names(graph, separated_objects)
         self.lost_names += restore.lost_names
@@ -107,7 +109,7 @@ class LoopState:
         return iterator
 
     @suspend_garbage_collection()
-    def capture(self, cursor: object) -> Capture:
+    def capture_snapshot(self, cursor: object) -> Capture:
         """Called between two steps, and once inside Worker.steps for a new job."""
         graph, structure = describe_state(self._state, cursor, self._origins)
         structure.origins = self._origins.label_nodes(graph)

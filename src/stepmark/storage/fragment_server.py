@@ -75,13 +75,15 @@ class FragmentServer:
         while listener.fileno() >= 0:
             try:
                 connection, _ = listener.accept()
-                threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
+                threading.Thread(
+                    target=self._serve_connection, args=(connection,), daemon=True
+                ).start()
             except (OSError, RuntimeError) as error:  # Out of descriptors or threads.
                 time.sleep(0.1)
                 if listener.fileno() >= 0:
-                    self._warnings.log("cannot accept a connection: %s", error)
+                    self._warnings.log_warning("cannot accept a connection: %s", error)
 
-    def _serve(self, accepted: socket.socket) -> None:
+    def _serve_connection(self, accepted: socket.socket) -> None:
         with (
             suppress(OSError),
             authenticate_client(accepted, self._config.credentials) as connection,
@@ -94,7 +96,7 @@ class FragmentServer:
                     case WriteRecord():
                         self._handle_relayed_write(request)
                     case CheckFragment():
-                        self.verifier.scrub(request.fragment)
+                        self.verifier.scrub_fragment(request.fragment)
                     case _ if refusal := self._handle_transfer(connection, request):
                         send_message(connection, refusal)
                         return
@@ -107,21 +109,21 @@ class FragmentServer:
         if refusal:
             return refusal
         if isinstance(request, ReadFragment):
-            return self._read(connection, request.fragment)
-        return self._write(connection, request)
+            return self._serve_read(connection, request.fragment)
+        return self._serve_write(connection, request)
 
-    def _read(self, connection: socket.socket, fragment: FragmentId) -> Refusal | None:
+    def _serve_read(self, connection: socket.socket, fragment: FragmentId) -> Refusal | None:
         try:
             with open_fragment(self._store.data_dir, fragment) as (file, header):
                 send_message(connection, header)
                 if header.size and _send_data(connection, file, header) != header.size:
                     raise ConnectionAbortedError(f"{fragment} was truncated during the read")
         except (FileNotFoundError, CorruptionError) as error:
-            self.verifier.discard(fragment)
+            self.verifier.discard_fragment(fragment)
             return Refusal("lost", str(error))
         return None
 
-    def _write(self, connection: socket.socket, request: WriteFragment) -> Refusal | None:
+    def _serve_write(self, connection: socket.socket, request: WriteFragment) -> Refusal | None:
         # Writers keep their own connections, so restores are still served at normal priority.
         lower_thread_priority()
         try:
@@ -132,7 +134,7 @@ class FragmentServer:
             if not self._store.has_directories():  # Not a faulty disk, which writers would avoid.
                 return Refusal("catching_up", "node was wiped and is about to restart")
             message = f"{error}{describe_limit(error)}"
-            self._warnings.log("cannot store %s: %s", request.fragment, message)
+            self._warnings.log_warning("cannot store %s: %s", request.fragment, message)
             return Refusal("write_failed", message)
         with self._lock:
             refusal = self._machine.add_fragment(request.fragment)

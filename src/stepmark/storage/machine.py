@@ -108,7 +108,11 @@ class StorageMachine:
         if state is None:
             return []
         self.acceptor.durable = state
-        return [self._publish_report(now), *self._apply_commit(NO_VERSION), *self._persist()]
+        return [
+            self._publish_report(now),
+            *self._apply_commit(NO_VERSION),
+            *self._persist_changes(),
+        ]
 
     def handle_verified(self, now: float, request: ConfirmFragments) -> list[StorageAction]:
         """The report comes first, so that the next attempt reuses no damaged object."""
@@ -121,8 +125,8 @@ class StorageMachine:
         self._leader_time = float("-inf")
         return [self._publish_report(now)]
 
-    def tick(self, now: float) -> list[StorageAction]:
-        return [self._publish_report(now), *self._persist()]
+    def handle_tick(self, now: float) -> list[StorageAction]:
+        return [self._publish_report(now), *self._persist_changes()]
 
     def expand_write(self, write: WriteRecord) -> WriteRecord | None:
         """Return write with the whole record, or None if this node lacks the base of its patch."""
@@ -174,7 +178,7 @@ class StorageMachine:
         if not acceptor.handle_directive(directive):
             return []
         self._leader_time = now if directive.active else float("-inf")
-        actions = [*self._apply_commit(directive.committed), *self._persist()]
+        actions = [*self._apply_commit(directive.committed), *self._persist_changes()]
         if before != (acceptor.confirmed, acceptor.probe):
             actions.append(self._publish_report(now))
         return actions
@@ -187,9 +191,9 @@ class StorageMachine:
         ]
         if expanded := self.expand_write(write):
             self.acceptor.handle_write(expanded)
-        return [*relays, *self._persist(), *self._apply_commit(write.committed)]
+        return [*relays, *self._persist_changes(), *self._apply_commit(write.committed)]
 
-    def _persist(self) -> list[StorageAction]:
+    def _persist_changes(self) -> list[StorageAction]:
         if self._persisting or self.acceptor.state == self.acceptor.durable:
             return []
         self._persisting = True

@@ -97,7 +97,7 @@ class StorageNode:
     async def send_heartbeats(self) -> None:
         while True:
             self._exit_if_wiped()
-            self._dispatch(self._machine.tick)
+            self._dispatch_event(self._machine.handle_tick)
             await asyncio.sleep(self._config.job.retry_seconds)
 
     def close(self) -> None:
@@ -128,9 +128,9 @@ class StorageNode:
             return
         write = self._machine.expand_write(message) if isinstance(message, WriteRecord) else None
         if write and (problem := find_write_problem(write)):
-            self._warnings.log("refused a record of %s: %s", write.version, problem)
+            self._warnings.log_warning("refused a record of %s: %s", write.version, problem)
             return
-        self._dispatch(partial(self._machine.handle_message, message=message), channel)
+        self._dispatch_event(partial(self._machine.handle_message, message=message), channel)
         if isinstance(message, StorageDirective):
             state = self._machine.acceptor.state
             if message.coordinator_id == state.promised_to:
@@ -139,11 +139,11 @@ class StorageNode:
 
     def _handle_link_change(self, channel: Channel, connected: bool) -> None:
         if connected:
-            self._dispatch(self._machine.tick)
+            self._dispatch_event(self._machine.handle_tick)
         elif channel is self._leader_channel:
-            self._dispatch(self._machine.handle_leader_disconnected)
+            self._dispatch_event(self._machine.handle_leader_disconnected)
 
-    def _dispatch(
+    def _dispatch_event(
         self, handle: Callable[[float], list[StorageAction]], sender: Channel | None = None
     ) -> None:
         with self._lock:
@@ -155,24 +155,26 @@ class StorageNode:
                 case Reply() if sender:
                     sender.send(action.message)
                 case PersistState():
-                    self._tasks.create_task(self._persist(action.state))
+                    self._tasks.create_task(self._persist_state(action.state))
                 case VerifyFragments():
-                    self._tasks.create_task(self._verify(action.request, sender))
+                    self._tasks.create_task(self._verify_fragments(action.request, sender))
                 case ApplyCommit():
                     future = self._collector.submit(self._apply_commit, action)
                     future.add_done_callback(Future.result)  # Logs an unexpected exception.
                 case Relay():
-                    future = self._relay_senders.submit(self._relay, action, time.monotonic())
+                    future = self._relay_senders.submit(
+                        self._relay_message, action, time.monotonic()
+                    )
                     future.add_done_callback(Future.result)
 
-    async def _persist(self, state: AcceptorState) -> None:
+    async def _persist_state(self, state: AcceptorState) -> None:
         error = await asyncio.wrap_future(self._state_writer.submit(self._write_state, state))
         persisted = None if error else state
-        self._dispatch(partial(self._machine.handle_persisted, state=persisted, error=error))
+        self._dispatch_event(partial(self._machine.handle_persisted, state=persisted, error=error))
 
-    async def _verify(self, request: ConfirmFragments, sender: Channel | None) -> None:
-        if await self._server.verifier.verify(request):
-            self._dispatch(partial(self._machine.handle_verified, request=request), sender)
+    async def _verify_fragments(self, request: ConfirmFragments, sender: Channel | None) -> None:
+        if await self._server.verifier.verify_fragments(request):
+            self._dispatch_event(partial(self._machine.handle_verified, request=request), sender)
 
     def _write_state(self, state: AcceptorState) -> str:
         """Return the error, or an empty string."""
@@ -180,7 +182,7 @@ class StorageNode:
             control_files.write_state(self._data_dir, state, self._staging_dir)
         except OSError as error:
             self._exit_if_wiped()
-            self._warnings.log("cannot write the control record: %s", error)
+            self._warnings.log_warning("cannot write the control record: %s", error)
             self._store.release_free_files()
             return str(error) or repr(error)
         return ""
@@ -196,14 +198,16 @@ class StorageNode:
             if action.job_has_ended:
                 self._store.release_free_files()
         except OSError as error:
-            self._warnings.log("cannot apply a commit: %s", error)
+            self._warnings.log_warning("cannot apply a commit: %s", error)
 
-    def _relay(self, action: Relay, queued_time: float) -> None:
+    def _relay_message(self, action: Relay, queued_time: float) -> None:
         """Best effort: after retry_seconds the coordinator sends the record itself."""
         job = self._config.job
         if time.monotonic() - queued_time < job.retry_seconds:
             with (
                 suppress(OSError),
-                self._relay_pool.borrow(action.address, job.failure_timeout) as connection,
+                self._relay_pool.borrow_connection(
+                    action.address, job.failure_timeout
+                ) as connection,
             ):
                 send_message(connection, action.message)

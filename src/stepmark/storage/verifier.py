@@ -42,7 +42,7 @@ class FragmentVerifier:
         self._warnings = WarningLog(logger)
         self._readers = ThreadPoolExecutor(READ_THREAD_COUNT, initializer=lower_thread_priority)
 
-    async def verify(self, request: ConfirmFragments) -> bool:
+    async def verify_fragments(self, request: ConfirmFragments) -> bool:
         """Discard the damaged fragments of request. Return whether every check has ended."""
         batches: list[tuple[tuple[FragmentId, ...], bool]] = [(request.presence_only, False)]
         batches += (((fragment,), True) for fragment in request.fragments)
@@ -58,19 +58,19 @@ class FragmentVerifier:
                 current = set(self._machine.inventory)
             for fragment in sorted(previous & current):
                 try:
-                    self.scrub(fragment, SCRUB_WAIT_SECONDS)
+                    self.scrub_fragment(fragment, SCRUB_WAIT_SECONDS)
                 except OSError as error:
-                    self._warnings.log("cannot scrub %s: %s", fragment, error)
+                    self._warnings.log_warning("cannot scrub %s: %s", fragment, error)
             previous = current
             time.sleep(self._config.scrub_seconds)
 
-    def scrub(self, fragment: FragmentId, wait_seconds: float = 0.0) -> None:
+    def scrub_fragment(self, fragment: FragmentId, wait_seconds: float = 0.0) -> None:
         if not self._store.is_intact(
             fragment, True, lambda: self._gate.wait_until_open(wait_seconds)
         ):
-            self.discard(fragment)
+            self.discard_fragment(fragment)
 
-    def discard(self, fragment: FragmentId) -> None:
+    def discard_fragment(self, fragment: FragmentId) -> None:
         """Report the fragment as missing from now on, which starts its repair."""
         with self._lock:
             was_listed = fragment in self._machine.inventory
@@ -91,10 +91,10 @@ class FragmentVerifier:
         try:
             for fragment in fragments:
                 if not self._store.is_intact(fragment, check_data, begin_read):
-                    self.discard(fragment)
+                    self.discard_fragment(fragment)
         except _FencedError:
             return False
         except OSError as error:  # Such as a lack of descriptors, which is no proof of a loss.
-            self._warnings.log("cannot verify a fragment: %s", error)
+            self._warnings.log_warning("cannot verify a fragment: %s", error)
             return False
         return True

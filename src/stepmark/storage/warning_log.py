@@ -11,7 +11,7 @@ class WarningLog:
         self._logger = logger
         self._next_times: dict[str, float] = {}
 
-    def log(self, template: str, *arguments: object) -> None:
+    def log_warning(self, template: str, *arguments: object) -> None:
         """Log at most one message for each template in INTERVAL_SECONDS."""
         now = time.monotonic()
         if now >= self._next_times.get(template, now):

@@ -20,7 +20,7 @@ class ConnectionPool:
         self._idle: list[tuple[Address, socket.socket]] = []
         self._lock = threading.Lock()
 
-    def take(self, address: Address, timeout_seconds: float) -> socket.socket:
+    def acquire_connection(self, address: Address, timeout_seconds: float) -> socket.socket:
         """Return a connection, which the caller must release or close. Raises OSError."""
         while connection := self._pop_idle(address):
             poller = select.poll()
@@ -31,21 +31,23 @@ class ConnectionPool:
             connection.close()
         return connect(address, self._credentials, timeout_seconds)
 
-    def release(self, address: Address, connection: socket.socket) -> None:
+    def release_connection(self, address: Address, connection: socket.socket) -> None:
         with self._lock:
             self._idle.append((address, connection))
             if len(self._idle) > MAX_IDLE_CONNECTIONS:
                 self._idle.pop(0)[1].close()
 
     @contextmanager
-    def borrow(self, address: Address, timeout_seconds: float) -> Iterator[socket.socket]:
-        connection = self.take(address, timeout_seconds)
+    def borrow_connection(
+        self, address: Address, timeout_seconds: float
+    ) -> Iterator[socket.socket]:
+        connection = self.acquire_connection(address, timeout_seconds)
         try:
             yield connection
         except BaseException:
             connection.close()
             raise
-        self.release(address, connection)
+        self.release_connection(address, connection)
 
     def close(self) -> None:
         with self._lock:

@@ -44,13 +44,15 @@ def check_host(host: str) -> None:
 def connect(address: Address, credentials: Credentials, timeout_seconds: float) -> socket.socket:
     """Return an authenticated socket whose timeout is timeout_seconds. Raises OSError."""
     check_host(address[0])
-    return _authenticate(socket.create_connection(address, timeout_seconds), credentials, True)
+    return _authenticate_socket(
+        socket.create_connection(address, timeout_seconds), credentials, True
+    )
 
 
 def authenticate_client(connection: socket.socket, credentials: Credentials) -> socket.socket:
     """Authenticate an accepted socket and return the socket to use. Raises OSError."""
     connection.settimeout(handshake.HANDSHAKE_TIMEOUT_SECONDS)
-    return _authenticate(connection, credentials, False)
+    return _authenticate_socket(connection, credentials, False)
 
 
 def preload_encryption(credentials: Credentials) -> None:
@@ -70,7 +72,7 @@ def create_handshake(
     return prove(credentials, server_address)
 
 
-def _authenticate(
+def _authenticate_socket(
     connection: socket.socket, credentials: Credentials, is_client: bool
 ) -> socket.socket:
     try:

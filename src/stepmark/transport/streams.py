@@ -41,7 +41,7 @@ class Channel:
         self._sending: Cipher | None = None
         self._receiving: Cipher | None = None
 
-    async def authenticate(self, credentials: Credentials, is_client: bool) -> None:
+    async def authenticate_peer(self, credentials: Credentials, is_client: bool) -> None:
         connection = self.writer.get_extra_info("socket")
         configure_socket(connection)
         address = connection.getpeername() if is_client else connection.getsockname()
@@ -105,7 +105,7 @@ async def open_channel(address: Address, credentials: Credentials, timeout: floa
             connection = channel.writer.get_extra_info("socket")
             # After a partition, a new connection is faster than TCP's retransmission backoff.
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(timeout * 1000))
-            await channel.authenticate(credentials, is_client=True)
+            await channel.authenticate_peer(credentials, is_client=True)
         except BaseException:
             channel.close()
             raise
@@ -124,25 +124,25 @@ async def serve_channels(
     the handler may have left half updated. Nothing that precedes authentication runs there.
     """
 
-    async def serve(channel: Channel) -> None:
+    async def serve_channel(channel: Channel) -> None:
         try:
             await handle(channel)
         finally:
             channel.close()
 
-    async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         channel = Channel(reader, writer)
         try:
             async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT_SECONDS):
-                await channel.authenticate(credentials, is_client=False)
+                await channel.authenticate_peer(credentials, is_client=False)
         except CONNECTION_ERRORS as error:
             logger.debug("refused a connection: %r", error)
             channel.close()
             return
-        if not _start_task(tasks, serve(channel)):
+        if not _start_task(tasks, serve_channel(channel)):
             channel.close()
 
-    return await asyncio.start_server(accept, sock=listener, backlog=4096)
+    return await asyncio.start_server(accept_connection, sock=listener, backlog=4096)
 
 
 def call_in_task_group(
@@ -199,7 +199,7 @@ class CoordinatorLinks(Generic[MessageT]):
         for address in self._tasks.keys() - expected:
             self._tasks.pop(address).cancel()
         for address in expected - self._tasks.keys():
-            self._tasks[address] = self._task_group.create_task(self._maintain(address))
+            self._tasks[address] = self._task_group.create_task(self._maintain_connection(address))
 
     def add_addresses(self, addresses: Iterable[Address]) -> None:
         self.update_addresses([*self._tasks, *addresses])
@@ -208,7 +208,7 @@ class CoordinatorLinks(Generic[MessageT]):
         for channel in self._channels:
             channel.send(message)
 
-    async def _maintain(self, address: Address) -> None:
+    async def _maintain_connection(self, address: Address) -> None:
         delay = 0.02
         while True:
             try:
@@ -217,10 +217,10 @@ class CoordinatorLinks(Generic[MessageT]):
                 delay = min(2 * delay, 1.0)
             else:
                 delay = 0.02
-                await self._receive(channel)
+                await self._receive_messages(channel)
             await asyncio.sleep(delay)
 
-    async def _receive(self, channel: Channel) -> None:
+    async def _receive_messages(self, channel: Channel) -> None:
         self._channels.add(channel)
         try:
             self._handle_change(channel, True)

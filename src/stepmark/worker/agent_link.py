@@ -25,7 +25,9 @@ class AgentLink:
 
     def start(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
         """handle_directive is called in a background thread."""
-        threading.Thread(target=self._receive, args=(handle_directive,), daemon=True).start()
+        threading.Thread(
+            target=self._receive_directives, args=(handle_directive,), daemon=True
+        ).start()
 
     def call_when_closed(self, callback: Callable[[], None]) -> None:
         self._closed.add_done_callback(lambda _: callback())
@@ -44,7 +46,7 @@ class AgentLink:
             )
             return self.directive
 
-    def _receive(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
+    def _receive_directives(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
         decoder = msgspec.msgpack.Decoder(WorkerDirective)
         while self.directive is not CLOSED:
             try:

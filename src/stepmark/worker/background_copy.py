@@ -19,7 +19,7 @@ from stepmark.state.digests import BLOCK_BYTES, LARGE_ARRAY_BYTES, DeferBlocks
 from stepmark.state.memory.ranges import Copy, get_address, get_buffer_address
 from stepmark.state.memory.write_tracking import (
     WriteTracker,
-    get_whole_pages,
+    get_interior_pages,
     may_have_pinned_pages,
     read_memory,
 )
@@ -89,7 +89,7 @@ class BackgroundCopier:
             self._tasks.append(self._executor.submit(self._find_stable_arrays, large, owners))
 
     def call_when_copied(self, report: Callable[[str | None], None]) -> None:
-        """Call report with None, or with why the snapshot is void; at the latest in end_step."""
+        """Call report with None, or with why the snapshot is invalid; at the latest in end_step."""
         if task := self._copy_task:
             self._tasks.append(self._executor.submit(lambda: report(task.result())))
         else:
@@ -129,7 +129,7 @@ class BackgroundCopier:
             self._tasks.pop().result()
 
     def back_off(self) -> None:
-        """Every rank calls this after an abort, so that void snapshots are rare in a large job."""
+        """Every rank calls this after an abort, so that a large job has few invalid snapshots."""
         self.end_step()
         self._backoff_count *= BACKOFF_FACTOR
         self._direct_count, self._stable_indexes = self._backoff_count, None
@@ -191,7 +191,7 @@ def _list_large_copies(capture: Capture, buffer_address: int) -> dict[int, Copy]
     copies = []
     for offset, source, size in capture.copies:
         if size >= LARGE_ARRAY_BYTES:
-            start, length = get_whole_pages(source, size)
+            start, length = get_interior_pages(source, size)
             copies.append((buffer_address + offset + start - source, start, length))
     return dict(enumerate(copies))
 

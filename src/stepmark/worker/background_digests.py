@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator
 
 from stepmark.state.digests import Block, hash_block
 from stepmark.state.memory.ranges import get_buffer_address
-from stepmark.state.memory.write_tracking import get_whole_pages, read_memory
+from stepmark.state.memory.write_tracking import get_interior_pages, read_memory
 
 
 class ArrayChanged(Exception):
@@ -23,7 +23,7 @@ class DeferredHasher:
     def defer_blocks(self, blocks: list[Block]) -> Iterator[int] | None:
         """Copy the partial pages at both ends now, and read the others on demand."""
         address, end = blocks[0][0], sum(blocks[-1])
-        start, size = pages = get_whole_pages(address, end - address)
+        start, size = pages = get_interior_pages(address, end - address)
         if pages not in self._tracked:
             return None
         self.ranges.append(pages)
@@ -35,14 +35,14 @@ class DeferredHasher:
         self, blocks: list[Block], pages: Block, head: bytes, tail: bytes
     ) -> Iterator[int]:
         start, size = pages
-        pieces = (
+        chunks = (
             (start - len(head), get_buffer_address(memoryview(head)), len(head)),
             (start, start, size),
             (start + size, get_buffer_address(memoryview(tail)), len(tail)),
         )
         for block_start, block_size in blocks:
             copies = []
-            for origin, source, length in pieces:
+            for origin, source, length in chunks:
                 low, high = max(block_start, origin), min(block_start + block_size, origin + length)
                 destination = self._scratch_address + low - block_start
                 copies.append((destination, source + low - origin, max(0, high - low)))

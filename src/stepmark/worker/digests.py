@@ -20,7 +20,7 @@ class StateDigest(msgspec.Struct, array_like=True, frozen=True):
     """Two bytes for each group_size consecutive key paths."""
 
     @classmethod
-    def combine(cls, digests: dict[str, int], group_size: int) -> "StateDigest":
+    def combine_digests(cls, digests: dict[str, int], group_size: int) -> "StateDigest":
         items, encode = list(digests.items()), msgspec.msgpack.encode
         groups = (items[start : start + group_size] for start in range(0, len(items), group_size))
         packed = b"".join(xxhash.xxh3_64_digest(encode(group))[:2] for group in groups)

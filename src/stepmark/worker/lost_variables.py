@@ -20,5 +20,5 @@ def report_lost_variables(session: Session, state: LoopState) -> None:
                 f"{describe_remedy(names, declarations.names)}\nOnce they are listed, this job "
                 "resumes with --allow-change code. Moving one into `state` needs a new job."
             )
-    declared = filter(declarations.covers, session.link.directive.lost_variables)
+    declared = filter(declarations.covers_name, session.link.directive.lost_variables)
     session.link.send(VariableReport(session.generation, tuple(state.lost_names), tuple(declared)))

@@ -233,7 +233,7 @@ class WorkerMachine:
 
     def _observe_upload(self, snapshot: TakeSnapshot, directive: WorkerDirective) -> None:
         if snapshot.attempt == directive.committed_attempt:
-            self.output.commit(snapshot.output_size)
+            self.output.discard_committed(snapshot.output_size)
             self.committed_step = snapshot.step
         if snapshot.attempt == directive.open_attempt:
             self.uploading = snapshot

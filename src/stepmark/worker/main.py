@@ -31,7 +31,7 @@ from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.program import Program
-from stepmark.worker.rank_variables import explain_missing_group, set_rank, withhold_rank
+from stepmark.worker.rank_variables import explain_missing_group, forbid_rank_reads, set_rank
 from stepmark.worker.replay import StepReplayError
 from stepmark.worker.session import Session
 from stepmark.worker.store_outages import start_outage_reports
@@ -62,7 +62,7 @@ def main() -> None:
     preload_encryption(setup.config.credentials)
     assert job.target
     try:
-        with _freeze_loaded_objects(), withhold_rank(job.workers), explain_missing_group():
+        with _freeze_loaded_objects(), forbid_rank_reads(job.workers), explain_missing_group():
             program = Program(job.target, job.args, job.allowed_changes)
             for library in PRELOADED_MODULES.keys() & sys.modules.keys():
                 importlib.import_module(PRELOADED_MODULES[library])

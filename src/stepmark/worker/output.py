@@ -21,7 +21,7 @@ class OutputBuffer:
         """A shorter tail is saved in the part, so that the next segment can replace it."""
         return len(self.data) >= self._segment_bytes
 
-    def commit(self, size: int) -> None:
+    def discard_committed(self, size: int) -> None:
         self.committed_size = size
         if size - self.offset >= self._segment_bytes:
             del self.data[: size - self.offset]

@@ -46,17 +46,17 @@ class Program:
         self._saved_imports: dict[str, Import] = {}
         """Of the rank's earlier processes."""
 
-    def capture(self) -> bytes:
+    def capture_record(self) -> bytes:
         """Return the record for a snapshot."""
         self.check_imports()
         return json.dumps(self._saved_imports | self._imports, sort_keys=True).encode()
 
-    def restore(self, record: bytes) -> None:
+    def restore_record(self, record: bytes) -> None:
         """Raise MismatchError if something that an earlier process imported has changed since."""
         self.check_imports()
         saved = {key: Import(*fields) for key, fields in json.loads(record).items()}
         self._saved_imports = saved
-        self._compare(
+        self._compare_imports(
             {key: self._imports.get(key) or predict_import(key, saved[key]) for key in saved}
         )
 
@@ -75,9 +75,9 @@ class Program:
                     f"{name} has changed while the job was running, and has been imported again, "
                     "so a resume could not repeat these steps; restore it and resume"
                 )
-        self._compare(self._imports)
+        self._compare_imports(self._imports)
 
-    def _compare(self, imports: dict[str, Import]) -> None:
+    def _compare_imports(self, imports: dict[str, Import]) -> None:
         differences = []
         for key, actual in imports.items():
             expected = self._saved_imports.get(key, actual)

@@ -25,7 +25,7 @@ _GROUP_ADVICE = (
 
 
 @contextmanager
-def withhold_rank(world_size: int) -> Iterator[None]:
+def forbid_rank_reads(world_size: int) -> Iterator[None]:
     """Replace a scheduler's variables before the import of the job, which precedes the assignment.
 
     Raise UsageError if the job's own code reads the rank in the block, because a default such as

@@ -115,7 +115,7 @@ class ReplayCheck:
             expected = msgspec.structs.replace(actual, batch=stored.batch)
         if expected and expected.state:
             state_digests = self._digest_state()
-            actual.state = StateDigest.combine(state_digests, expected.state.group_size)
+            actual.state = StateDigest.combine_digests(state_digests, expected.state.group_size)
         if expected:
             self._compare_step(expected, actual, list(state_digests))
         if machine.pending:
@@ -143,7 +143,7 @@ class ReplayCheck:
         def send_reference(state_digests: dict[str, int] | None = None) -> None:
             if state_digests is not None:
                 size = 1 + len(state_digests) * session.assignment.world_size // MANIFEST_KEY_GROUPS
-                digests.state = StateDigest.combine(state_digests, size)
+                digests.state = StateDigest.combine_digests(state_digests, size)
             encoded = msgspec.msgpack.encode(self._next_reference)
             session.link.send(ReferenceDigests(session.generation, pending.attempt, encoded))
 

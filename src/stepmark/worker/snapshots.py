@@ -34,20 +34,20 @@ class Snapshots:
         self._abort_count = self._part_size = 0
         session.cleanup.callback(self.copier.close)
 
-    def restore(self, restored: RestoredPart | None) -> object:
+    def restore_checkpoint(self, restored: RestoredPart | None) -> object:
         """Restore the newest checkpoint if there is one. Return the input cursor."""
         session, machine = self._session, self._session.machine
         if restored is None:
             # This also refuses an unsupported value before the first step.
-            self._prefault_buffers(self._state.capture(None).size_bytes)
+            self._prefault_buffers(self._state.capture_snapshot(None).size_bytes)
             return None
         buffer = session.buffers[restored.buffer_index].get_view(restored.size)
         state, tail, footer = split_part(buffer)
         if (footer.rank, footer.step) != (session.assignment.rank, session.step):
             raise CorruptionError(f"expected the part of step {session.step}, found {footer}")
-        cursor = self._state.restore(state, session.config.copy_threads)
+        cursor = self._state.restore_snapshot(state, session.config.copy_threads)
         if isinstance(cursor, dict) and IMPORTS_KEY in cursor:
-            session.program.restore(cursor[IMPORTS_KEY])
+            session.program.restore_record(cursor[IMPORTS_KEY])
             cursor = cursor["cursor"]
         machine.output = OutputBuffer(bytes(tail), footer.output_size)
         is_continued = session.config.job.continue_after == session.step
@@ -55,15 +55,15 @@ class Snapshots:
         self._prefault_buffers(restored.size)
         return cursor
 
-    def take(self, action: TakeSnapshot, cursor: object) -> None:
+    def take_snapshot(self, action: TakeSnapshot, cursor: object) -> None:
         start_time = time.perf_counter()
         self.end_step()  # An abort may have become known at this boundary.
         session, machine = self._session, self._session.machine
         shared_buffer = session.buffers[session.link.directive.free_buffer_index]
         session.check_fence()  # The index must be of this generation.
         check_accelerate_size(session.assignment.world_size)
-        cursor = {IMPORTS_KEY: session.program.capture(), "cursor": cursor}
-        capture, output = self._state.capture(cursor), machine.output
+        cursor = {IMPORTS_KEY: session.program.capture_record(), "cursor": cursor}
+        capture, output = self._state.capture_snapshot(cursor), machine.output
         state_size = capture.size_bytes
         tail_size = 0 if output.is_full_segment() else len(output.data)
         self._part_size = part_size = state_size + tail_size + FOOTER_BYTES
@@ -104,7 +104,7 @@ class Snapshots:
             unsaved_variables=tuple(names := self._state.changed_names),
             process_local=tuple(self._state.declarations.names) if names else (),
         )
-        self.copier.call_when_copied(partial(self._report, snapshot, time.perf_counter()))
+        self.copier.call_when_copied(partial(self._report_snapshot, snapshot, time.perf_counter()))
 
     def end_step(self) -> None:
         """Once this returns, the agent has been told of the last snapshot."""
@@ -124,7 +124,9 @@ class Snapshots:
         free_buffer = session.buffers[session.link.directive.free_buffer_index]
         prefault_in_background([free_buffer, *list_used_buffers(session.buffers)], size)
 
-    def _report(self, snapshot: Snapshot, pause_end_time: float, error: str | None) -> None:
+    def _report_snapshot(
+        self, snapshot: Snapshot, pause_end_time: float, error: str | None
+    ) -> None:
         seconds = time.perf_counter() - pause_end_time
         self._session.cost.add_background_copy(seconds)
         self._session.link.send(replace(snapshot, background_seconds=seconds, error=error))

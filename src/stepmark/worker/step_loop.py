@@ -72,7 +72,7 @@ class StepLoop(Generic[BatchT]):
         if assignment.start_step is not None:
             restored = session.wait_until(lambda directive: directive.restored).restored
         self._snapshots = Snapshots(session, state, fingerprint)
-        cursor = self._snapshots.restore(restored)
+        cursor = self._snapshots.restore_checkpoint(restored)
         # After a change of the input, only its cursor tells a Loader how many steps remain.
         may_continue = isinstance(source, Loader) and not machine.finish_called
         # The code after the loop may read the objects that the source's resume reproduces.
@@ -85,10 +85,10 @@ class StepLoop(Generic[BatchT]):
         session.set_activity("stepping")
         session.link.send(ProgressMessage())
 
-    def iterate(self) -> Iterator[BatchT]:
+    def iterate_batches(self) -> Iterator[BatchT]:
         session, machine = self._session, self._session.machine
         report_lost_variables(session, self._state)
-        self._execute(machine.wait_until_recorded(self._state.lost_names))
+        self._execute_actions(machine.wait_until_recorded(self._state.lost_names))
         machine.start_stepping(len(self._replay.reference_steps))
         start_time, overlaps_checkpoint = time.perf_counter(), False
         while not machine.is_at_end():
@@ -115,20 +115,20 @@ class StepLoop(Generic[BatchT]):
             session.page.set_totals(session.timer.totals)
             session.cost.add_step(end_time - start_time, overlaps_checkpoint)
             if not machine.is_at_end():
-                self._execute(machine.decide_checkpoint())
+                self._execute_actions(machine.decide_checkpoint())
             start_time, overlaps_checkpoint = end_time, machine.is_uploading()
-        self._execute(machine.commit_final_checkpoint())
+        self._execute_actions(machine.commit_final_checkpoint())
         self._source.close()
         session.set_activity("finishing")
 
-    def _execute(self, actions: Iterator[WorkerAction]) -> None:
+    def _execute_actions(self, actions: Iterator[WorkerAction]) -> None:
         session = self._session
         for action in actions:
             match action:
                 case RunBarrier():
                     session.run_barrier(action.control)
                 case TakeSnapshot():
-                    self._snapshots.take(action, self._source.get_cursor())
+                    self._snapshots.take_snapshot(action, self._source.get_cursor())
                 case WaitForDirective(timeout=None):
                     session.set_activity("holding")
                     session.wait_until(action.condition)
@@ -188,7 +188,7 @@ class StepLoop(Generic[BatchT]):
         self._replay.end_step(self._snapshots.copier)
         if session.config.job.trace_state:
             self._trace_state()
-        self._execute(session.machine.end_step())
+        self._execute_actions(session.machine.end_step())
 
     def _trace_state(self) -> None:
         session = self._session

@@ -21,7 +21,7 @@ from stepmark.worker.user_code import is_job_module
 
 BatchT = TypeVar("BatchT")
 ValueT = TypeVar("ValueT")
-_LEFT_LOOP = (
+_LOOP_EXIT_ERROR = (
     "the loop over worker.steps() was left before its end, by break, return or a caught "
     "exception; to stop early, call worker.finish() on every rank"
 )
@@ -116,23 +116,25 @@ class Worker:
             state, program, is_job_module, declarations, list_verified, session.accepted_changes
         )
         self._loop = StepLoop(session, loop_state, source, unverified_keys)
-        return loop_state.wrap_batches(self._loop.iterate())
+        return loop_state.wrap_batches(self._loop.iterate_batches())
 
     def all_reduce(self, value: ValueT) -> ValueT:
         """Return the sum over all ranks of a number, NumPy or JAX array, or tensor.
 
         The sum is a new value. Its order of addition depends only on the ranks.
         """
-        total: ValueT = self._exchange(value, lambda g, step, bits: g.all_reduce(value, step, bits))
+        total: ValueT = self._run_collective(
+            value, lambda g, step, bits: g.all_reduce(value, step, bits)
+        )
         return total
 
     def all_gather(self, value: ValueT) -> list[ValueT]:
         """Return every rank's value, indexed by rank."""
-        return self._exchange(value, lambda g, step, bits: g.all_gather(value, step, bits))
+        return self._run_collective(value, lambda g, step, bits: g.all_gather(value, step, bits))
 
     def broadcast(self, value: ValueT, root: int = 0) -> ValueT:
         """Return the value that rank root passed."""
-        received: ValueT = self._exchange(
+        received: ValueT = self._run_collective(
             value if self.rank == root else None,
             lambda g, step, bits: g.broadcast(value, root, step, bits),
         )
@@ -185,9 +187,9 @@ class Worker:
 
     def _check_loop_not_abandoned(self) -> None:
         if self._loop and self._loop.is_abandoned:
-            raise UsageError(_LEFT_LOOP)
+            raise UsageError(_LOOP_EXIT_ERROR)
 
-    def _exchange(
+    def _run_collective(
         self, sent: object, call: Callable[[ExchangeGroup, int, int], tuple[ValueT, int]]
     ) -> ValueT:
         session = self._session
@@ -225,5 +227,5 @@ def run_function(function: Callable[[Worker], object], session: Session) -> None
     if worker._loop is None:
         raise UsageError("the job's function returned without calling worker.steps()")
     if session.machine.phase is not WorkerPhase.FINISHED:
-        raise UsageError(_LEFT_LOOP)
+        raise UsageError(_LOOP_EXIT_ERROR)
     session.run_barrier()

@@ -61,9 +61,9 @@ class Machines(Control):
         return run_command(command, *self.connection_options, *arguments, **options)
 
     def wait_for_status(self, condition):
-        def check():
+        def check_condition():
             output = read_command_output("status", *self.connection_options, "--json", check=False)
             status = output and json.loads(output)
             return status and condition(status) and status
 
-        return wait_until(check, self.read_logs)
+        return wait_until(check_condition, self.read_logs)

@@ -73,22 +73,22 @@ class Scenario(Cluster):
         return status
 
     def wait_for_event(self, name, **fields):
-        def find():
+        def find_events():
             return [event for event in self.read_events(name) if fields.items() <= event.items()]
 
-        return wait_until(find, self.read_log)[0]
+        return wait_until(find_events, self.read_log)[0]
 
     def wait_for_voters(self, names):
         """Wait until the voters are exactly the current identities of the named nodes."""
 
-        def check():
+        def check_voters():
             states = [read_state(self.run_dir / name) for name in names]
             record = self.read_record()
             return not record.next_voters and set(record.voters) == {
                 state and state.node_id for state in states
             }
 
-        wait_until(check, self.read_log)
+        wait_until(check_voters, self.read_log)
 
     def wait_for_redundancy(self, expected):
         wait_until(lambda: self.measure_redundancy() == expected, self.read_log)

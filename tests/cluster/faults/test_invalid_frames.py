@@ -89,7 +89,7 @@ def test_every_port_refuses_unauthenticated_and_malformed_frames(scenario, nodes
             connection.sendall(request[:-1])
 
 
-def test_storage_nodes_refuse_nonsensical_messages(scenario, nodes):
+def test_storage_nodes_refuse_invalid_messages(scenario, nodes):
     record = scenario.read_record()
     job_id, generation = record.job_id, record.version.generation
     fragment = FragmentId(ObjectKey(generation, 1 << 40, 0, "part"), 1, 0)
@@ -126,7 +126,7 @@ def test_storage_nodes_refuse_nonsensical_messages(scenario, nodes):
                 assert reason in (None, refusal.reason)
 
 
-def test_coordinator_and_workers_ignore_nonsensical_messages(scenario, nodes):
+def test_coordinator_and_workers_ignore_invalid_messages(scenario, nodes):
     generation = scenario.read_record().version.generation
     info = NodeInfo(7, 7, "other", "other", "other", ("\0", 1))
     messages = [

@@ -383,7 +383,7 @@ def test_unseeded_constant_in_the_state_dict_resumes():
 
 
 @pytest.mark.parametrize("num_workers", [0, 2])
-def test_hugging_face_stream_of_files_is_sought(num_workers, tmp_path, monkeypatch):
+def test_hugging_face_stream_of_files_resumes_with_a_seek(num_workers, tmp_path, monkeypatch):
     monkeypatch.setattr(variable_monitors, "REPORT_INTERVAL_FACTOR", 0)
     for index in range(4):
         shard = datasets.Dataset.from_dict({"id": range(100 * index, 100 * index + 100)})
@@ -412,8 +412,8 @@ def test_dataset_is_not_digested_at_each_batch(num_workers, monkeypatch):
         return cls(*arguments)
 
     run = Run({"dataset": kinds.RECORDS, "num_workers": num_workers})
-    counting_reader = functools.partial(create_reader, variable_monitors.VariableReader)
-    monkeypatch.setattr(variable_monitors, "VariableReader", counting_reader)
+    counting_reader = functools.partial(create_reader, variable_monitors.LoaderVariableReader)
+    monkeypatch.setattr(variable_monitors, "LoaderVariableReader", counting_reader)
     run.read_until(20)
     assert pass_count == 1 + num_workers
 

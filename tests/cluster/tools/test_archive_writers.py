@@ -157,7 +157,7 @@ def test_part_is_downloaded_only_if_the_worker_overwrites_its_buffer(directory, 
             accesses.append(seconds)
             buffer[-1] ^= len(accesses) == changed_access
 
-    def download(rewrite, _transfer):
+    def download_object(rewrite, _transfer):
         downloads.append(directory.list_sizes("objects"))
         return BlockView(memoryview(data)), source.digest
 
@@ -166,17 +166,17 @@ def test_part_is_downloaded_only_if_the_worker_overwrites_its_buffer(directory, 
     work = CopyObject(KEY, (source,), (source.size,))
     task = ArchiveTask(ArchiveTaskId(1, 1, 1), directory.url, epoch, work, ())
     transfer = Transfer(7, gating=Gating(Gate(), 0.0))
-    runner = archive_tasks.ArchiveTaskRunner(task, transfer, download, memoryview(buffer))
+    runner = archive_tasks.ArchiveTaskRunner(task, transfer, download_object, memoryview(buffer))
     result, copy = runner.run_task(), bytearray(len(data))
     Archive(directory).read_object(result.stored, BlockView(memoryview(copy)))
     assert copy == data and downloads == ([{}] if changed_access else [])
     assert len(accesses) >= 80 and max(accesses) <= archive_tasks.MAX_PAUSE_SECONDS + 1e-6
 
     tail = replace(task, work=replace(work, start=300_001))
-    stored = archive_tasks.ArchiveTaskRunner(tail, transfer, download).run_task().stored
+    stored = archive_tasks.ArchiveTaskRunner(tail, transfer, download_object).run_task().stored
     Archive(directory).verify_object(stored)
     assert stored.digest == describe_bytes(data[300_001:]).digest
 
     other_store = replace(task, url=f"{directory.url}/on-another-machine")
-    result = archive_tasks.ArchiveTaskRunner(other_store, transfer, download).run_task()
+    result = archive_tasks.ArchiveTaskRunner(other_store, transfer, download_object).run_task()
     assert result.is_other_store and "the same store on every machine" in result.error

@@ -22,7 +22,7 @@ def test_correct_job_of_any_length_passes_through_every_fault(tmp_path):
     options = ("--steps", STEP_COUNT, "--dir", tmp_path)
     text = run_check("none", *options, step_count=10**9, exit_code=0)
     assert f"IDENTICAL: state and output of 2 ranks over {STEP_COUNT} steps" in text
-    assert all(fault.describe(fault.checkpoint_step) in text for fault in FAULTS)
+    assert all(fault.describe_recovery(fault.checkpoint_step) in text for fault in FAULTS)
     events, _ = read_events([tmp_path / "faulty" / "events.jsonl"])
     assert len({event.launch_id for event in events if event.event == "generation"}) == 2
     starts = [event.step for event in events if event.event == "running"]

@@ -53,7 +53,7 @@ def storage(tmp_path_factory):
 @pytest.fixture(scope="module")
 def damaged(storage):
     """An object in a 3 + 2 code that needs both parity fragments, two thirds of its size."""
-    stored = storage.upload(np.random.default_rng(0).bytes(PART_BYTES), storage.holders, 2)
+    stored = storage.upload_object(np.random.default_rng(0).bytes(PART_BYTES), storage.holders, 2)
     for path in storage.list_paths(stored)[1:3]:
         path.unlink()
     return stored
@@ -94,7 +94,9 @@ def transfers(storage, buffers, tmp_path, monkeypatch):
 
 def restore_object(transfers, stored):
     restore = Restore(0, 1, Part(stored.size, stored.digest, stored, None, b"", 0, ()), ())
-    return transfers.restore(StartRestore(restore, 1, download=True), Transfer(JOB_ID), pytest.fail)
+    return transfers.restore_part(
+        StartRestore(restore, 1, download=True), Transfer(JOB_ID), pytest.fail
+    )
 
 
 def test_repair_keeps_a_bounded_share_of_the_part_resident(storage, damaged, transfers):
@@ -108,14 +110,14 @@ def test_repair_keeps_a_bounded_share_of_the_part_resident(storage, damaged, tra
 
 
 def test_repair_fails_if_its_temporary_file_is_corrupted(storage, transfers, monkeypatch):
-    stored = storage.upload(bytes(1000), storage.holders, 2)
-    upload = Uploader.upload
+    stored = storage.upload_object(bytes(1000), storage.holders, 2)
+    upload = Uploader.upload_object
 
     def corrupt_and_upload(uploader, view, *arguments):
         view.list_ranges(0, 1)[0][0] ^= 1
         return upload(uploader, view, *arguments)
 
-    monkeypatch.setattr(Uploader, "upload", corrupt_and_upload)
+    monkeypatch.setattr(Uploader, "upload_object", corrupt_and_upload)
     rewrite = Rewrite(stored.key._replace(attempt=98), (stored,), (stored.size,), (), None)
     action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
     result = transfers.rewrite(action, Transfer(JOB_ID))
@@ -126,7 +128,7 @@ def test_repair_fails_if_its_temporary_file_is_corrupted(storage, transfers, mon
 @pytest.mark.parametrize("is_corrupted", [False, True])
 def test_merge_stores_only_the_bytes_of_its_sources(storage, transfers, monkeypatch, is_corrupted):
     contents = [np.random.default_rng(size).bytes(size) for size in (700_001, 5, 600_000)]
-    sources = tuple(storage.upload(content, storage.holders, 2) for content in contents)
+    sources = tuple(storage.upload_object(content, storage.holders, 2) for content in contents)
     sizes = (300_000, 5, 600_000)
 
     def download_and_corrupt(source, stored, view, *arguments):
@@ -148,7 +150,7 @@ def test_merge_stores_only_the_bytes_of_its_sources(storage, transfers, monkeypa
 
 def test_restore_decodes_within_the_snapshot_buffers(damaged, buffers, transfers):
     for buffer in buffers:
-        buffer.prefault(PART_BYTES)
+        buffer.prefault_pages(PART_BYTES)
     result, growth = measure_peak_growth(lambda: restore_object(transfers, damaged))
     assert result == (True, None)
     assert matches_digest(buffers[1].get_view(PART_BYTES), damaged.digest)

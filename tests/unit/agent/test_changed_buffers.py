@@ -61,14 +61,14 @@ def test_byte_that_differs_when_it_is_sent_fails_the_upload(
         monkeypatch, StripeCopy, "hash_ranges", lambda *_: flips and flip_bit(buffer, flips.pop())
     )
     with pytest.raises(CorruptionError, match="changed after it was sealed"):
-        storage.upload(buffer, storage.holders, 2, data_fragments=data_count)
+        storage.upload_object(buffer, storage.holders, 2, data_fragments=data_count)
 
 
 def test_parity_matches_the_data_although_a_byte_changes_between_them(storage, monkeypatch):
     buffer = create_buffer(1_000_001)
     expected, restored = bytes(buffer), allocate_buffer(len(buffer))
     call_before(monkeypatch, ErasureCode, "encode_parity", lambda *_: flip_bit(buffer, 7))
-    stored = storage.upload(buffer, storage.holders, 2)
+    stored = storage.upload_object(buffer, storage.holders, 2)
     source = storage.create_source(unreachable=stored.holders[:2])
     download_object(source, stored, BlockView(restored), Transfer(JOB_ID))
     assert restored == expected != buffer
@@ -79,12 +79,12 @@ def test_byte_that_changes_before_a_resend_fails_the_upload(storage, monkeypatch
 
     def fail_parity_stream(_uploader, streams):
         if len(streams) > 1:
-            streams[-1].fail(ConnectionResetError())
+            streams[-1].close_with_error(ConnectionResetError())
             flip_bit(buffer, 7)
 
     call_before(monkeypatch, Uploader, "_finish_streams", fail_parity_stream)
     with pytest.raises(CorruptionError):
-        storage.upload(buffer, storage.holders, 2, data_fragments=2)
+        storage.upload_object(buffer, storage.holders, 2, data_fragments=2)
 
 
 @pytest.mark.parametrize("rank_count", [1, 2], ids=["alone", "shared"])

@@ -51,12 +51,12 @@ def plan_uploads(buffers):
         snapshot = Snapshot(GENERATION, attempt, 1, len(buffer), 0, 0, 0, False, False, {})
         seal = Seal(combine_digests(blocks), b"", sample_digests(blocks))
         uploads.append(Upload(snapshot, seal=seal))
-    planner.advance(uploads)
+    planner.update_plan(uploads)
     for rank, plan in planner.plans.items():
         if plan.contents is None:
             units = list_units(buffers[rank], digests[rank], plan.stride)
             uploads[rank] = replace(uploads[rank], unit_ids=b"".join(units))
-    planner.advance(uploads)
+    planner.update_plan(uploads)
     return uploads, planner
 
 

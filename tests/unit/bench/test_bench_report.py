@@ -76,13 +76,13 @@ def create_commit(time, generation, step):
     }
 
 
-def summarize(directory, faults=()):
+def summarize_run(directory, faults=()):
     output = compute_expected_output(SPEC, WORLD_SIZE)
     return create_report(read_run_log(directory, faults), output, 10_800, START_TIME)
 
 
 def test_metrics_equal_the_true_values(tmp_path):
-    report = summarize(tmp_path, write_logs(tmp_path, fault_step=43))
+    report = summarize_run(tmp_path, write_logs(tmp_path, fault_step=43))
     assert report["correct"]
     assert report["label"] == "measured"
     assert report["cold_start_seconds"] == 7
@@ -106,7 +106,7 @@ def test_metrics_equal_the_true_values(tmp_path):
 
 def test_drift_widens_the_raw_interval_and_not_the_corrected_one(tmp_path):
     write_logs(tmp_path, drift=0.1)
-    cost = summarize(tmp_path)["checkpoint_cost"]
+    cost = summarize_run(tmp_path)["checkpoint_cost"]
     low, high = cost["raw"]["interval_95"]
     assert low < COST < high
     assert high - low > 0.05
@@ -119,14 +119,14 @@ def test_a_checkpoint_that_fills_its_interval_still_counts(tmp_path):
     events = [json.loads(line) for line in path.read_text().splitlines()]
     events[5]["time"] += 7
     path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
-    report = summarize(tmp_path)
+    report = summarize_run(tmp_path)
     assert report["step"]["samples"] == 7 * 3
     assert report["checkpoint_cost"]["raw"]["delays"] == pytest.approx([COST] * 8)
 
 
 def test_a_checkpoint_that_outlasts_the_last_step_gives_no_sample(tmp_path):
     write_logs(tmp_path, spec=replace(SPEC, steps=56))
-    assert summarize(tmp_path)["checkpoint_cost"]["raw"]["delays"] == pytest.approx([COST] * 7)
+    assert summarize_run(tmp_path)["checkpoint_cost"]["raw"]["delays"] == pytest.approx([COST] * 7)
 
 
 def test_missing_truncated_and_copied_files_change_no_figure(tmp_path):
@@ -135,7 +135,7 @@ def test_missing_truncated_and_copied_files_change_no_figure(tmp_path):
     truncated = tmp_path / "host1" / "timing-host-1.jsonl"
     truncated.write_bytes(truncated.read_bytes()[:5003])
     (tmp_path / "events.jsonl").write_bytes((tmp_path / "host0" / "events.jsonl").read_bytes())
-    report = summarize(tmp_path, faults)
+    report = summarize_run(tmp_path, faults)
     assert (report["ranks_observed"], report["commits"]) == (2, 12)
     assert report["checkpoint_cost"]["raw"]["seconds"] == pytest.approx(COST)
     assert report["faults"][0]["recovery_seconds"] == pytest.approx(RECOVERY)
@@ -143,7 +143,7 @@ def test_missing_truncated_and_copied_files_change_no_figure(tmp_path):
 
 def test_a_fault_without_a_new_generation_is_not_given_a_later_faults_recovery(tmp_path):
     faults = [Fault("stop", START_TIME + 20), *write_logs(tmp_path, fault_step=43)]
-    recoveries = [fault["recovery_seconds"] for fault in summarize(tmp_path, faults)["faults"]]
+    recoveries = [fault["recovery_seconds"] for fault in summarize_run(tmp_path, faults)["faults"]]
     assert recoveries == [None, pytest.approx(RECOVERY)]
 
 
@@ -157,7 +157,7 @@ def test_a_fault_without_a_new_generation_is_not_given_a_later_faults_recovery(t
 )
 def test_a_sleeping_or_oversubscribed_run_gives_no_lost_time(tmp_path, options):
     write_logs(tmp_path, **options)
-    report = summarize(tmp_path)
+    report = summarize_run(tmp_path)
     assert report["checkpoint_cost"]
     assert report["label"] == "control-plane"
     assert report["projected_lost_time"] is report["observed_lost_time"] is None

@@ -87,8 +87,8 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
     )
     moves, move_steps = Moves(context, FailureHistory(), record), []
     net_gain_seconds, sample_count = 0.0, 0
-    while steps_left := step_count - group.step:
-        stride = min(steps_left, 1 if sample_count < WINDOW_SAMPLES else SPARSE_PLAN_STEPS)
+    while remaining_steps := step_count - group.step:
+        stride = min(remaining_steps, 1 if sample_count < WINDOW_SAMPLES else SPARSE_PLAN_STEPS)
         group.step += stride
         sample_count = min(WINDOW_SAMPLES, sample_count + stride)
         drifting = np.flatnonzero(rng.random(trace.shape[1]) < stride / drift_steps)

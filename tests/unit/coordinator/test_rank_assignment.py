@@ -15,7 +15,7 @@ seeded = settings(derandomize=True, deadline=None, max_examples=100)
 
 def create_report(process_id: int, **fields: object) -> AgentReport:
     info = NodeInfo(process_id, 1, f"agent-{process_id}", "machine", "domain", ("localhost", 1))
-    (publish,) = AgentMachine(info, failure_timeout=5.0).tick(0.0, Progress())
+    (publish,) = AgentMachine(info, failure_timeout=5.0).handle_tick(0.0, Progress())
     return replace(publish.message, **{"worker_is_ready": True, **fields})
 
 
@@ -101,12 +101,12 @@ def test_worker_restarts_in_place_only_if_that_is_faster_than_a_download():
     checkpoint = create_checkpoint(1)
     checkpoint = replace(checkpoint, parts=(replace(checkpoint.parts[0], size=400_000_000),))
 
-    def choose(load_seconds, part_digests=(b"\0",), evicted=()):
+    def choose_agent(load_seconds, part_digests=(b"\0",), evicted=()):
         fields = {"load_seconds": load_seconds, "part_digests": part_digests}
         restarting = create_report(0, worker_is_ready=False, last_rank=0, **fields)
         return assign_ranks(1, [restarting, create_report(1)], checkpoint, evicted, ())
 
-    assert choose(0.5) == [0]
-    assert choose(5.0) == [1]
-    assert choose(0.5, part_digests=()) == [1]
-    assert choose(0.5, evicted={0}) == [1]
+    assert choose_agent(0.5) == [0]
+    assert choose_agent(5.0) == [1]
+    assert choose_agent(0.5, part_digests=()) == [1]
+    assert choose_agent(0.5, evicted={0}) == [1]

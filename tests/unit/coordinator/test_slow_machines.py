@@ -9,7 +9,7 @@ from stepmark.coordinator.checkpoint.slow_machines import choose_slow_machines
 from stepmark.worker.cost import CostEstimator
 
 
-def choose(seconds, previous=(), slowdown=0.1):
+def choose_machines(seconds, previous=(), slowdown=0.1):
     work_seconds = [(f"m{index}", value) for index, value in enumerate(seconds)]
     return choose_slow_machines(work_seconds, frozenset(previous), slowdown)
 
@@ -29,16 +29,21 @@ def create_storage_map(machine_count, slow_machines, domain_count):
 
 def test_slowest_quarter_is_chosen_only_if_the_others_have_slack():
     seconds = [1.6, 2.0, 1.5, 1.7, 1.6, 1.9, 1.6, 1.5]
-    assert choose(seconds) == {"m1", "m5"}
-    assert choose(seconds, slowdown=0.6) == set()
-    assert choose([2.0, 2.01, 2.02, 2.03] * 2, slowdown=0) == set()
-    assert choose([0.0] * 8) == choose([1.0, 2.0, 3.0]) == choose([1.0]) == set()
+    assert choose_machines(seconds) == {"m1", "m5"}
+    assert choose_machines(seconds, slowdown=0.6) == set()
+    assert choose_machines([2.0, 2.01, 2.02, 2.03] * 2, slowdown=0) == set()
+    assert (
+        choose_machines([0.0] * 8)
+        == choose_machines([1.0, 2.0, 3.0])
+        == choose_machines([1.0])
+        == set()
+    )
 
 
 def test_noise_does_not_change_the_choice():
     seconds = [2.5, 1.5, 1.5, 1.5, 1.5, 1.5, 1.8, 1.81]
-    assert choose(seconds) == {"m0", "m7"}
-    assert choose(seconds, previous={"m0", "m6"}) == {"m0", "m6"}
+    assert choose_machines(seconds) == {"m0", "m7"}
+    assert choose_machines(seconds, previous={"m0", "m6"}) == {"m0", "m6"}
 
 
 def test_machine_is_as_slow_as_its_slowest_rank():

@@ -118,12 +118,12 @@ def test_rank_with_the_jobs_index_does_not_wait_for_the_timeout(
     monkeypatch.setattr(index_exchange, "ARRIVAL_TIMEOUT_SECONDS", 60)
     barrier = threading.Barrier(8, timeout=50)
 
-    def ask_on_rank_1(rank):
+    def request_on_rank_1(rank):
         sizes = rank == 1 and get_sizes("a")
         barrier.wait()
         return sizes
 
-    assert run_ranks(ask_on_rank_1, **recovery)[1] == SHARD_SIZES["a"]
+    assert run_ranks(request_on_rank_1, **recovery)[1] == SHARD_SIZES["a"]
 
 
 def test_pending_round_blocks_the_rank_only_at_its_next_collective(tmp_path, monkeypatch):

@@ -48,14 +48,16 @@ def run_stall(
             for rank in range(world_size)
         ]
         reports = [replace(r, idle_seconds=max(0, now - compute_seconds)) for r in reports]
-        if diagnosis := detector.check(now, reports, age + now):
+        if diagnosis := detector.diagnose_failure(now, reports, age + now):
             assert (diagnosis.cause, diagnosis.ranks, diagnosis.stops_job) == (
                 "straggler",
                 slow,
                 False,
             )
             return now
-    assert not detector.check(seconds, list(map(create_report, range(world_size))), age + seconds)
+    assert not detector.diagnose_failure(
+        seconds, list(map(create_report, range(world_size))), age + seconds
+    )
     return None
 
 
@@ -108,18 +110,18 @@ def test_step_timeout_replaces_the_adaptive_rule(arguments, expected_time):
 def test_rollback_cost_includes_the_current_step():
     reports = [create_report(0, 135), create_report(1, 15, waiting_for=0)]
     detector = create_detector()
-    assert detector.check(0, reports, 135) is None
+    assert detector.diagnose_failure(0, reports, 135) is None
     assert (detector.lagging_ranks, detector.suspected_ranks) == ((0,), ())
 
 
 def test_progress_sample_from_before_the_last_snapshot_is_no_stall():
     reports = [create_report(0, 40, suspended=True), create_report(1, 40, waiting_for=0)]
-    assert create_detector().check(0, reports, 0.05) is None
+    assert create_detector().diagnose_failure(0, reports, 0.05) is None
 
 
 def test_rank_is_suspected_at_half_of_its_timeout():
     detector = create_detector()
-    detector.check(0, [create_report(0, 5), create_report(1, 5, waiting_for=0)], 5)
+    detector.diagnose_failure(0, [create_report(0, 5), create_report(1, 5, waiting_for=0)], 5)
     assert detector.suspected_ranks == (0,)
 
 
@@ -147,16 +149,16 @@ def test_ranks_that_wait_for_a_commit_are_no_stragglers():
         create_report(0, 9999, activity="holding"),
         create_report(1, 9999, activity="holding"),
     ]
-    assert create_detector().check(0, reports, 9999) is None
+    assert create_detector().diagnose_failure(0, reports, 9999) is None
 
 
-def test_failed_link_is_blamed_and_avoided():
+def test_failed_link_is_identified_and_avoided():
     history = FailureHistory()
     detector, peers = create_detector(history), [1, 3, 3, 1]
     reports = [create_report(rank, 9, peer) for rank, peer in enumerate(peers)]
-    assert detector.check(9, reports, 9) is None
+    assert detector.diagnose_failure(9, reports, 9) is None
     reports = [replace(report, stalled_seconds=10) for report in reports]
-    diagnosis = detector.check(10, reports, 10)
+    diagnosis = detector.diagnose_failure(10, reports, 10)
     assert (diagnosis.cause, diagnosis.ranks) == ("link", (1, 3))
     order = assign_ranks(4, reports, None, (), history.list_broken_links(10))
     assert order.index(103) not in get_peer_ranks(order.index(101), 4)
@@ -168,19 +170,22 @@ def test_external_collective_gets_a_longer_timeout_each_time():
     for timeout in (40, 160):
         for seconds in (timeout - 1, timeout):
             reports = [create_report(rank, seconds, WAITING_FOR_UNKNOWN_RANK) for rank in (0, 1)]
-            diagnosis = create_detector(history).check(0, reports, seconds)
+            diagnosis = create_detector(history).diagnose_failure(0, reports, seconds)
             assert bool(diagnosis) == (seconds == timeout)
     assert not history.broken_links
 
 
-def test_exchange_error_blames_the_link_only_once_the_peer_has_reported_twice():
+def test_exchange_error_is_attributed_to_the_link_only_once_the_peer_has_reported_twice():
     history = FailureHistory()
     detector = create_detector(history)
     first = create_report(0, failure=Failure(GENERATION, "exchange", STEP, "reset", 1))
     for now, counter in enumerate((1, 1, 2, 2)):
-        assert detector.check(now, [first, replace(create_report(1), counter=counter)], 1) is None
+        assert (
+            detector.diagnose_failure(now, [first, replace(create_report(1), counter=counter)], 1)
+            is None
+        )
     assert not history.broken_links
-    diagnosis = detector.check(4, [first, replace(create_report(1), counter=3)], 1)
+    diagnosis = detector.diagnose_failure(4, [first, replace(create_report(1), counter=3)], 1)
     assert (diagnosis.cause, diagnosis.ranks) == ("link", (0, 1))
 
 
@@ -188,18 +193,18 @@ def test_exit_of_a_peer_explains_an_exchange_error():
     history = FailureHistory()
     detector = create_detector(history)
     reports = [create_report(0, failure=Failure(GENERATION, "exchange", STEP, "reset", 1))]
-    assert detector.check(0, [*reports, create_report(1)], 1) is None
+    assert detector.diagnose_failure(0, [*reports, create_report(1)], 1) is None
     reports.append(create_report(1, failure=Failure(GENERATION, "exit", STEP, "killed")))
-    diagnosis = detector.check(0.1, reports, 1)
+    diagnosis = detector.diagnose_failure(0.1, reports, 1)
     assert (diagnosis.cause, diagnosis.ranks, history.broken_links) == ("exit", (1,), {})
 
 
 def test_failure_of_an_older_generation_is_ignored():
     reports = [create_report(0, failure=Failure(GENERATION - 1, "exit", STEP, "killed"))]
-    assert create_detector().check(0, reports, 1) is None
+    assert create_detector().diagnose_failure(0, reports, 1) is None
 
 
 def test_agent_that_never_joins_is_evicted():
     reports = [create_report(0), replace(create_report(1), generation=GENERATION - 1)]
-    assert create_detector().check(0, reports, 19) is None
-    assert create_detector().check(0, reports, 20).ranks == (1,)
+    assert create_detector().diagnose_failure(0, reports, 19) is None
+    assert create_detector().diagnose_failure(0, reports, 20).ranks == (1,)

@@ -34,7 +34,7 @@ def create_recorder(reports):
 def fail_first_rank(recorder, cause, step=STEP):
     reports = [create_report(0, failure=Failure(GENERATION, cause, step, "text"))]
     detector = create_detector()
-    diagnosis = detector.check(0, reports, 1) or detector.check(1, reports, 2)
+    diagnosis = detector.diagnose_failure(0, reports, 1) or detector.diagnose_failure(1, reports, 2)
     return recorder.add_failure(RECORD, diagnosis, [reports[0].info], step, 0.0)
 
 
@@ -72,11 +72,13 @@ def test_spare_that_has_failed_replaces_a_straggler_but_no_worker_that_is_loadin
     assert assign_ranks(1, reports, None, (), (), health=health) == [101]
 
 
-def test_input_error_that_every_rank_raises_blames_only_its_origin():
+def test_input_error_that_every_rank_raises_is_attributed_only_to_its_origin():
     failure = Failure(GENERATION, "input", 0, "text")
     reports, detector = [create_report(r, failure=failure) for r in range(4)], create_detector()
     reports[2] = create_report(2, failure=replace(failure, peer_rank=2))
-    assert (detector.check(0, reports, 1) or detector.check(1, reports, 2)).ranks == (2,)
+    assert (
+        detector.diagnose_failure(0, reports, 1) or detector.diagnose_failure(1, reports, 2)
+    ).ranks == (2,)
 
 
 def test_log_stays_small_and_its_entries_expire():

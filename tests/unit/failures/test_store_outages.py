@@ -14,7 +14,7 @@ def find_eviction_time(world_size, has_error, seconds):
             replace(report, idle_seconds=now, store_error="503" * has_error(rank, now))
             for rank, report in enumerate(reports)
         ]
-        if diagnosis := detector.check(now, reports, now):
+        if diagnosis := detector.diagnose_failure(now, reports, now):
             assert diagnosis.ranks == (0,)
             return now
     return None

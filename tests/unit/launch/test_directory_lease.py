@@ -34,7 +34,7 @@ def test_one_of_many_simultaneous_hosts_gets_the_lease(tmp_path):
         with ThreadPoolExecutor(8) as executor:
             futures = [executor.submit(DirectoryLease, tmp_path) for _ in range(8)]
         (holder,) = [f.result() for f in futures if not isinstance(f.exception(), UsageError)]
-        holder.check()
+        holder.check_ownership()
         assert find_remote_holder(tmp_path)
         holder.close()
         assert not find_remote_holder(tmp_path)
@@ -49,16 +49,16 @@ def test_expired_lease_is_taken_over(tmp_path, monkeypatch, is_file_empty):
         (tmp_path / "lease" / "1").write_bytes(b"")
     with closing(DirectoryLease(tmp_path)) as second:
         with pytest.raises(StepmarkError, match="has taken over"):
-            first.check()
+            first.check_ownership()
         first.close()
-        second.check()
+        second.check_ownership()
 
 
 def test_restart_on_the_same_mount_does_not_wait(tmp_path, monkeypatch):
     first = acquire_without_renewal(tmp_path)
     monkeypatch.setattr(time, "sleep", pytest.fail)
     with closing(DirectoryLease(tmp_path)), pytest.raises(StepmarkError, match="has taken over"):
-        first.check()
+        first.check_ownership()
 
 
 def test_storage_node_that_was_paused_before_its_rename_is_fenced(tmp_path, monkeypatch):

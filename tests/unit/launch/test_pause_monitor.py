@@ -12,7 +12,7 @@ from tests.cluster.harness import wait_until
 
 def check_each_second(monitor, start, end, has_quorum=False, is_refusing=True):
     for now in range(start, end):
-        monitor.check(now, has_quorum, is_refusing)
+        monitor.check_quorum(now, has_quorum, is_refusing)
 
 
 def test_paused_machine_exits_once_every_coordinator_refuses():
@@ -21,7 +21,7 @@ def test_paused_machine_exits_once_every_coordinator_refuses():
     check_each_second(monitor, 103, 1000, is_refusing=False)  # Silence proves nothing.
     check_each_second(monitor, 1000, 1120)
     with pytest.raises(StepmarkError, match="result is unknown"):
-        monitor.check(1120, False, True)
+        monitor.check_quorum(1120, False, True)
 
 
 def test_only_a_pause_since_the_last_quorum_ends_the_wait():

@@ -1,5 +1,5 @@
 from stepmark.cli.display import format_status_line
-from stepmark.launch.launcher import keep_progress
+from stepmark.launch.launcher import retain_progress
 from stepmark.protocol.control import JobStatus
 
 RUNNING = JobStatus(state="running", generation=2, step=45, committed_step=40, is_leader=True)
@@ -7,12 +7,12 @@ RUNNING = JobStatus(state="running", generation=2, step=45, committed_step=40, i
 
 def test_standby_does_not_reset_the_progress_line():
     standby = JobStatus(state="starting", message="standing by")
-    assert format_status_line(keep_progress(None, standby)) == "starting: standing by"
-    assert format_status_line(keep_progress(RUNNING, standby)) == (
+    assert format_status_line(retain_progress(None, standby)) == "starting: standing by"
+    assert format_status_line(retain_progress(RUNNING, standby)) == (
         "recovering: step 45, committed 40, generation 2; electing a leader"
     )
 
 
 def test_failure_without_a_leader_is_kept():
-    status = keep_progress(RUNNING, JobStatus(state="failed", message="data is lost"))
+    status = retain_progress(RUNNING, JobStatus(state="failed", message="data is lost"))
     assert (status.state, status.message, status.committed_step) == ("failed", "data is lost", 40)

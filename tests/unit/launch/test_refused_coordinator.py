@@ -18,7 +18,8 @@ def test_refusal_by_another_coordinator_is_shown_until_the_job_exists(tmp_path):
         JobStatus(state="finished", generation=1),
     ]
     supervisor = SimpleNamespace(
-        poll=lambda *_: setattr(poller, "status", statuses.pop(0)), forbid_creation=lambda: None
+        poll_nodes=lambda *_: setattr(poller, "status", statuses.pop(0)),
+        forbid_creation=lambda: None,
     )
     plan = SimpleNamespace(nodes=[], job=JobConfig(), run_dir=tmp_path, machine="host0:7450")
     observer = SimpleNamespace(show_status=lambda status: messages.append(status.message))

@@ -34,7 +34,7 @@ def check_erasure_patterns(size, data_count, parity_count):
         for number in missing:
             for target in damaged.list_data_ranges(number, 0, code.share_size):
                 target[:] = b"\xa5" * len(target)
-        damaged.reconstruct(missing, {n: p for n, p in parity.items() if n not in erased})
+        damaged.reconstruct_fragments(missing, {n: p for n, p in parity.items() if n not in erased})
         is_identical = buffer == data
         assert is_identical, erased
 

@@ -40,7 +40,7 @@ BOUNDARY_SIZES = st.builds(
 DAMAGES = [lambda path: flip_bit(path, 0), truncate_file, lambda path: path.unlink()]
 
 
-def download(source, stored):
+def download_and_hash(source, stored):
     buffer = allocate_buffer(stored.size)
     download_object(source, stored, BlockView(buffer), Transfer(JOB_ID))
     return xxhash.xxh3_64_hexdigest(buffer)
@@ -68,13 +68,15 @@ def verify_object(storage, stored):
 @example(1, 3, 2, 0)
 @example(10 * BLOCK_BYTES + 1, 10, 2, 1)  # The last data fragment is almost empty.
 def test_object_survives_damage_to_any_fragments(storage, size, data_count, parity_count, seed):
-    stored = storage.upload(DATA[:size], storage.holders[: data_count + parity_count], parity_count)
+    stored = storage.upload_object(
+        DATA[:size], storage.holders[: data_count + parity_count], parity_count
+    )
     assert len(set(stored.holders)) == stored.data_count + parity_count
     assert verify_object(storage, stored).redundancy == parity_count
     rng, paths = random.Random(seed), storage.list_paths(stored)
     for path in rng.sample(paths, parity_count):
         rng.choice(DAMAGES)(path)
-    assert download(storage.create_source(), stored) == hash_prefix(size)
+    assert download_and_hash(storage.create_source(), stored) == hash_prefix(size)
     health = verify_object(storage, stored)
     assert (health.redundancy, len(health.problems)) == (0, parity_count)
     for path in paths:
@@ -84,10 +86,10 @@ def test_object_survives_damage_to_any_fragments(storage, size, data_count, pari
 @pytest.mark.parametrize("data_count", [1, 2, 3, 8])
 def test_every_set_of_unreachable_holders(storage, data_count):
     size = data_count * BLOCK_BYTES + 5
-    stored = storage.upload(DATA[:size], storage.holders[: data_count + 2], 2)
+    stored = storage.upload_object(DATA[:size], storage.holders[: data_count + 2], 2)
     assert stored.data_count == data_count
     for unreachable in itertools.combinations(stored.holders, 2):
-        assert download(storage.create_source(unreachable), stored) == hash_prefix(size)
+        assert download_and_hash(storage.create_source(unreachable), stored) == hash_prefix(size)
 
 
 @settings(derandomize=True, deadline=None, max_examples=30)
@@ -98,9 +100,9 @@ def test_delta_restores_a_part_that_grew_or_shrank(storage, base_size, size, blo
         new[offset] ^= 1
     view = BlockView(memoryview(new))
     changed = find_changed_blocks(old.compute_block_digests(), view.compute_block_digests())
-    base = storage.upload(old, storage.holders[:5], 2)
+    base = storage.upload_object(old, storage.holders[:5], 2)
     delta_view = ExtentList([(0, size)]).select_blocks(changed).create_view(memoryview(new))
-    delta = storage.upload(delta_view, storage.holders[:5], 2)
+    delta = storage.upload_object(delta_view, storage.holders[:5], 2)
     part = Part(size, compute_digest(view), base, delta, encode_bitmap(changed))
     buffer = allocate_buffer(get_buffer_size(part))
     source = storage.create_source([unreachable + 1, 1])
@@ -114,7 +116,7 @@ def read_peak_memory_bytes():
 
 @pytest.mark.parametrize(("size", "data_count"), [(708_000_000, 8), (100_000_000, 1)])
 def test_verify_holds_only_stripes_of_a_large_object(storage, size, data_count):
-    stored = storage.upload(allocate_buffer(size), storage.holders[: data_count + 1], 1)
+    stored = storage.upload_object(allocate_buffer(size), storage.holders[: data_count + 1], 1)
     Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
     baseline_bytes = read_peak_memory_bytes()
     health = verify_object(storage, stored)
@@ -128,7 +130,7 @@ def test_verify_holds_only_stripes_of_a_large_object(storage, size, data_count):
 @pytest.mark.parametrize("data_count", [1, 3])
 def test_verify_finds_an_intact_fragment_of_other_content(storage, data_count):
     holders = storage.holders[: data_count + 2]
-    stored, other = (storage.upload(data, holders, 2) for data in (DATA, DATA[::-1]))
+    stored, other = (storage.upload_object(data, holders, 2) for data in (DATA, DATA[::-1]))
     source = storage.create_source()
     replaced = {}
     open_fragment = source.open
@@ -139,14 +141,14 @@ def test_verify_finds_an_intact_fragment_of_other_content(storage, data_count):
 
 
 def test_unreachable_is_not_lost(storage):
-    stored = storage.upload(DATA, storage.holders[:5], 2)
+    stored = storage.upload_object(DATA, storage.holders[:5], 2)
     for path in storage.list_paths(stored)[:2]:
         path.unlink()
     with pytest.raises(TransferError, match=r"unavailable storage nodes.*storage-3"):
-        download(storage.create_source([3]), stored)
+        download_and_hash(storage.create_source([3]), stored)
     flip_bit(storage.list_paths(stored)[2])
     with pytest.raises(CorruptionError, match=r"part of rank 0 .* damaged beyond repair"):
-        download(storage.create_source(), stored)
+        download_and_hash(storage.create_source(), stored)
 
 
 @pytest.mark.parametrize("lost_count", [0, 2])
@@ -154,7 +156,7 @@ def test_slow_holder_is_read_only_if_no_other_has_a_fragment(storage, monkeypatc
     monkeypatch.setattr(download_module, "SLOW_READ_SECONDS", 0.0)
     monkeypatch.setattr(download_module, "SLOW_READ_FACTOR", 1)
     monkeypatch.setattr(download_module, "READ_BYTES", 4096)
-    stored, source = storage.upload(DATA, storage.holders[:4], 2), storage.create_source()
+    stored, source = storage.upload_object(DATA, storage.holders[:4], 2), storage.create_source()
     for path in storage.list_paths(stored)[2 : 2 + lost_count]:
         path.unlink()
     open_fragment, opened = source.open, []
@@ -167,23 +169,23 @@ def test_slow_holder_is_read_only_if_no_other_has_a_fragment(storage, monkeypatc
             yield header, lambda buffer: (time.sleep(0.05 * is_slow), read_into(buffer))
 
     source.open = open_slowly
-    assert download(source, stored) == hash_prefix(len(DATA))
+    assert download_and_hash(source, stored) == hash_prefix(len(DATA))
     assert 2 in opened
     assert lost_count == 0 or opened.count(0) == 2
 
 
 def test_reader_reports_a_corrupt_fragment_to_its_holder(storage):
-    stored = storage.upload(DATA, storage.holders[:4], 2)
+    stored = storage.upload_object(DATA, storage.holders[:4], 2)
     path = storage.list_paths(stored)[0]
     flip_bit(path)
-    assert download(storage.create_source(), stored) == hash_prefix(len(DATA))
+    assert download_and_hash(storage.create_source(), stored) == hash_prefix(len(DATA))
     wait_until(lambda: not path.exists())
     assert stored.list_fragments()[0][0] not in storage.servers[1].machine.inventory
 
 
 @pytest.mark.parametrize("node_count", [3, 5])
 def test_verify_finds_redundancy_that_was_encoded_from_other_data(storage, node_count):
-    stored = storage.upload(DATA, storage.holders[:node_count], 2)
+    stored = storage.upload_object(DATA, storage.holders[:node_count], 2)
     fragment, node = stored.list_fragments()[-1]
     other = bytes(len(DATA) if stored.data_count == 1 else 43 * CHUNK_BYTES)
     storage.servers[node].store.write(
@@ -206,29 +208,29 @@ def test_fragment_is_redirected_or_the_code_is_narrowed(storage, fault, node_cou
         if fault == "dead":
             listener.shutdown(socket.SHUT_RDWR)
         holders = [faulty, *storage.holders[:node_count]]
-        stored = storage.upload(DATA, holders, 2, data_fragments=3, failure_timeout=2.0)
+        stored = storage.upload_object(DATA, holders, 2, data_fragments=3, failure_timeout=2.0)
     assert (stored.data_count, len(set(stored.holders) - {99})) == (data_count, data_count + 2)
     assert verify_object(storage, stored).redundancy == 2
 
 
 def test_upload_fails_instead_of_lowering_redundancy(storage):
     with pytest.raises(TransferError, match="fewer than 3 storage nodes"):
-        storage.upload(DATA, [Holder(99, "down", None), *storage.holders[:2]], 2)
+        storage.upload_object(DATA, [Holder(99, "down", None), *storage.holders[:2]], 2)
 
 
 def test_older_generation_can_neither_write_nor_read(storage):
     with pytest.raises(TransferError, match="fenced"):
-        storage.upload(DATA, storage.holders, 2, generation=GENERATION - 1)
-    stored, source = storage.upload(DATA, storage.holders, 2), storage.create_source()
+        storage.upload_object(DATA, storage.holders, 2, generation=GENERATION - 1)
+    stored, source = storage.upload_object(DATA, storage.holders, 2), storage.create_source()
     source.generation = GENERATION - 1
     with pytest.raises(TransferError, match="fenced"):
-        download(source, stored)
+        download_and_hash(source, stored)
 
 
 def test_cancelled_upload_leaves_no_file(storage):
     transfer = Transfer(JOB_ID)
     transfer.cancelled.set()
     with pytest.raises(TransferError, match="cancelled"):
-        storage.upload(DATA, storage.holders, 2, transfer=transfer)
+        storage.upload_object(DATA, storage.holders, 2, transfer=transfer)
     directories = [server.store.data_dir / "incoming" for server in storage.servers.values()]
     wait_until(lambda: not any(any(directory.iterdir()) for directory in directories))

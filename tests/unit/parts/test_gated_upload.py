@@ -42,7 +42,7 @@ class GatedUpload:
             self.gates[index].close_between(0, math.inf)
         arguments = self.buffer, self.storage.holders, 2
         self.future = self._executor.submit(
-            self.storage.upload, *arguments, transfer=self.transfer, **settings
+            self.storage.upload_object, *arguments, transfer=self.transfer, **settings
         )
 
     def wait_for_fragments(self, count):
@@ -169,9 +169,9 @@ def test_read_back_ignores_a_closed_gate_but_not_a_fence(upload):
     server = upload.storage.servers[node_id]
     server.gate.close_between(0, math.inf)
     request = ConfirmFragments(GENERATION, 1, (fragment,))
-    assert asyncio.run(server.verifier.verify(request))
+    assert asyncio.run(server.verifier.verify_fragments(request))
     server.machine.acceptor.state = AcceptorState(node_id, JOB_ID, GENERATION + 1)
-    assert not asyncio.run(server.verifier.verify(request))
+    assert not asyncio.run(server.verifier.verify_fragments(request))
 
 
 def test_hold_ends_the_gating_of_a_running_upload(upload):

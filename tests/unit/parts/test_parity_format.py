@@ -39,7 +39,9 @@ def check_code(data_count, parity_count, seed):
         parity = encode_parity_fragments(code, range_bytes)
         assert parity == [row.tobytes() for row in expected.values()]
     buffer[:parity_count] = 0
-    code.reconstruct(list(range(parity_count)), {i: row.data for i, row in expected.items()})
+    code.reconstruct_fragments(
+        list(range(parity_count)), {i: row.data for i, row in expected.items()}
+    )
     assert np.array_equal(buffer, shares)
 
 

@@ -14,7 +14,7 @@ def test_prefault_allocates_pages_if_the_kernel_refuses_the_advice(
     size = 3 << 20
     with os.fdopen(create_memory_file("test-snapshot")) as file:
         buffer = shared_buffer.SharedBuffer(file.fileno())
-        buffer.prefault(size)
+        buffer.prefault_pages(size)
         assert buffer.prefaulted_size == size
         assert 512 * os.fstat(file.fileno()).st_blocks >= size
 

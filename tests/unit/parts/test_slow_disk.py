@@ -47,7 +47,7 @@ def test_slow_disk_does_not_make_the_others_receive_twice(
 ):
     transfer, data = Transfer(JOB_ID), allocate_buffer(2 * FRAGMENT_BYTES)
     options = {"transfer": transfer, "data_fragments": 2, "failure_timeout": 8.0}
-    stored = storage.upload(data, storage.holders[:node_count], 1, **options)
+    stored = storage.upload_object(data, storage.holders[:node_count], 1, **options)
     redundancy = verify_object(storage, stored).redundancy
     assert slow_holder.node_id not in stored.holders
     assert (stored.data_count, redundancy) == (data_count, 1)
@@ -57,5 +57,5 @@ def test_slow_disk_does_not_make_the_others_receive_twice(
 
 def test_no_byte_is_sent_for_a_code_that_lacks_a_holder(storage):
     transfer, holders = Transfer(JOB_ID), [Holder(99, "down", None), *storage.holders[:2]]
-    stored = storage.upload(DATA, holders, 1, transfer=transfer)
+    stored = storage.upload_object(DATA, holders, 1, transfer=transfer)
     assert (stored.data_count, transfer.total_bytes) == (1, 2 * len(DATA))

@@ -36,7 +36,7 @@ def is_job_module(name):
 
 
 def write_snapshot(loop_state, cursor=None):
-    capture = loop_state.capture(cursor)
+    capture = loop_state.capture_snapshot(cursor)
     buffer = memoryview(bytearray(b"\xaa") * capture.size_bytes)
     capture.write_into(buffer, 1)
     return buffer
@@ -46,7 +46,7 @@ def restore_copy(state, target=None):
     """Restore a snapshot of `state` into `target`, then overwrite the snapshot."""
     target = type(state)() if target is None else target
     buffer = write_snapshot(LoopState(state, "", lambda _: False))
-    LoopState(target, "", lambda _: False).restore(buffer, 1)
+    LoopState(target, "", lambda _: False).restore_snapshot(buffer, 1)
     buffer[:] = b"\xff" * len(buffer)
     return target
 
@@ -74,10 +74,10 @@ class LocalWorker:
         )
         start_step = 0
         if self.snapshot is None:
-            self.loop_state.capture(None)
+            self.loop_state.capture_snapshot(None)
         else:
             buffer = bytearray(self.snapshot)
-            start_step = self.loop_state.restore(memoryview(buffer), 1)
+            start_step = self.loop_state.restore_snapshot(memoryview(buffer), 1)
             buffer[:] = b"\xff" * len(buffer)
         return self.loop_state.wrap_batches(self._iterate_steps(start_step))
 

@@ -96,7 +96,7 @@ def process_group():
 
 
 @pytest.mark.parametrize("holds_wrapper", [True, False])
-def test_ddp_remembers_the_parameters_used_under_no_sync(process_group, holds_wrapper):
+def test_ddp_retains_the_parameters_used_under_no_sync(process_group, holds_wrapper):
     class Branches(nn.ModuleList):
         def forward(self, step):
             return self[step % 2](torch.ones(1))

@@ -56,7 +56,7 @@ def test_stored_set_is_read_but_not_resumed(mark_unverified):
     mark_unverified()
     assert read_state(snapshot) == {"seen": {0, 8}}
     with pytest.raises(UsageError, match="'seen': the order of a set"):
-        create_loop_state({}).restore(snapshot, 1)
+        create_loop_state({}).restore_snapshot(snapshot, 1)
 
 
 def test_arrays_and_aliases_are_restored(mark_unverified):

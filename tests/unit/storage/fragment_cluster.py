@@ -74,10 +74,12 @@ class FragmentCluster:
         self._attempts = itertools.count(1)
         self._sources = []
 
-    def upload(self, view, holders, parity_count, generation=GENERATION, transfer=None, **settings):
+    def upload_object(
+        self, view, holders, parity_count, generation=GENERATION, transfer=None, **settings
+    ):
         settings = {"failure_timeout": TIMEOUT_SECONDS, "data_fragments": 24} | settings
         view = view if isinstance(view, BlockView) else BlockView(memoryview(view))
-        return Uploader(self._credentials, JobConfig(**settings)).upload(
+        return Uploader(self._credentials, JobConfig(**settings)).upload_object(
             view,
             ObjectKey(generation, next(self._attempts), 0, "part"),
             compute_digest(view),

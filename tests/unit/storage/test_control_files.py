@@ -76,6 +76,6 @@ def test_directory_has_one_owner(tmp_path):
 def test_repeated_warning_is_logged_once(caplog):
     warnings = WarningLog(logging.getLogger(__name__))
     for number in range(3):
-        warnings.log("first %d", number)
-        warnings.log("second %d", number)
+        warnings.log_warning("first %d", number)
+        warnings.log_warning("second %d", number)
     assert caplog.messages == ["first 0", "second 0"]

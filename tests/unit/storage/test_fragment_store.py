@@ -134,7 +134,7 @@ def test_full_disk_refuses_before_receiving_and_releases_recycled_files(store, m
     assert list_files(store) == []
 
 
-def test_stalled_write_never_lands_in_a_recycled_file(store):
+def test_stalled_write_never_reaches_a_recycled_file(store):
     write_fragment(store, 1, IO_BYTES)
     store.delete([create_id(1)])
     barrier = threading.Barrier(2)

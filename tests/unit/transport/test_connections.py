@@ -126,9 +126,9 @@ def test_pool_reuses_a_connection_until_the_peer_closes_it():
             accepted = executor.submit(
                 lambda: authenticate_client(listener.accept()[0], CREDENTIALS)
             )
-            with pool.borrow(address, 60) as first:
+            with pool.borrow_connection(address, 60) as first:
                 connections.append(first)
-            with pool.borrow(address, 60) as second:
+            with pool.borrow_connection(address, 60) as second:
                 assert second is first
                 accepted.result().close()
                 assert second.recv(1) == b""
@@ -150,7 +150,7 @@ async def receive_first_message(channel):
 def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
     monkeypatch.setattr(handshake, "HANDSHAKE_TIMEOUT_SECONDS", 0.5)
 
-    async def send_greeting(channel):
+    async def send_hello(channel):
         channel.send("hello")
         await channel.dispatch_messages(msgspec.msgpack.Decoder(), pytest.fail)
 
@@ -158,7 +158,7 @@ def test_silent_client_is_disconnected_while_others_are_served(monkeypatch):
         listener = create_listener("127.0.0.1", 0)
         async with (
             asyncio.TaskGroup() as tasks,
-            await serve_channels(listener, CREDENTIALS, send_greeting, tasks),
+            await serve_channels(listener, CREDENTIALS, send_hello, tasks),
         ):
             reader, writer = await asyncio.open_connection(*listener.getsockname())
             channel = await open_channel(listener.getsockname(), CREDENTIALS, 60)

@@ -45,7 +45,7 @@ class Ring:
             pytest.skip(f"needs io_uring with the flags {flags:#x}: {error}")
         if self._is_registered:
             update = struct.pack("I12x", self._descriptor)
-            stack.callback(self._register, UNREGISTER_RING_FDS, update)
+            stack.callback(self._register_resource, UNREGISTER_RING_FDS, update)
         else:
             stack.callback(os.close, self._descriptor)
         if not flags & NO_MMAP:
@@ -53,7 +53,9 @@ class Ring:
                 stack.enter_context(mmap.mmap(self._descriptor, mmap.PAGESIZE, offset=offset))
                 for offset in (0, OFF_SQES)
             )
-        self._register(REGISTER_BUFFERS, struct.pack("QQ", array.ctypes.data, array.nbytes))
+        self._register_resource(
+            REGISTER_BUFFERS, struct.pack("QQ", array.ctypes.data, array.nbytes)
+        )
 
     def read_zeros(self):
         address, size = self._array.ctypes.data, self._array.nbytes
@@ -76,7 +78,7 @@ class Ring:
     def _get_offset(self, field):
         return struct.unpack_from("I", self._parameters, field)[0]
 
-    def _register(self, operation, argument):
+    def _register_resource(self, operation, argument):
         operation |= REGISTER_USE_REGISTERED_RING * self._is_registered
         call_kernel(REGISTER, self._descriptor, operation, argument, 1)
 

@@ -117,7 +117,7 @@ def discard_and_read_page(state):
     assert not state["array"].all()
 
 
-def unmap(state):
+def unmap_array(state):
     del state["array"]
 
 
@@ -131,7 +131,14 @@ def map_again(state):
 
 @pytest.mark.parametrize(
     "change",
-    [write_from_kernel, write_from_thread, discard_page, discard_and_read_page, unmap, map_again],
+    [
+        write_from_kernel,
+        write_from_thread,
+        discard_page,
+        discard_and_read_page,
+        unmap_array,
+        map_again,
+    ],
 )
 def test_change_without_a_store_in_the_main_thread_voids_the_snapshot(change):
     state = {"array": map_array()}
@@ -142,7 +149,7 @@ def test_change_without_a_store_in_the_main_thread_voids_the_snapshot(change):
 def test_untouched_memory_is_tracked():
     state = [np.frombuffer(mmap.mmap(-1, ARRAY_BYTES, mmap.MAP_PRIVATE), np.uint8)]
     with closing(write_tracking.WriteTracker()) as tracker:
-        tracker.track(get_address(state[0]), ARRAY_BYTES)
+        tracker.track_range(get_address(state[0]), ARRAY_BYTES)
         assert not state[0].any() and tracker.is_unchanged(get_address(state[0]), ARRAY_BYTES)
         state[0][-1] = 1
         assert not tracker.is_unchanged(get_address(state[0]), ARRAY_BYTES)
@@ -163,7 +170,7 @@ def test_memory_with_more_gaps_than_one_scan_reports_is_tracked():
 def test_absent_page_is_not_taken_for_unchanged():
     array = map_array(mmap.MAP_SHARED)
     with closing(write_tracking.WriteTracker()) as tracker:
-        tracker.track(get_address(array), ARRAY_BYTES)
+        tracker.track_range(get_address(array), ARRAY_BYTES)
         array.base.obj.madvise(mmap.MADV_DONTNEED)  # Another process can still write the pages.
         assert not tracker.is_unchanged(get_address(array), ARRAY_BYTES)
 
@@ -180,7 +187,7 @@ def migrate_pages(array):
 def test_page_migration_is_no_write_and_hides_none(written_index):
     array, results = map_array(), set()
     with closing(write_tracking.WriteTracker()) as tracker, ThreadPoolExecutor(1) as executor:
-        tracker.track(get_address(array), ARRAY_BYTES)
+        tracker.track_range(get_address(array), ARRAY_BYTES)
         if written_index is not None:
             array[written_index] = 0
         for _ in range(50):
@@ -238,7 +245,7 @@ def test_discarded_page_counts_as_changed(tmp_path, is_file):
     for is_written in (False, True):
         array.fill(1)
         with closing(write_tracking.WriteTracker()) as tracker:
-            tracker.track(get_address(array), ARRAY_BYTES)
+            tracker.track_range(get_address(array), ARRAY_BYTES)
             assert tracker.is_unchanged(get_address(array), ARRAY_BYTES)
             if is_written:
                 array[8 * mmap.PAGESIZE] = 2

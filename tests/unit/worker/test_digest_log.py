@@ -59,7 +59,9 @@ def test_frame_that_a_kill_has_cut_is_ignored(descriptor):
 def test_first_differing_group_holds_the_first_changed_key(group_size, changed):
     expected = {f"key{index}": index for index in range(50)}
     actual = expected | {f"key{index}": 99 for index in changed}
-    first, second = (StateDigest.combine(digests, group_size) for digests in (actual, expected))
+    first, second = (
+        StateDigest.combine_digests(digests, group_size) for digests in (actual, expected)
+    )
     paths = first.find_first_difference(second, list(actual))
     assert first.total != second.total
     assert f"key{min(changed)}" in paths and len(paths) <= group_size

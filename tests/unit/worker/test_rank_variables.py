@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from stepmark.errors import UsageError
-from stepmark.worker.rank_variables import explain_missing_group, set_rank, withhold_rank
+from stepmark.worker.rank_variables import explain_missing_group, forbid_rank_reads, set_rank
 
 INHERITED = {"RANK": "7", "LOCAL_RANK": "7", "WORLD_SIZE": "9", "MASTER_ADDR": "127.0.0.1"}
 
@@ -22,7 +22,7 @@ def inherit_variables():
     [(2, 3, ["2", "2", "3", None]), (0, 1, ["0", None, "1", None])],
 )
 def test_inherited_variables_are_replaced(rank, world_size, expected):
-    with withhold_rank(world_size):
+    with forbid_rank_reads(world_size):
         assert dict(os.environ).keys() & INHERITED == {"WORLD_SIZE"}
         assert os.environ["WORLD_SIZE"] == str(world_size)
     set_rank(rank, is_distributed=world_size > 1)
@@ -39,26 +39,26 @@ def test_inherited_variables_are_replaced(rank, world_size, expected):
     ],
 )
 def test_job_may_not_read_the_rank_during_its_import(read_rank):
-    with pytest.raises(UsageError, match="RANK while it is imported"), withhold_rank(2):
+    with pytest.raises(UsageError, match="RANK while it is imported"), forbid_rank_reads(2):
         read_rank()
     set_rank(1, is_distributed=True)
     assert read_rank()
 
 
 def test_single_worker_may_read_the_rank_during_its_import():
-    with withhold_rank(1):
+    with forbid_rank_reads(1):
         assert os.environ.get("RANK", "0") == "0"
 
 
 def test_library_may_read_the_rank_during_the_import():
     webdataset = pytest.importorskip("webdataset")
-    with withhold_rank(2):
+    with forbid_rank_reads(2):
         assert webdataset.utils.pytorch_worker_info()[0] == 0
 
 
 def test_unported_rendezvous_names_its_replacement():
     distributed = pytest.importorskip("torch.distributed")
-    with withhold_rank(2):
+    with forbid_rank_reads(2):
         pass
     set_rank(1, is_distributed=True)
     with pytest.raises(UsageError, match=r"init_process_group\(worker\)"), explain_missing_group():

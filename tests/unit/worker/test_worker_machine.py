@@ -102,8 +102,8 @@ def test_step_after_a_held_snapshot_counts_only_after_an_abort(directive, expect
 def test_output_buffer_drops_only_committed_full_segments():
     output = OutputBuffer(b"ab", committed_size=12)
     output.data += b"cd"
-    output.commit(14)
+    output.discard_committed(14)
     assert (output.offset, output.data) == (10, b"abcd")
     output.data += bytes(OUTPUT_SEGMENT_BYTES) + b"later"
-    output.commit(14 + OUTPUT_SEGMENT_BYTES)
+    output.discard_committed(14 + OUTPUT_SEGMENT_BYTES)
     assert (output.offset, output.data) == (14 + OUTPUT_SEGMENT_BYTES, b"later")

@@ -50,7 +50,7 @@ class ArchiveSchedule:
         has_checkpoint = record.checkpoints and not self._is_importing()
         return bool(self._url and has_checkpoint and not record.archive.is_final)
 
-    def advance(
+    def schedule_copy(
         self,
         now: float,
         record: ControlRecord,

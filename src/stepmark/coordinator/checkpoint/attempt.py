@@ -51,7 +51,7 @@ class CheckpointAttempt:
         self._timeout += MAX_GATED_SECONDS
         self.gated_bytes_per_second = bytes_per_second
 
-    def advance(
+    def prepare_commit(
         self, now: float, record: ControlRecord, reports: list[AgentReport], may_commit: bool = True
     ) -> bool:
         """Return whether the manifest may be committed now. reports is indexed by rank."""
@@ -60,7 +60,7 @@ class CheckpointAttempt:
             if not self.uploads or self.is_local:
                 return False
             self.confirmation = self._create_confirmation()
-        is_confirmed = self.confirmation.advance(now, record, may_commit)
+        is_confirmed = self.confirmation.confirm_objects(now, record, may_commit)
         if self.confirmation.error:
             raise AttemptFailed(self.confirmation.error)
         return is_confirmed
@@ -239,7 +239,7 @@ class CheckpointAttempt:
             if upload.seal if self.is_local else upload.prepared:
                 prepared[rank] = upload
         if len(sealed) == len(reports) and not self.is_local and not self.sharing.is_complete:
-            self.sharing.advance(list(sealed.values()))
+            self.sharing.update_plan(list(sealed.values()))
         missing_ranks = [rank for rank in range(len(reports)) if rank not in prepared]
         progress = (started_count, len(prepared), transferred_bytes, self.sharing.round_count)
         if not missing_ranks:

@@ -120,7 +120,7 @@ class Checkpoints(Committer):
             self.permit, self._next_attempt = self.get_next_permit(), None
             self._plan_gating(attempt, record)
         if self._is_reference_overdue(now, reports, hold):
-            self.waive_references()
+            self.skip_reference_digests()
         permit, may_overlap = self.permit, is_local_due and not (due or hold)
         due = due or hold or self._is_retry_due
         # An agent starts its upload as soon as the permit is not local, so that is never undone.
@@ -156,7 +156,7 @@ class Checkpoints(Committer):
     def handle_ranks_restored(self, now: float) -> None:
         self.boundary_time = now
 
-    def waive_references(self) -> None:
+    def skip_reference_digests(self) -> None:
         """Let the open attempt commit without the digests of the step after its snapshot."""
         if self.attempt:
             self.attempt.needs_references = False

@@ -67,7 +67,7 @@ class Committer(abc.ABC):
         if checkpoint and not checkpoint.shared and not self._had_similar_ranks:
             self.attempt.sharing.plan_separate_uploads(record.world_size)
         try:
-            is_prepared = self.attempt.advance(now, record, reports, may_commit)
+            is_prepared = self.attempt.prepare_commit(now, record, reports, may_commit)
         except AttemptFailed as error:
             self._abort_attempt(now, str(error))
         else:

@@ -45,19 +45,19 @@ class HolderConfirmation:
         """Return whether the reply may complete a round."""
         return any(round_.handle_reply(reply) for round_ in self._list_rounds())
 
-    def advance(self, now: float, record: ControlRecord, may_commit: bool = True) -> bool:
+    def confirm_objects(self, now: float, record: ControlRecord, may_commit: bool = True) -> bool:
         """Return whether the objects may be committed at now. It says nothing of a later time."""
         read_back = self._read_back or self._start_read_back(now, record)
-        if not (read_back.advance(now) and may_commit):
+        if not (read_back.collect_replies(now) and may_commit):
             self._presence = None
             return False
         if now > self._read_back_deadline:
-            self._start_read_back(now, record).advance(now)
+            self._start_read_back(now, record).collect_replies(now)
             return False
-        if not (self._presence or self._start_presence_check(now, record)).advance(now):
+        if not (self._presence or self._start_presence_check(now, record)).collect_replies(now):
             return False
         if now > self._presence_deadline:
-            self._start_presence_check(now, record).advance(now)
+            self._start_presence_check(now, record).collect_replies(now)
             return False
         return True
 

@@ -79,7 +79,7 @@ class ConfirmationRound:
         self._needed_counts.subtract(f.key for f in check.output_fragments if f not in self._lost)
         return all(other.result for other in self._checks.values() if other.fragments)
 
-    def advance(self, now: float) -> bool:
+    def collect_replies(self, now: float) -> bool:
         """Return whether every holder has confirmed and is still the same live process.
 
         Holders of committed output are waited for only until all of it is known to be readable.

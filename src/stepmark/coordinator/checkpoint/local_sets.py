@@ -71,7 +71,7 @@ class SetCommit(Committer):
 
     def advance(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
         if self.phase is SetPhase.SEARCHING:
-            self._search(now, record, can_store, may_wait)
+            self._search_sets(now, record, can_store, may_wait)
         if self.phase is not SetPhase.UPLOADING:
             return
         agents = self._context.registry.agents
@@ -103,7 +103,9 @@ class SetCommit(Committer):
             + (is_failure and self._lacks_rank(record)),
         )
 
-    def _search(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
+    def _search_sets(
+        self, now: float, record: ControlRecord, can_store: bool, may_wait: bool
+    ) -> None:
         config, registry = self._context.config, self._context.registry
         sets = list_local_sets(record, registry.agents.values())
         milestone = config.find_next_milestone(record.get_committed_step())

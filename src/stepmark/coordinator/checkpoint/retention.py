@@ -17,7 +17,7 @@ def append_checkpoint(
 ) -> ControlRecord:
     """A milestone that would leave no room for later checkpoints is an ordinary checkpoint."""
     is_milestone = context.config.is_milestone(added.step)
-    is_skipped = is_milestone and not _has_room(context, record, added)
+    is_skipped = is_milestone and not _has_capacity(context, record, added)
     if is_skipped:
         context.log_event("milestone_skipped", step=added.step)
     added = replace(added, is_milestone=is_milestone and not is_skipped)
@@ -39,7 +39,7 @@ def count_stored_bytes(objects: Iterable[StoredObject]) -> int:
     return sum(o.size * len(o.holders) // o.data_count for o in set(objects) if o.holders)
 
 
-def _has_room(context: CoordinatorContext, record: ControlRecord, added: Checkpoint) -> bool:
+def _has_capacity(context: CoordinatorContext, record: ControlRecord, added: Checkpoint) -> bool:
     kept = [c for c in record.checkpoints if c.pinned or c.is_milestone]
     objects = [*record.iterate_output_objects(), *(o for c in kept for o in c.list_objects())]
     # The milestone, the newest checkpoints, and an attempt in progress.

@@ -51,7 +51,7 @@ class Rewrites:
         self._retry_times: dict[ObjectKey, float] = {}
         self._failure_counts: Counter[ObjectKey] = Counter()
 
-    def plan(
+    def plan_tasks(
         self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
     ) -> None:
         if self._planned_for == (inputs := (record.version, storage, recently_absent)):
@@ -83,13 +83,13 @@ class Rewrites:
             if merged := find_segments_to_merge(segments):
                 self._plans.append((tuple(s.stored for s in merged), tuple(s.size for s in merged)))
 
-    def advance(
+    def advance_tasks(
         self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
     ) -> None:
         """agents lists the process ids that may get a task, in order of preference."""
         for process_id, task in list(self.tasks.items()):
             if error := self._advance_task(now, record, process_id, task):
-                self._fail(now, process_id, error)
+                self._record_failure(now, process_id, error)
         if not self._plans or not storage.can_store():
             return
         agent_count = len(self._context.registry.agents)
@@ -149,10 +149,10 @@ class Rewrites:
                 return report.rewrite.error
             task.stored = stored
             task.confirmation = HolderConfirmation(self._context, *key[:2], [stored])
-        task.is_ready = task.confirmation.advance(now, record)
+        task.is_ready = task.confirmation.confirm_objects(now, record)
         return task.confirmation.error
 
-    def _fail(self, now: float, process_id: int, error: str) -> None:
+    def _record_failure(self, now: float, process_id: int, error: str) -> None:
         source = self.tasks.pop(process_id).rewrite.sources[0]
         self.has_garbage = True
         if source.key not in self._live_keys:

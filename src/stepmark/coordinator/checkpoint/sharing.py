@@ -37,7 +37,7 @@ class SharingPlanner:
         """Let each rank upload without waiting for the others. It has no effect after a plan."""
         self.plans = self.plans or dict.fromkeys(range(world_size), SharingPlan(1, ()))
 
-    def advance(self, uploads: Sequence[Upload]) -> None:
+    def update_plan(self, uploads: Sequence[Upload]) -> None:
         """uploads has the sealed snapshot of every rank."""
         largest_size = max(upload.snapshot.part_size for upload in uploads)
         stride = 1 << (largest_size // (BLOCK_BYTES * MAX_UNIT_COUNT)).bit_length()

@@ -147,8 +147,10 @@ class Attribution:
         last = attempts[-limit:]
         machines = {attempt.get(failed.rank) for attempt in last}
         follows_rank = None not in machines and len(machines) > 1
-        is_everywhere = not set(rank_machines).difference(*(attempt.values() for attempt in last))
-        return len(last) == limit and (follows_rank or is_everywhere)
+        is_on_all_machines = not set(rank_machines).difference(
+            *(attempt.values() for attempt in last)
+        )
+        return len(last) == limit and (follows_rank or is_on_all_machines)
 
     def _list_repeats(self, failed: FailedRank) -> list[tuple[FailureEntry, str]]:
         """Return the newest failures of this type that all had the rank, with its machine."""

@@ -90,7 +90,7 @@ class FailureDetector:
         self._repeated_wait = 0.0
         self._store_outage_time = -math.inf
 
-    def check(
+    def diagnose_failure(
         self, now: float, reports: list[AgentReport], redo_seconds: float
     ) -> FailureDiagnosis | None:
         """reports is indexed by rank. redo_seconds is the age of the rollback point."""

@@ -99,8 +99,8 @@ def assign_ranks(
     def get_delay_penalty(report: AgentReport) -> int:
         if report.info.machine in busy_machines:
             return 2 if report.info.machine == busy_machines[0] else 1
-        is_prompt = report.worker_is_ready or _restarts_before_download(report, checkpoint)
-        return 0 if is_prompt and report.info.process_id not in evicted else 1
+        is_ready_in_time = report.worker_is_ready or _restarts_before_download(report, checkpoint)
+        return 0 if is_ready_in_time and report.info.process_id not in evicted else 1
 
     ordered = sorted(
         agents,

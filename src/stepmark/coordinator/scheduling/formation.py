@@ -45,7 +45,7 @@ class GroupFormation:
         self._refusal_time: float | None = None
         self._loading_time: float | None = None
 
-    def assign(
+    def assign_ranks(
         self, now: float, record: ControlRecord, excluded: Collection[int]
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""

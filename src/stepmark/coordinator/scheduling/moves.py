@@ -74,8 +74,8 @@ class Moves:
             return
         required = AMORTIZATION_FACTOR * self._estimate_cost(record, measured.step_seconds)
         # A job of unknown length is expected to run as long again.
-        steps_left = group.step if group.step_count is None else group.step_count - group.step
-        saved_seconds = gain * discount_seconds(measured.step_seconds * steps_left)
+        remaining_steps = group.step if group.step_count is None else group.step_count - group.step
+        saved_seconds = gain * discount_seconds(measured.step_seconds * remaining_steps)
         is_persistent = self.speeds.batch_count < INITIAL_BATCHES or self._lost_seconds >= required
         if is_persistent and saved_seconds >= required:
             self.batch = batch

@@ -43,7 +43,7 @@ class TrialRestore:
         self._start_step = 0
         self._start_seconds = 0.0
 
-    def advance(
+    def update_schedule(
         self, seconds: float, seconds_left: float, step: int, committed_step: int, is_allowed: bool
     ) -> None:
         """seconds is how long the generation has been stepping. Without is_allowed, start over."""

@@ -40,7 +40,7 @@ class IndexExchange:
     def open_dataset(self, cache_name: str, open_dataset: OpenDataset) -> None:
         """Call open_dataset with a context of the ranks that pass the same `cache_name`."""
         if not self.is_open or self._owner != (os.getpid(), threading.get_ident()):
-            self._open_alone(open_dataset, lambda *_: None)
+            self._open_locally(open_dataset, lambda *_: None)
             return
         joined, self.is_in_background = threading.Event(), False
         future = self._executor.submit(self._open_in_group, cache_name, open_dataset, joined)
@@ -55,7 +55,7 @@ class IndexExchange:
             self.is_in_background = True
             self._context.report_progress("Opening a dataset without the other ranks", 0, 1)
             with suppress(CancelledError):
-                self._open_alone(open_dataset, report_until_joined)
+                self._open_locally(open_dataset, report_until_joined)
                 self._unfinished.append(future)
                 return
         self.is_in_background = False
@@ -108,7 +108,7 @@ class IndexExchange:
             if encoded and not has_file[context.rank]:
                 save_index(path, ShardIndex(encoded))
 
-    def _open_alone(
+    def _open_locally(
         self, open_dataset: OpenDataset, report_progress: Callable[[str, int, int], None]
     ) -> None:
         context = replace(self._context, rank=0, world_size=1, all_gather=lambda value: [value])

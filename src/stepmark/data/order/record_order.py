@@ -50,9 +50,9 @@ class EpochOrder:
         self._block_starts = layout.block_starts
         block_count = len(layout.block_starts) - 1
         if (runs := layout.sequential_runs) is None:
-            self._blocks = self._permute(block_count, "blocks")
+            self._blocks = self._get_permutation(block_count, "blocks")
         else:
-            run_order = self._permute(len(runs) - 1, "shards")
+            run_order = self._get_permutation(len(runs) - 1, "shards")
             self._blocks = _expand_ranges(runs, run_order)
             if layout.interleaves_runs and seed is not None:
                 run_blocks = int(np.diff(runs).max())
@@ -87,19 +87,19 @@ class EpochOrder:
         start, stop = self._window_starts[index : index + 2].tolist()
         self._window_positions = range(max(start, self._share.start), min(stop, self._share.stop))
         blocks = self._blocks[self._window_bounds[index] : self._window_bounds[index + 1]]
-        offsets = self._permute(stop - start, f"window {index + self._window_bounds[0]}")
+        offsets = self._get_permutation(stop - start, f"window {index + self._window_bounds[0]}")
         if len(self._window_positions) < len(offsets):
             # Ranks that share a block divide its records by a permutation of that block.
             starts = compute_starts(self._block_starts[blocks + 1] - self._block_starts[blocks])
             positions = np.arange(start, stop)
             for edge in {0, len(blocks) - 1}:
                 part = positions[starts[edge] : starts[edge + 1]]
-                part[:] = part[self._permute(len(part), f"block {blocks[edge]}")]
+                part[:] = part[self._get_permutation(len(part), f"block {blocks[edge]}")]
             is_own = (self._share.start <= positions) & (positions < self._share.stop)
             offsets = offsets[is_own[offsets]]
         return Segment(blocks, offsets, _expand_ranges(self._block_starts, blocks)[offsets])
 
-    def _permute(self, size: int, label: str) -> IntArray:
+    def _get_permutation(self, size: int, label: str) -> IntArray:
         if self._seed is None:
             return np.arange(size, dtype=np.int64)
         return compute_permutation(size, derive_key(label, self._seed, self.epoch))

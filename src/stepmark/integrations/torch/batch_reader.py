@@ -14,12 +14,12 @@ from stepmark.data.batch import Batch
 from stepmark.data.digests import compute_batch_digest, compute_value_digest
 from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.errors import DataError
-from stepmark.integrations.torch.epoch_reader import END, EpochReader
+from stepmark.integrations.torch.epoch_reader import END, LoaderEpochReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_components import has_own_order, list_generators
 from stepmark.integrations.torch.loader_cursor import (
-    Cursor,
-    Position,
+    LoaderCursor,
+    LoaderPosition,
     Report,
     compute_step,
     encode_cursor,
@@ -39,7 +39,7 @@ def get_length(value: Any) -> int | None:
         return None
 
 
-class BatchReader:
+class LoaderBatchReader:
     """The same code reads a batch for a step and reads it again for a resume.
 
     Attributes:
@@ -53,22 +53,22 @@ class BatchReader:
         self.loader = loader
         self.monitor = monitor
         seeds = [generator.initial_seed() for generator in list_generators(loader)]
-        self.cursor = Cursor(seeds, epoch_steps, discard_count=0)
+        self.cursor = LoaderCursor(seeds, epoch_steps, discard_count=0)
         self.step = 0
         self.shares_generators = not (loader.num_workers or has_own_order(loader))
         self.process_digests: Digests | None = None
         self._is_endless = is_endless
         # By process index, its latest report and a position that precedes it.
-        self._reports: dict[int, tuple[Report, Position]] = {}
+        self._reports: dict[int, tuple[Report, LoaderPosition]] = {}
         snapshot_steps: int = (loader.num_workers and loader.snapshot_every_n_steps) or 1
         minimum_interval = max(4, 2 * loader.num_workers)
         self._position_interval = snapshot_steps * math.ceil(minimum_interval / snapshot_steps)
         self._length = get_length(loader)
         self._is_iterable = isinstance(loader.dataset, IterableDataset)
         self._epoch: int | None = None
-        self._epoch_reader: EpochReader
+        self._epoch_reader: LoaderEpochReader
 
-    def seek(self, saved: Cursor, position: Position) -> None:
+    def seek(self, saved: LoaderCursor, position: LoaderPosition) -> None:
         """Go to `position`, with the part of the history in `saved` that precedes it."""
         self.step = compute_step(saved, position)
         self.cursor = msgspec.structs.replace(
@@ -84,7 +84,7 @@ class BatchReader:
         cursor = self.cursor
         epoch, index = divmod(self.step, cursor.epoch_steps)
         if epoch != self._epoch:
-            self._begin_epoch(Position(epoch))
+            self._begin_epoch(LoaderPosition(epoch))
         if index % self._position_interval == 0 and not self._epoch_reader.has_ended:
             self._save_position(epoch, index)
         may_end = self._is_iterable or index >= (self._length or 0)
@@ -171,20 +171,22 @@ class BatchReader:
             report = Report(self.step, index, self._epoch_reader.batch_counts[index], changes)
             self._reports[index] = report, self.cursor.recent[-1]
 
-    def _begin_epoch(self, position: Position) -> None:
+    def _begin_epoch(self, position: LoaderPosition) -> None:
         self.close()
         cursor, epoch = self.cursor, position.epoch
         if epoch not in cursor.epoch_keys:
             # Ranks that seed a generator alike, to shuffle alike, get equal keys for it.
             with preserve_global_generators():
                 cursor.epoch_keys[epoch] = draw_keys()
-        self._epoch_reader = EpochReader(self.loader, self.monitor, cursor, position)
+        self._epoch_reader = LoaderEpochReader(self.loader, self.monitor, cursor, position)
         self._epoch = epoch
 
     def _save_position(self, epoch: int, index: int) -> None:
         cursor = self.cursor
         batch_counts = dict(self._epoch_reader.batch_counts)
-        position = Position(epoch, index, self.save_loader_state(), cursor.checksum, batch_counts)
+        position = LoaderPosition(
+            epoch, index, self.save_loader_state(), cursor.checksum, batch_counts
+        )
         if not index:
             cursor.epoch_start = position
         earlier = [other for other in cursor.recent if other.index < index]

@@ -15,7 +15,7 @@ from stepmark.integrations.torch.loader_components import (
     list_components,
     list_generators,
 )
-from stepmark.integrations.torch.loader_cursor import Cursor, Position
+from stepmark.integrations.torch.loader_cursor import LoaderCursor, LoaderPosition
 from stepmark.integrations.torch.loader_variables import Digests
 from stepmark.integrations.torch.variable_monitors import (
     GLOBAL_GENERATORS_NAME,
@@ -26,7 +26,7 @@ from stepmark.integrations.torch.variable_monitors import (
 END = object()
 
 
-class EpochReader:
+class LoaderEpochReader:
     """One pass over `loader`, from `position`, with the seeds in `cursor`.
 
     Attributes:
@@ -36,7 +36,7 @@ class EpochReader:
     """
 
     def __init__(
-        self, loader: Any, monitor: VariableMonitor, cursor: Cursor, position: Position
+        self, loader: Any, monitor: VariableMonitor, cursor: LoaderCursor, position: LoaderPosition
     ) -> None:
         epoch, seeds = position.epoch, cursor.seeds
         self.batch_counts = dict(position.batch_counts)
@@ -118,7 +118,7 @@ class EpochReader:
             return self._iterator._sampler_iter
         return None if self._loader.num_workers else self._iterator._dataset_fetcher.dataset_iter
 
-    def _create_iterator(self, cursor: Cursor, position: Position) -> Any:
+    def _create_iterator(self, cursor: LoaderCursor, position: LoaderPosition) -> Any:
         loader = self._loader
         loader.load_state_dict(copy.deepcopy(position.loader_state))
         if not loader.num_workers:

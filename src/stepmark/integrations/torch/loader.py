@@ -11,8 +11,8 @@ from stepmark.data.arguments import check_integer, check_strings
 from stepmark.data.batch import Batch
 from stepmark.data.source import InputContext
 from stepmark.errors import UsageError
-from stepmark.integrations.torch.batch_reader import BatchReader, get_length
-from stepmark.integrations.torch.loader_cursor import RELEASED_DISCARD_COUNT, Cursor
+from stepmark.integrations.torch.batch_reader import LoaderBatchReader, get_length
+from stepmark.integrations.torch.loader_cursor import RELEASED_DISCARD_COUNT, LoaderCursor
 from stepmark.integrations.torch.loader_resume import LoaderResume
 from stepmark.integrations.torch.prepared_loader import synchronize_seed, unwrap_loader
 from stepmark.integrations.torch.released_cursors import ReleasedCursorResume
@@ -64,7 +64,7 @@ class TorchLoader:
         self._max_batches = check_integer("max_batches", max_batches, 0)
         self._epoch_steps = self._total_length = 0
         self._batch: Batch | None = None
-        self._reader: BatchReader | None = None
+        self._reader: LoaderBatchReader | None = None
 
     def open(self, context: InputContext) -> None:
         self._context = context
@@ -74,7 +74,7 @@ class TorchLoader:
         self._total_length = sum(map(int, context.all_gather(b"%d" % length)))
         monitor = VariableMonitor(self._loader, self._process_local, context.create_origin_finder)
         monitor.report_expensive_variables()
-        self._reader = BatchReader(self._loader, monitor, self._epoch_steps, self._is_endless)
+        self._reader = LoaderBatchReader(self._loader, monitor, self._epoch_steps, self._is_endless)
 
     def get_fingerprint(self) -> dict[str, str]:
         return {
@@ -97,7 +97,7 @@ class TorchLoader:
             reader.cursor.discard_count = cursor.get("discard_count", RELEASED_DISCARD_COUNT)
         elif "changes" in cursor:
             LoaderResume(
-                reader, step, msgspec.convert(cursor, Cursor), self._context
+                reader, step, msgspec.convert(cursor, LoaderCursor), self._context
             ).run_attempts()
         else:
             ReleasedCursorResume(reader, step, cursor, self._context).run_attempts()
@@ -123,7 +123,7 @@ class TorchLoader:
         if self._reader:
             self._reader.close()
 
-    def _get_reader(self) -> BatchReader:
+    def _get_reader(self) -> LoaderBatchReader:
         if self._reader is None:
             raise UsageError("the loader is not open; worker.steps(state, loader) opens it")
         return self._reader

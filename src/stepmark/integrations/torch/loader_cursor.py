@@ -7,7 +7,7 @@ import msgspec
 RELEASED_DISCARD_COUNT = 256
 
 
-class Position(msgspec.Struct, frozen=True, array_like=True):
+class LoaderPosition(msgspec.Struct, frozen=True, array_like=True):
     """The point before batch `index` of `epoch`. An empty `loader_state` begins the epoch."""
 
     epoch: int = 0
@@ -35,7 +35,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     changes: Changes
 
 
-class Cursor(msgspec.Struct):
+class LoaderCursor(msgspec.Struct):
     """The input after a step.
 
     Attributes:
@@ -61,21 +61,21 @@ class Cursor(msgspec.Struct):
     seeds: list[int]
     epoch_steps: int
     epoch_keys: dict[int, list[int]] = {}
-    origin: Position = Position()
-    epoch_start: Position = Position()
-    recent: list[Position] = []
+    origin: LoaderPosition = LoaderPosition()
+    epoch_start: LoaderPosition = LoaderPosition()
+    recent: list[LoaderPosition] = []
     loader_state: Any = {}
     checksum: int = 0
     samples: dict[int, tuple[int, dict[str, Any]]] = {}
     changes: Changes | None = None
     reports: list[Report] = []
-    hint: Position = Position()
+    hint: LoaderPosition = LoaderPosition()
     generator_states: list[bytes] = []
     endless_epoch: int | None = None
     discard_count: int = RELEASED_DISCARD_COUNT
 
 
-def encode_cursor(cursor: Cursor) -> dict[str, Any]:
+def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:
     """Return plain data that later steps do not change. msgspec.convert inverts it."""
     return msgspec.structs.asdict(cursor) | {
         "origin": msgspec.structs.astuple(cursor.origin),
@@ -89,5 +89,5 @@ def encode_cursor(cursor: Cursor) -> dict[str, Any]:
     }
 
 
-def compute_step(cursor: Cursor, position: Position) -> int:
+def compute_step(cursor: LoaderCursor, position: LoaderPosition) -> int:
     return position.epoch * cursor.epoch_steps + position.index

@@ -17,10 +17,10 @@ from stepmark.data.batch import Batch
 from stepmark.data.digests import compute_batch_digest, compute_value_digest
 from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
-from stepmark.integrations.torch.batch_reader import BatchReader
+from stepmark.integrations.torch.batch_reader import LoaderBatchReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_components import can_seek, list_generators
-from stepmark.integrations.torch.loader_cursor import Cursor, Position, compute_step
+from stepmark.integrations.torch.loader_cursor import LoaderCursor, LoaderPosition, compute_step
 from stepmark.integrations.torch.loader_variables import ITERATOR_NAME, Digests, is_declared
 from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
 from stepmark.integrations.torch.variable_monitors import list_changed_names
@@ -34,13 +34,15 @@ logger = logging.getLogger(__name__)
 class Attempt:
     """A way to resume. Its trial also compares the checkpoint's first reference batch."""
 
-    position: Position
+    position: LoaderPosition
     compares_batches: bool = True
     compares_variables: bool = True
 
 
 class LoaderResume:
-    def __init__(self, reader: BatchReader, step: int, saved: Cursor, context: InputContext):
+    def __init__(
+        self, reader: LoaderBatchReader, step: int, saved: LoaderCursor, context: InputContext
+    ):
         self._reader = reader
         self._step = step
         self._saved = saved
@@ -84,30 +86,32 @@ class LoaderResume:
     def _generate_attempts(self) -> Iterator[Attempt]:
         saved, epoch_steps = self._saved, self._reader.cursor.epoch_steps
         epoch, last_index = divmod(self._step - 1, epoch_steps)
-        new_epoch = Position(epoch, 0, {}, saved.epoch_start.checksum)
+        new_epoch = LoaderPosition(epoch, 0, {}, saved.epoch_start.checksum)
         # Another length of an epoch has passed the comparison of fingerprints, so it is accepted.
         is_moved = (epoch, last_index) != divmod(self._step - 1, saved.epoch_steps)
         if not is_moved:
-            end = Position(epoch, last_index + 1, saved.loader_state)
+            end = LoaderPosition(epoch, last_index + 1, saved.loader_state)
             yield from self._generate_recorded_attempts(new_epoch, end)
         if is_moved or self._context.is_input_changed:
             yield Attempt(new_epoch, compares_batches=False, compares_variables=False)
 
-    def _generate_recorded_attempts(self, new_epoch: Position, end: Position) -> Iterator[Attempt]:
+    def _generate_recorded_attempts(
+        self, new_epoch: LoaderPosition, end: LoaderPosition
+    ) -> Iterator[Attempt]:
         saved, uses_state = self._saved, self._uses_state
         positions = [saved.hint] if saved.hint.index > saved.epoch_start.index else []
         positions += [saved.epoch_start, new_epoch] if new_epoch.epoch > saved.origin.epoch else []
-        hints = list(filter(self._is_shortcut, positions))
+        hints = list(filter(self._is_usable_hint, positions))
         yield from map(Attempt, [*hints, saved.origin])
         if uses_state:  # Earlier batches may have depended on earlier values of the state.
             hints = [p for p in (end, saved.hint) if p.loader_state and can_seek(p.loader_state)]
-            hints += [new_epoch, Position()] if new_epoch.epoch else [new_epoch]
+            hints += [new_epoch, LoaderPosition()] if new_epoch.epoch else [new_epoch]
         if uses_state or self._context.is_input_changed:
             yield from (Attempt(hint, compares_batches=False) for hint in hints)
         if self._context.is_input_changed:
             yield Attempt(saved.origin, compares_variables=False)
 
-    def _is_shortcut(self, position: Position) -> bool:
+    def _is_usable_hint(self, position: LoaderPosition) -> bool:
         """A hint's batches are read twice, so it must skip at least as many."""
         step = compute_step(self._saved, position)
         is_shorter = self._step - step <= step - compute_step(self._saved, self._saved.origin)
@@ -180,7 +184,7 @@ class LoaderResume:
             names += monitor.list_differences(report.changes, process_digests[report.step])
         return describe_differences(names)
 
-    def _prepare_cursor(self, attempt: Attempt) -> Cursor:
+    def _prepare_cursor(self, attempt: Attempt) -> LoaderCursor:
         """An attempt that does not compare batches begins a new history."""
         current, position = self._reader.cursor, attempt.position
         cursor = msgspec.structs.replace(self._saved, epoch_steps=current.epoch_steps)

@@ -74,7 +74,7 @@ class _Variable(NamedTuple):
     """It belongs to a generator of a package in SEEK_VARIABLES."""
 
 
-class VariableReader:
+class LoaderVariableReader:
     """One pass over a loader's variables.
 
     Args:

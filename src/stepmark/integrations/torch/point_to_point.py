@@ -9,7 +9,7 @@ from stepmark.integrations.torch.collective_thread import CollectiveThread
 from stepmark.integrations.torch.collectives import TensorCollectives, write_tensor
 
 
-class Channel:
+class PeerChannel:
     """A group of two, whose rank 0 sends. Receives complete in the order of their calls."""
 
     def __init__(self, thread: CollectiveThread) -> None:

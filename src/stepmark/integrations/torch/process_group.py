@@ -15,7 +15,7 @@ import torch.distributed as dist
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.collective_thread import CollectiveThread, disable_compilation
 from stepmark.integrations.torch.collectives import TensorCollectives
-from stepmark.integrations.torch.point_to_point import Channel
+from stepmark.integrations.torch.point_to_point import PeerChannel
 
 BACKEND_NAME = "stepmark"
 
@@ -38,7 +38,7 @@ class FencedProcessGroup(dist.ProcessGroup):
         super().__init__(thread.group.rank, thread.group.world_size)  # type: ignore[call-arg]
         self._thread, self._submit = thread, thread.submit
         self._get_channel = functools.cache(
-            lambda source, destination: Channel(
+            lambda source, destination: PeerChannel(
                 thread.create_thread(
                     f"{source}-{destination}", [source, destination], is_channel=True
                 )

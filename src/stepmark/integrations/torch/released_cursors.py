@@ -17,9 +17,9 @@ import msgspec
 from stepmark.data.batch import Batch
 from stepmark.data.digests import compute_released_batch_digest, compute_value_digest
 from stepmark.data.source import InputContext
-from stepmark.integrations.torch.batch_reader import BatchReader
+from stepmark.integrations.torch.batch_reader import LoaderBatchReader
 from stepmark.integrations.torch.loader_components import can_seek
-from stepmark.integrations.torch.loader_cursor import Cursor, Position
+from stepmark.integrations.torch.loader_cursor import LoaderCursor, LoaderPosition
 from stepmark.integrations.torch.loader_resume import Attempt, LoaderResume, describe_differences
 from stepmark.integrations.torch.loader_variables import SEEK_VARIABLES, Digests, is_declared
 from stepmark.integrations.torch.process_seeds import draw_keys, seed_global_generators
@@ -39,20 +39,22 @@ _COMPONENT_STATE_KEYS = (
 
 
 class ReleasedCursorResume(LoaderResume):
-    def __init__(self, reader: BatchReader, step: int, encoded: Any, context: InputContext):
+    def __init__(self, reader: LoaderBatchReader, step: int, encoded: Any, context: InputContext):
         self._encoded = encoded
         self._has_digests = "origin" in encoded
         epoch_steps = reader.cursor.epoch_steps
         if self._has_digests:
-            saved = msgspec.convert(encoded, Cursor)
+            saved = msgspec.convert(encoded, LoaderCursor)
         else:
             epoch_keys = {(step - 1) // epoch_steps: encoded["keys"]}
-            saved = Cursor(encoded["seeds"], epoch_steps, epoch_keys, discard_count=0)
+            saved = LoaderCursor(encoded["seeds"], epoch_steps, epoch_keys, discard_count=0)
             saved.loader_state = encoded["loader"]
         super().__init__(reader, step, saved, context)
         self._expected_digests: Digests = {}
 
-    def _generate_recorded_attempts(self, new_epoch: Position, end: Position) -> Iterator[Attempt]:
+    def _generate_recorded_attempts(
+        self, new_epoch: LoaderPosition, end: LoaderPosition
+    ) -> Iterator[Attempt]:
         attempt = Attempt(self._saved.origin, compares_batches=self._has_digests)
         if self._reader.shares_generators or (new_epoch.epoch and not self._has_digests):
             # The earlier draws from the global generators are unknown, so none may have an effect.

@@ -11,11 +11,11 @@ from torch.utils.data import IterableDataset, get_worker_info
 from stepmark.data.digests import compute_value_digest
 from stepmark.data.source import FindOrigin
 from stepmark.integrations.torch.loader_components import list_generators
-from stepmark.integrations.torch.loader_cursor import Changes, Position
+from stepmark.integrations.torch.loader_cursor import Changes, LoaderPosition
 from stepmark.integrations.torch.loader_variables import (
     ITERATOR_NAME,
     Digests,
-    VariableReader,
+    LoaderVariableReader,
     is_declared,
 )
 from stepmark.integrations.torch.process_seeds import BatchSeeder
@@ -56,13 +56,13 @@ class VariableMonitor:
         self._state_objects = reader.state_objects
         self.initial_state_digests = self.compute_state_digests()
 
-    def read_variables(self) -> VariableReader:
+    def read_variables(self) -> LoaderVariableReader:
         loader = self._loader
         # The private attributes and next_iter_state belong to the running iterator.
         options = sorted(n for n in vars(loader) if n[0] != "_" and n != "next_iter_state")
         roots = {name: getattr(loader, name) for name in (*COMPONENT_NAMES, *options)}
         find_origin = self._create_origin_finder() if self._create_origin_finder else None
-        reader = VariableReader(self.process_local, [loader, *self._generators], find_origin)
+        reader = LoaderVariableReader(self.process_local, [loader, *self._generators], find_origin)
         reader.read_variables(roots, self.seek_step)
         self.objects = [loader, *self._generators, *reader.objects]
         return reader
@@ -80,7 +80,7 @@ class VariableMonitor:
 
     def compute_state_digests(self) -> Digests:
         """Cover the state's objects that the loader reaches. Compare them within one process."""
-        reader = VariableReader(self.process_local, [self._loader, *self._generators])
+        reader = LoaderVariableReader(self.process_local, [self._loader, *self._generators])
         roots = self._state_objects
         if isinstance(state := roots.get("state"), dict):  # Name its keys separately.
             roots = {f"state/{key}": value for key, value in state.items()} | roots
@@ -129,7 +129,7 @@ class ProcessMonitor:
         self,
         loader: Any,
         process_local: Collection[str],
-        position: Position,
+        position: LoaderPosition,
         required_counts: dict[int, int],
     ) -> None:
         self._process_local = process_local
@@ -160,7 +160,7 @@ class ProcessMonitor:
         return ProcessBatch(batch, info.id, count, digests)
 
     def _compute_digests(self, dataset: object, fetcher: Any) -> Digests:
-        reader = VariableReader(self._process_local)
+        reader = LoaderVariableReader(self._process_local)
         roots = {"dataset": dataset, "collate_fn": self._user_collate}
         reader.read_variables(roots, self._seek_index)
         if isinstance(dataset, IterableDataset):

@@ -34,7 +34,7 @@ BUFFER_TYPES = (bytearray, ArrayType)
 Copy = tuple[int, int, int]
 
 
-class Layout(NamedTuple):
+class MemoryLayout(NamedTuple):
     """The bytes that an array touches, relative to its first element."""
 
     low: int
@@ -66,7 +66,7 @@ def describe_array(value: Any) -> tuple[Array, int] | None:
     return None
 
 
-def get_layout(node: Array) -> Layout:
+def get_layout(node: Array) -> MemoryLayout:
     return _compute_layout(node.shape, node.strides, node.itemsize, _get_dtype_key(node))
 
 
@@ -78,17 +78,17 @@ def _get_dtype_key(node: Array) -> str:
 @functools.lru_cache(maxsize=4096)
 def _compute_layout(
     shape: tuple[int, ...], strides: tuple[int, ...], itemsize: int, dtype: str
-) -> Layout:
+) -> MemoryLayout:
     low, high = compute_bounds(shape, strides, itemsize)
     if low == high:
-        return Layout(0, 0, True)
+        return MemoryLayout(0, 0, True)
     dense = find_data_ranges(dtype) is None
     expected_stride = itemsize
     for stride, length in sorted(zip(map(abs, strides), shape, strict=True)):
         if length > 1:
             dense = dense and stride == expected_stride
             expected_stride *= length
-    return Layout(low, high, dense)
+    return MemoryLayout(low, high, dense)
 
 
 def reduce_strides(node: Array) -> tuple[int, ...]:
@@ -202,16 +202,16 @@ def run_copies(copies: list[Copy], thread_count: int) -> None:
 def _split_copies(copies: list[Copy], thread_count: int) -> deque[Copy]:
     """Cut at most once per thread: glibc uses non-temporal stores only for long copies."""
     share_size = max(-(-sum(copy[2] for copy in copies) // thread_count), 1 << 20)
-    pieces: deque[Copy] = deque()
+    chunks: deque[Copy] = deque()
     remaining = share_size
     for destination, source, size in copies:
         while size > remaining:
-            pieces.append((destination, source, remaining))
+            chunks.append((destination, source, remaining))
             destination, source = destination + remaining, source + remaining
             size, remaining = size - remaining, share_size
-        pieces.append((destination, source, size))
+        chunks.append((destination, source, size))
         remaining -= size
-    return pieces
+    return chunks
 
 
 def _drain_copies(take_copy: Callable[[], Copy]) -> None:

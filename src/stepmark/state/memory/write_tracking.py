@@ -70,11 +70,11 @@ class WriteTracker:
             self._pagemap = stack.enter_context(open("/proc/self/pagemap", "rb")).fileno()
             self._cleanup = stack.pop_all()
 
-    def track(self, address: int, size: int) -> None:
+    def track_range(self, address: int, size: int) -> None:
         descriptor = self._descriptor
         _run_ioctl(descriptor, _UFFDIO_REGISTER, address, size, _UFFDIO_REGISTER_MODE_WP, 0)
         # Closing the descriptor is not enough, because a forked child may hold it too.
-        self._cleanup.callback(self._untrack, address, size)
+        self._cleanup.callback(self._untrack_range, address, size)
         # A scan protects four times as fast as UFFDIO_WRITEPROTECT, but only for present pages:
         # one that is being migrated would lose its protection bit, and count as written.
         end, flags = address + size, _PM_SCAN_WP_MATCHING | _PM_SCAN_CHECK_WPASYNC
@@ -93,7 +93,7 @@ class WriteTracker:
                 bounds.append([address, address])
             bounds[-1][1] = address + size
         for start, end in bounds:
-            self.track(start, end - start)
+            self.track_range(start, end - start)
 
     def find_changed_ranges(self, ranges: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
         """Return the ranges that fail `is_unchanged`. One scan without the GIL passes most."""
@@ -147,12 +147,12 @@ class WriteTracker:
         count = _run_ioctl(self._pagemap, _PAGEMAP_SCAN, *search, *categories, size=size)
         return [run[:] for run in found[:count]]
 
-    def _untrack(self, address: int, size: int) -> None:
+    def _untrack_range(self, address: int, size: int) -> None:
         with suppress(OSError):  # The memory was freed.
             _run_ioctl(self._descriptor, _UFFDIO_UNREGISTER, address, size, size=size)
 
 
-def get_whole_pages(address: int, size: int) -> tuple[int, int]:
+def get_interior_pages(address: int, size: int) -> tuple[int, int]:
     """Return the part of a range that shares no page with other data."""
     skip = -address % mmap.PAGESIZE
     return address + skip, (size - skip) // mmap.PAGESIZE * mmap.PAGESIZE

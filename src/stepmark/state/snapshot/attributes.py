@@ -154,7 +154,7 @@ class AttributeTracker:
 
     def _select_undeclared(self, origin: str | None, names: list[str]) -> list[str]:
         variables = (_get_variable_name(origin, name) for name in names)
-        return [name for name in variables if not self._job.declarations.covers(name)]
+        return [name for name in variables if not self._job.declarations.covers_name(name)]
 
     def _create_reader(self, graph: Graph) -> FingerprintReader:
         ids = graph.list_state_ids() if graph.owners else set()

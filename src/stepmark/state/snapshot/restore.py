@@ -51,7 +51,7 @@ STATE_CHANGE = "state"
 """The argument of --allow-change that accepts what a snapshot of version 2 cannot verify."""
 
 
-class Restore:
+class StateRestore:
     """Restores `state` in place, and then the global generators.
 
     Attributes:
@@ -261,7 +261,9 @@ def restore_state(
 ) -> object:
     """Restore a state that no loop runs on, and return the saved cursor."""
     saved_variables = SavedVariables((), Declarations(covers_all=True))
-    return Restore(state, buffer, thread_count, origins or Origins(state), saved_variables).cursor
+    return StateRestore(
+        state, buffer, thread_count, origins or Origins(state), saved_variables
+    ).cursor
 
 
 @suspend_garbage_collection()

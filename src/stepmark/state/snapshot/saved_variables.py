@@ -301,7 +301,7 @@ class SavedVariables:
         names = (
             key + "".join(s for s in rest if s[0] == ".") for _, key, rest in list_locations(path)
         )
-        return any(map(self._declarations.covers, [get_variable_name(path), *names]))
+        return any(map(self._declarations.covers_name, [get_variable_name(path), *names]))
 
 
 def _describe_unfilled_keys(keys: dict[Any, bool], dropped_names: list[str]) -> list[str]:

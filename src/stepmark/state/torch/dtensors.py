@@ -31,7 +31,7 @@ class Mesh(msgspec.Struct):
     names: list[str] | None
 
 
-class Layout(msgspec.Struct):
+class ShardLayout(msgspec.Struct):
     """The whole tensor's shape and strides, and each placement's class name and arguments."""
 
     shape: tuple[int, ...]
@@ -107,7 +107,7 @@ def _find_mesh(encoded: str) -> DeviceMesh:
 
 @functools.lru_cache(maxsize=4096)
 def _encode_layout(shape: tuple[int, ...], strides: tuple[int, ...], placements: Any) -> str:
-    layout = Layout(shape, strides, [])
+    layout = ShardLayout(shape, strides, [])
     for placement in placements:
         if (fields := _PLACEMENT_FIELDS.get(type(placement))) is None:
             raise UnsupportedValueError(
@@ -119,7 +119,7 @@ def _encode_layout(shape: tuple[int, ...], strides: tuple[int, ...], placements:
 
 
 def _decode_spec(mesh: str, encoded_layout: str, dtype: torch.dtype) -> DTensorSpec:
-    layout = msgspec.json.decode(encoded_layout, type=Layout)
+    layout = msgspec.json.decode(encoded_layout, type=ShardLayout)
     placements = tuple(PLACEMENTS[name](**arguments) for name, arguments in layout.placements)
     metadata = TensorMeta(torch.Size(layout.shape), layout.strides, dtype)
     return DTensorSpec(_find_mesh(mesh), placements, metadata)

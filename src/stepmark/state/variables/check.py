@@ -22,7 +22,7 @@ from stepmark.state.variables.wrappers import find_wrappers, list_names
 EXPENSIVE_SECONDS = 0.02
 
 
-class Baseline(NamedTuple):
+class VariableBaseline(NamedTuple):
     name: str
     digests: tuple[int | None, ...]
     """Each value that counts as unchanged."""
@@ -67,7 +67,7 @@ class VariableCheck:
         self._wrapper_ids: set[int] = set()
         self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
-        self._baselines: dict[tuple[object, str], Baseline] = {}
+        self._baselines: dict[tuple[object, str], VariableBaseline] = {}
         self._state_keys: set[object] = set()
         import_observers.add(self)
 
@@ -83,7 +83,7 @@ class VariableCheck:
         wrappers = [] if self._declarations.covers_all else find_wrappers(batches)
         self._wrapper_ids = set(map(id, wrappers))
         names = [*list_names(wrappers), *self._list_loader_names(graph)]
-        self.changed_names.update(filterfalse(self._declarations.covers, names))
+        self.changed_names.update(filterfalse(self._declarations.covers_name, names))
         self._state_keys = {v.key for v in self.scopes.list_variables() if v.value is self._state}
         reader, early_digests = self._create_reader(graph), self._latest_digests
         self._latest_digests = {}
@@ -114,7 +114,7 @@ class VariableCheck:
                     f"{name} was the state and has been rebound inside the loop, so checkpoints "
                     "would hold the initial object; change it in place, as in state.update(...)"
                 )
-            if name in self.changed_names or self._declarations.covers(name):
+            if name in self.changed_names or self._declarations.covers_name(name):
                 continue
             if baseline is None:
                 # A resumed job that reads a new local before it binds it gets a NameError.
@@ -155,7 +155,9 @@ class VariableCheck:
         key, name, value = variable
         digests = reader.compute_unchanged_digests(value)
         slot_descriptor = value if type(value) is MemberDescriptorType else None
-        self._baselines[key] = Baseline(name, digests, is_clock_reading(value), slot_descriptor)
+        self._baselines[key] = VariableBaseline(
+            name, digests, is_clock_reading(value), slot_descriptor
+        )
         if not self._baselines[key].is_clock_reading:
             self._latest_digests[name] = digests[0]
 
@@ -174,7 +176,7 @@ class VariableCheck:
 
     def _find_variables(self, reader: VariableReader) -> Iterator[Variable]:
         for variable in self._list_variables(reader):
-            if not self._declarations.covers(variable.name) and reader.is_read(variable.value):
+            if not self._declarations.covers_name(variable.name) and reader.is_read(variable.value):
                 self.scopes.add_instance(variable)
         reader.compute_digest(reader.state_objects.list_classes())
         return self._follow_code(reader, self._list_variables(reader))
@@ -184,7 +186,7 @@ class VariableCheck:
     ) -> Iterator[Variable]:
         """Yield the undeclared ones, and add the scopes that the caller's digests of them reach."""
         for variable in variables:
-            if not self._declarations.covers(variable.name):
+            if not self._declarations.covers_name(variable.name):
                 yield variable
             elif issubclass(type(variable.value), type | FunctionType):
                 reader.digester.split_code(variable.value)

@@ -12,7 +12,7 @@ class Declarations(NamedTuple):
     names: Collection[str] = ()
     covers_all: bool = False
 
-    def covers(self, name: str) -> bool:
+    def covers_name(self, name: str) -> bool:
         """Whether a new process may start the variable afresh. "self" covers "self.total"."""
         return self.covers_all or any(f"{name}.".startswith(f"{own}.") for own in self.names)
 

@@ -31,7 +31,7 @@ def read_fault(fault_path):
 def inject_faults(function_name, fault_path):
     original = getattr(os, function_name)
 
-    def call(descriptor, *arguments):
+    def call_with_faults(descriptor, *arguments):
         fault = read_fault(fault_path)
         affected_name, substring, error_number = FAULTS.get(fault, (None, "", None))
         if affected_name == function_name and substring in os.readlink(
@@ -45,7 +45,7 @@ def inject_faults(function_name, fault_path):
                 time.sleep(0.02)
         return original(descriptor, *arguments)
 
-    setattr(os, function_name, call)
+    setattr(os, function_name, call_with_faults)
 
 
 if sys.orig_argv[-1].startswith("storage-"):
