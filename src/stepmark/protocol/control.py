@@ -93,7 +93,7 @@ class ArchiveStatus(Struct, frozen=True):
     def describe_abandonment(self) -> str:
         return (
             f"the archive {self.url} is not up to date: {self.error}. Keep the run directories, "
-            "which hold the result, and run the same command again"
+            "which hold the result, remove the cause, and run the job again"
         )
 
 
