@@ -26,7 +26,7 @@ def drain_host(cluster, host) -> None:
     cluster.run_until(is_drained)
 
 
-def count_reachable_objects(root: object, excluded: object) -> int:
+def count_reachable_objects(root: object, excluded: object = None) -> int:
     seen, stack = {id(excluded)}, [root]
     while stack:
         value = stack.pop()
@@ -177,15 +177,18 @@ def test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded()
     )
     machine, checker = cluster.find_leader().machine, cluster.checker
     object_counts, fragment_counts = [], []
+    total_counts = []  # With the timeline, whose samples fill up during the first half.
     for commit_count in range(100, 3001, 100):
         cluster.run_until(lambda n=commit_count: machine.context.event_counts["commit"] >= n, 100)
         object_counts.append(count_reachable_objects(machine, machine.context.live_timeline))
+        total_counts.append(count_reachable_objects(machine))
         fragment_counts += (len(host.disk.fragments) for host in cluster.list_hosts("storage"))
     assert sum(segment.size for segment in checker.newest.outputs[0]) > 12_000
     assert checker.max_record_bytes < 2500
     assert len(checker.newest.timeline) < 8000
     assert max(fragment_counts) < 30
     assert max(object_counts) - object_counts[0] < 80
+    assert max(total_counts[15:]) - max(total_counts[:15]) < 80
 
 
 def test_nodes_keep_their_votes_when_a_majority_returns_one_by_one():

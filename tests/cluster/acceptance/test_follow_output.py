@@ -5,6 +5,8 @@ import signal
 import time
 from contextlib import contextmanager
 
+import pytest
+
 from tests.cluster.acceptance.machines import Machines
 from tests.cluster.acceptance.support import STEP_COUNT, WORKERS
 from tests.cluster.harness import start_command, wait_until
@@ -51,23 +53,28 @@ def test_each_commit_is_written_once_until_the_job_is_killed(job, tmp_path, expe
     assert output_path.read_bytes() == expected
 
 
-def test_one_rank_is_followed_over_the_network_through_a_pause_to_the_end(
-    tmp_path, expected_output
-):
+def pause_only_coordinator(machines):
+    nodes = machines.wait_for_status(lambda status: status["has_readers"])["nodes"]
+    [pid] = (node["pid"] for node in nodes if node["role"] == "coordinator")
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(4)
+    os.kill(pid, signal.SIGCONT)
+    machines.wait_for_status(lambda status: status["has_readers"])
+
+
+@pytest.mark.parametrize("is_paused", [False, True], ids=["three coordinators", "one that pauses"])
+def test_one_rank_is_followed_over_the_network_to_the_end(tmp_path, expected_output, is_paused):
     output_path, machines = tmp_path / "followed", Machines(tmp_path)
-    machines.connection_options[1] = machines.hosts[0]
+    if is_paused:
+        machines.connection_options[1] = machines.hosts[0]
     try:
         machines.hold_at("step-6")
         machines.start(range(3), "--create", "--storage-nodes", 3, "--checkpoint-steps", 5)
         machines.wait_for_arrivals(describe=machines.read_logs)
         with follow_output(output_path, *machines.connection_options, "--rank", 1) as follower:
             wait_for_output(output_path, select_steps(expected_output, 0, 5, ranks=[1]))
-            nodes = machines.wait_for_status(lambda status: status["has_readers"])["nodes"]
-            [pid] = (node["pid"] for node in nodes if node["role"] == "coordinator")
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(4)
-            os.kill(pid, signal.SIGCONT)
-            machines.wait_for_status(lambda status: status["has_readers"])
+            if is_paused:
+                pause_only_coordinator(machines)
             machines.hold_at(None)
             assert wait_for_exit_code(follower) == 0, output_path.read_text()
         machines.wait(0)

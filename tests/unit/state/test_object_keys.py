@@ -71,6 +71,21 @@ def test_aliases_of_shifted_items_stay_valid(kind, change):
     assert LocalWorker(3, [1, 2]).run_job(train, kind, *change) == [3, 30]
 
 
+@pytest.mark.parametrize(("added_count", "new_order"), [(0, -1), (1, 1), (2, 1), (3, 1), (4, 1)])
+@pytest.mark.parametrize("kind", ["enum", "dataclass"])
+def test_shifted_items_stay_under_their_keys(kind, added_count, new_order):
+    def train_by_key(worker):
+        is_changed, keys = change_program(worker), create_keys(kind)[0]
+        totals = {key: np.zeros(1) for key in keys[:: new_order if is_changed else 1]}
+        added = [[] for _ in range(added_count * is_changed)]
+        for _ in worker.steps({"added": added, "totals": totals}):
+            totals[keys[0]] += 1
+            totals[keys[1]] += 10
+        return [totals[key].item() for key in keys]
+
+    assert LocalWorker(3, [1]).run_job(train_by_key) == [3, 30]
+
+
 def test_aliases_under_indistinguishable_keys_are_named():
     assert LocalWorker(3, [1]).run_job(train, "unlisted", 0, -1, False) == [3, 30]
     assert list_lost_names(train, "unlisted", 0, -1) == ["aliases"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import hmac
 import itertools
 import multiprocessing
 import random
@@ -89,6 +90,11 @@ def decrypt_with_stream(records, size):
     if len(plaintext) < size:
         raise asyncio.IncompleteReadError(bytes(plaintext), size)
     return plaintext
+
+
+def test_shared_key_is_the_hmac_of_the_prologue_and_the_job_name():
+    expected = hmac.digest(b"the token", noise.PROLOGUE + b"night", "sha256")
+    assert noise._derive_shared_key(Credentials("the token", "night")) == expected
 
 
 def test_messages_equal_those_of_another_noise_implementation(use_fixed_keys, monkeypatch):
