@@ -147,7 +147,7 @@ def write_report(
 def _find_machine_record(run_dir: Path) -> ControlRecord | None:
     """The event log of one of many machines lacks the generations that others led."""
     record = find_highest_record([run_dir / "storage", run_dir / "witness"])
-    return record if record and record.timeline else None
+    return record if record and load_timeline(record.timeline).launch_count else None
 
 
 def _render_record(record: ControlRecord, name: str, live_timeline: bytes = b"") -> str:
