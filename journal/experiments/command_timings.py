@@ -37,7 +37,7 @@ from stepmark.quorum.record import (
     StoredObject,
 )
 from stepmark.reader.job import Job
-from stepmark.state import Origins, capture_state
+from tests.unit.state.helpers import capture_state
 from tests.unit.tools.event_logs import create_long_log
 
 MAX_AGENT_COUNT = 24
@@ -50,7 +50,7 @@ SIZES = {"small": (4, 10, 1, 10), "large": (512, 10_000, 8, 3000)}
 def write_archive(url, rank_count, tensor_count, segment_count):
     directory, rng = open_external_directory(url), np.random.default_rng(1)
     state = {f"layer{i}": np.zeros(16, np.float32) for i in range(tensor_count)}
-    capture = capture_state(state, None, Origins(state))
+    capture = capture_state(state)
     buffer = bytearray(capture.size_bytes)
     capture.write_into(memoryview(buffer), 1)
     attempts, output_size = itertools.count(), segment_count * SEGMENT_BYTES

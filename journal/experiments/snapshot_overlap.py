@@ -16,7 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from snapshot_pause import allocate_shared
 
-from stepmark.state import capture_state, read_state
+from stepmark.state import read_state
+from tests.unit.state.helpers import capture_state
 
 BLOCK_BYTES = 1 << 20
 STATE_BYTES = 384 * BLOCK_BYTES

@@ -10,7 +10,7 @@ import time
 
 import numpy as np
 
-from stepmark.state import Origins, capture_state, restore_state
+from tests.unit.state.helpers import restore_state, track_state
 
 STATE_BYTES = 400_000_000
 
@@ -41,11 +41,11 @@ def print_times(label, times):
 
 
 def measure_state(label, state, extra_operations):
-    origins = Origins(state)
-    buffer = allocate_shared(capture_state(state, 0, origins).size_bytes)
+    loop_state = track_state(state)
+    buffer = allocate_shared(loop_state.capture_snapshot(0).size_bytes)
     operations = extra_operations | {
-        "snapshot, 1 thread": lambda: capture_state(state, 0, origins).write_into(buffer, 1),
-        "snapshot, 2 threads": lambda: capture_state(state, 0, origins).write_into(buffer, 2),
+        "snapshot, 1 thread": lambda: loop_state.capture_snapshot(0).write_into(buffer, 1),
+        "snapshot, 2 threads": lambda: loop_state.capture_snapshot(0).write_into(buffer, 2),
         "restore, 1 thread": lambda: restore_state(state, buffer, 1),
         "restore, 2 threads": lambda: restore_state(state, buffer, 2),
     }

@@ -8,8 +8,8 @@ import pandas as pd
 import torch
 import xxhash
 
-from stepmark.state import Origins, capture_state
 from stepmark.state.loop_state import LoopState
+from tests.unit.state.helpers import track_state
 
 
 def measure_milliseconds(function, *arguments):
@@ -35,9 +35,9 @@ def run_loop(label, state, constant):
     for _ in loop_state.wrap_batches(measure_captures(label, loop_state, start)):
         assert constant is not None
     if state:
-        origins = Origins(state)
-        size = capture_state(state, None, origins).size_bytes
-        print("  without variables:", measure_milliseconds(capture_state, state, 0, origins), size)
+        unchecked = track_state(state)
+        size = unchecked.capture_snapshot(None).size_bytes
+        print("  without variables:", measure_milliseconds(unchecked.capture_snapshot, 0), size)
         for count in (1, 2, 4):
             digests = measure_milliseconds(loop_state.compute_digests, count, ())
             print(f"  digests on {count} threads: {digests}")

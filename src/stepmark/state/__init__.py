@@ -2,17 +2,13 @@
 
 from stepmark.state.digests import compute_state_digests
 from stepmark.state.export import encode_safetensors, flatten_state
-from stepmark.state.snapshot.capture import Capture, capture_state
-from stepmark.state.snapshot.origins import Origins
-from stepmark.state.snapshot.restore import read_state, restore_state
+from stepmark.state.snapshot.capture import Capture
+from stepmark.state.snapshot.restore import read_state
 
 __all__ = [
     "Capture",
-    "Origins",
-    "capture_state",
     "compute_state_digests",
     "encode_safetensors",
     "flatten_state",
     "read_state",
-    "restore_state",
 ]

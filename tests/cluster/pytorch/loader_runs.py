@@ -4,14 +4,15 @@ import dataclasses
 import itertools
 import random
 from contextlib import closing
+from functools import partial
 
 import numpy as np
 import torch
 from torchdata.stateful_dataloader import StatefulDataLoader
 
+import stepmark.state
 from stepmark.data.source import InputContext
 from stepmark.integrations.torch import TorchLoader
-from stepmark.state import capture_state, restore_state
 from tests.cluster.pytorch import loader_kinds as kinds
 
 EPOCH_STEPS = 25
@@ -34,8 +35,15 @@ class Run:
 
             loop_state = LoopState(self.state, "", lambda _: False)
             context["create_origin_finder"] = loop_state.create_origin_finder
+            self._capture_snapshot, restore_snapshot = (
+                loop_state.capture_snapshot,
+                loop_state.restore_snapshot,
+            )
+        else:  # A release, which writes a fixture.
+            self._capture_snapshot = partial(stepmark.state.capture_state, self.state)
+            restore_snapshot = partial(stepmark.state.restore_state, self.state)
         self.source.open(InputContext(0, 1, None, lambda own: [own], self.count_reads, **context))
-        self.source.start(step, snapshot and restore_state(self.state, snapshot, 1))
+        self.source.start(step, snapshot and restore_snapshot(snapshot, 1))
 
     def count_reads(self, label, done, total):
         self.reread_count += label == "reading the input again"
@@ -50,7 +58,9 @@ class Run:
                 results.append((list(map(float, batch.records or [])), draw))
                 self.state["step"] = step + 1
                 run_step(step)
-            self.snapshot = take_snapshot(self.state, self.source.get_cursor())
+            capture = self._capture_snapshot(self.source.get_cursor())
+            self.snapshot = memoryview(bytearray(capture.size_bytes))
+            capture.write_into(self.snapshot, 1)
         return results
 
 
@@ -67,10 +77,3 @@ def read_with_resumes(create_options, resume_steps, **arguments):
         results += run.read_until(end_step)
         snapshot = run.snapshot
     return results
-
-
-def take_snapshot(state, cursor):
-    capture = capture_state(state, cursor)
-    buffer = memoryview(bytearray(capture.size_bytes))
-    capture.write_into(buffer, 1)
-    return buffer

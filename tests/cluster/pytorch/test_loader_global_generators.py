@@ -13,9 +13,8 @@ from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 
 from stepmark.data.source import InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
-from stepmark.state import restore_state  # noqa: E402
 from tests.cluster.pytorch.resumable_index import ResumableIndex  # noqa: E402
-from tests.unit.state.helpers import take_snapshot  # noqa: E402
+from tests.unit.state.helpers import restore_state, take_snapshot  # noqa: E402
 
 
 class ShuffledStream(data.IterableDataset):

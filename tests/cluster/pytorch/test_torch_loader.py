@@ -12,8 +12,8 @@ from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler  # 
 from stepmark import DataError, UsageError  # noqa: E402
 from stepmark.data.source import InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
-from stepmark.state import Origins, capture_state, restore_state  # noqa: E402
 from tests.cluster.pytorch.resumable_index import ResumableIndex  # noqa: E402
+from tests.unit.state.helpers import capture_state, restore_state  # noqa: E402
 
 RECORDS = list(range(7))
 
@@ -58,7 +58,7 @@ def run_steps(kind, num_workers, peer_batch_count, start_step=0, snapshot=None):
         records = [] if batch.records is None else batch.records.tolist()
         steps.append((batch.step, batch.epoch, records, torch.rand(()).item()))
         state = {}
-        capture = capture_state(state, source.get_cursor(), Origins(state))
+        capture = capture_state(state, source.get_cursor())
         snapshots.append(bytearray(capture.size_bytes))
         capture.write_into(memoryview(snapshots[-1]), 1)
     source.close()

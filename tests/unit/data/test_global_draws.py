@@ -9,9 +9,8 @@ import pytest
 
 from stepmark.data import GeneratedDataset, JsonlDataset, Loader, PackedDataset
 from stepmark.errors import UsageError
-from stepmark.state import restore_state
 from tests.unit.data.support import create_context, write_jsonl_shards
-from tests.unit.state.helpers import take_snapshot
+from tests.unit.state.helpers import restore_state, take_snapshot
 
 STEP_COUNT = 6
 

@@ -9,14 +9,31 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from stepmark.state import capture_state
 from stepmark.state.loop_state import LoopState
+from stepmark.state.sources import is_installed_module
 from stepmark.state.variables.declarations import Declarations
 from tests.unit.state.step_function_job import run_step_function
 
 
-def take_snapshot(state, cursor=None, origins=None, *, fill=0xAA, thread_count=1):
-    capture = capture_state(state, cursor, origins)
+def track_state(state, program=""):
+    """Return the LoopState of a job with save_variables=False, which ignores the test's frames."""
+    declarations = Declarations(covers_all=True)
+    return LoopState(state, program, lambda name: not is_installed_module(name), declarations)
+
+
+def capture_state(state, cursor=None):
+    """Capture `state` after a step that has changed nothing."""
+    loop_state = track_state(state)
+    list(loop_state.wrap_batches(iter([0])))
+    return loop_state.capture_snapshot(cursor)
+
+
+def restore_state(state, buffer, thread_count):
+    return track_state(state).restore_snapshot(buffer, thread_count)
+
+
+def take_snapshot(state, cursor=None, *, fill=0xAA, thread_count=1):
+    capture = capture_state(state, cursor)
     buffer = memoryview(bytearray([fill]) * capture.size_bytes)
     capture.write_into(buffer, thread_count)
     return buffer

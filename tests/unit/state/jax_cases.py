@@ -13,8 +13,14 @@ from jax.example_libraries import optimizers
 from stepmark.errors import UsageError
 from stepmark.exchange import arrays
 from stepmark.exchange.values import decode_value, encode_value
-from stepmark.state import capture_state, compute_state_digests, encode_safetensors, read_state
-from tests.unit.state.helpers import LocalWorker, check_job, restore_copy, take_snapshot
+from stepmark.state import compute_state_digests, encode_safetensors, read_state
+from tests.unit.state.helpers import (
+    LocalWorker,
+    capture_state,
+    check_job,
+    restore_copy,
+    take_snapshot,
+)
 
 
 def test_round_trip():

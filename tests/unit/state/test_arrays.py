@@ -6,8 +6,13 @@ import numpy as np
 import pytest
 
 from stepmark.errors import UsageError
-from stepmark.state import capture_state, restore_state
-from tests.unit.state.helpers import check_resume, restore_copy, take_snapshot
+from tests.unit.state.helpers import (
+    capture_state,
+    check_resume,
+    restore_copy,
+    restore_state,
+    take_snapshot,
+)
 from tests.unit.state.test_values import History
 
 PADDED = np.dtype([("a", "u1"), ("b", "f8"), ("c", [("d", "u1"), ("e", "i4")], 2)], align=True)

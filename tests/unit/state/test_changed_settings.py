@@ -11,8 +11,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from stepmark.errors import MismatchError
-from stepmark.state import Origins, restore_state
-from tests.unit.state.helpers import LocalWorker, take_snapshot
+from tests.unit.state.helpers import LocalWorker, track_state, write_snapshot
 from tests.unit.state.test_packing import VALUES
 
 torch = pytest.importorskip("torch")
@@ -90,19 +89,19 @@ def test_any_plain_value_that_no_step_changed_is_replaced(old, new, padding_coun
         return type(value)(map(describe_value, value)) if is_sequence else repr(value)
 
     state, expected = [0, old, *range(padding_count)], describe_value([1, new])
-    origins = Origins(state, "old")
+    loop_state = track_state(state, "old")
     state[0] += 1
-    snapshot, resumed = take_snapshot(state, origins=origins), [0, new, *range(padding_count)]
-    restore_state(resumed, snapshot, 1, Origins(resumed, "new"))
+    snapshot, resumed = write_snapshot(loop_state), [0, new, *range(padding_count)]
+    track_state(resumed, "new").restore_snapshot(snapshot, 1)
     assert describe_value(resumed[:2]) == expected
 
 
 def test_key_with_the_prefix_of_a_replaced_key_is_restored():
     state, resumed = {"best": [1], "best_scores": [0]}, {"best": None, "best_scores": [0]}
-    origins = Origins(state, "old")
+    loop_state = track_state(state, "old")
     state["best_scores"][0] = 1
     state["best"] = state["best_scores"]
-    restore_state(resumed, take_snapshot(state, origins=origins), 1, Origins(resumed, "new"))
+    track_state(resumed, "new").restore_snapshot(write_snapshot(loop_state), 1)
     assert resumed == {"best": None, "best_scores": [1]}
 
 

@@ -11,9 +11,9 @@ import pytest
 import torch
 
 from stepmark.errors import CorruptionError, MismatchError, UsageError
-from stepmark.state import read_state, restore_state
+from stepmark.state import read_state
 from stepmark.state.snapshot.format import HEADER, encode_header
-from tests.unit.state.helpers import take_snapshot
+from tests.unit.state.helpers import restore_state, take_snapshot
 
 REPLACEMENTS = [
     *(None, True, -1, 0, 1, 7, 2**31, 2**40, 2**63, -(2**62), 0.5, b"", b"\xff" * 16),

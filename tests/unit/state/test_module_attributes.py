@@ -15,8 +15,8 @@ import numpy as np
 import pytest
 
 from stepmark.errors import MismatchError, UsageError
-from stepmark.state import Origins, read_state, restore_state
-from tests.unit.state.helpers import LocalWorker, check_resume, take_snapshot
+from stepmark.state import read_state
+from tests.unit.state.helpers import LocalWorker, check_resume, restore_state, take_snapshot
 
 torch = pytest.importorskip("torch")
 prune = pytest.importorskip("torch.nn.utils.prune")
@@ -290,6 +290,6 @@ def test_attribute_from_changed_code_survives_a_restore():
 def test_dataset_in_an_attribute_is_not_copied():
     state = create_state()
     state["model"].dataset = torch.utils.data.TensorDataset(torch.zeros(1 << 20))
-    snapshot = take_snapshot(state, origins=Origins(state))
+    snapshot = take_snapshot(state)
     assert len(snapshot) < 1 << 16
     assert list(read_state(snapshot)["model"]) == ["0.weight", "0.bias"]

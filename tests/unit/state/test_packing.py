@@ -7,9 +7,15 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.state import compute_state_digests, restore_state
+from stepmark.state import compute_state_digests
 from stepmark.state.snapshot.format import decode_structure
-from tests.unit.state.helpers import check_job, list_lost_names, restore_copy, take_snapshot
+from tests.unit.state.helpers import (
+    check_job,
+    list_lost_names,
+    restore_copy,
+    restore_state,
+    take_snapshot,
+)
 
 SCALARS = st.none() | st.booleans() | st.integers() | st.floats() | st.text() | st.binary()
 KEYS = st.text(max_size=2) | st.integers(0, 3) | st.tuples(st.integers(0, 3), st.binary(max_size=1))

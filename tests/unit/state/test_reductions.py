@@ -6,15 +6,9 @@ import numpy as np
 import pytest
 
 from stepmark.errors import UsageError
-from stepmark.state import (
-    capture_state,
-    compute_state_digests,
-    encode_safetensors,
-    read_state,
-    restore_state,
-)
+from stepmark.state import compute_state_digests, encode_safetensors, read_state
 from stepmark.state.codec.reductions import build_object
-from tests.unit.state.helpers import check_job, take_snapshot
+from tests.unit.state.helpers import capture_state, check_job, restore_state, take_snapshot
 
 pd = pytest.importorskip("pandas")
 

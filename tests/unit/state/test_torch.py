@@ -9,13 +9,16 @@ import torch
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from stepmark.errors import MismatchError, UsageError
-from stepmark.state import Origins, capture_state, read_state, restore_state
+from stepmark.state import read_state
 from tests.unit.state.helpers import (
+    capture_state,
     check_job,
     check_resume,
     list_lost_names,
     restore_copy,
+    restore_state,
     take_snapshot,
+    track_state,
 )
 
 
@@ -171,10 +174,10 @@ def test_unsupported_tensors_name_their_key_path():
 
 def test_module_added_after_the_start_is_refused_at_capture():
     state = {"model": Model(), "best": None}
-    origins = Origins(state)
+    loop_state = track_state(state)
     state["best"] = copy.deepcopy(state["model"])
     with pytest.raises(UsageError, match="'best'"):
-        capture_state(state, origins=origins)
+        loop_state.capture_snapshot(None)
 
 
 def test_different_architecture_is_a_mismatch():

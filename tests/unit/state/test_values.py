@@ -17,8 +17,16 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stepmark.errors import MismatchError, UsageError
-from stepmark.state import Origins, capture_state, read_state, restore_state
-from tests.unit.state.helpers import check_resume, restore_copy, take_snapshot
+from stepmark.state import read_state
+from tests.unit.state.helpers import (
+    capture_state,
+    check_resume,
+    restore_copy,
+    restore_state,
+    take_snapshot,
+    track_state,
+    write_snapshot,
+)
 
 Point = collections.namedtuple("Point", "x y")
 KEYS = st.none() | st.booleans() | st.integers() | st.text(st.characters()) | st.binary()
@@ -232,20 +240,20 @@ def test_cycle_to_a_tuple_and_deep_nesting_are_refused():
 @pytest.mark.parametrize("value", [History(), collections.defaultdict(lambda: 1)])
 def test_object_that_a_restore_cannot_create_is_refused(value):
     state = {"late": None}
-    origins = Origins(state)
+    loop_state = track_state(state)
     state["late"] = value
     with pytest.raises(UsageError, match="'late'"):
-        capture_state(state, origins=origins)
+        loop_state.capture_snapshot(None)
     with pytest.raises(UsageError, match="'late'"):
         restore_copy(state)
 
 
 def test_replaced_object_is_loaded_into_the_initial_one():
     state, target = {"history": History()}, {"history": History()}
-    origins = Origins(state)
+    loop_state = track_state(state)
     state["history"] = History()
     state["history"].items.append(1)
-    restore_state(target, take_snapshot(state, origins=origins), 1)
+    restore_state(target, write_snapshot(loop_state), 1)
     assert target["history"].items == [1]
 
 
@@ -258,11 +266,12 @@ def test_numpy_state_does_not_import_torch():
     script = """
 import sys, numpy
 from stepmark.state import *
+from stepmark.state.loop_state import LoopState
 state = {"weights": numpy.ones(3), "names": {"a"}}
-capture = capture_state(state, 1, Origins(state))
+capture = LoopState(state, "", "__main__".__eq__).capture_snapshot(1)
 buffer = memoryview(bytearray(capture.size_bytes))
 capture.write_into(buffer, 2)
-restore_state(state, buffer, 2)
+LoopState(state, "", "__main__".__eq__).restore_snapshot(buffer, 2)
 encode_safetensors(read_state(buffer))
 compute_state_digests(state)
 print("torch" in sys.modules)

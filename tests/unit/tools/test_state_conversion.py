@@ -6,7 +6,7 @@ import pytest
 import safetensors.numpy
 
 from stepmark.export.conversion import StateConverter
-from stepmark.state import Origins, capture_state
+from tests.unit.state.helpers import capture_state
 
 
 @pytest.mark.parametrize(
@@ -17,7 +17,7 @@ def test_only_many_small_tensors_are_converted_in_a_process(
     tensor_count, length, state_count, process_count
 ):
     state = {f"layer{i}": np.arange(length, dtype=np.float32) + i for i in range(tensor_count)}
-    capture = capture_state(state, None, Origins(state))
+    capture = capture_state(state)
     buffer = memoryview(bytearray(capture.size_bytes))
     capture.write_into(buffer, 1)
     earlier_children = set(multiprocessing.active_children())

@@ -14,11 +14,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stepmark.state import capture_state, digests
+from stepmark.state import digests
 from stepmark.state.memory import write_tracking
 from stepmark.state.memory.ranges import get_address
 from stepmark.worker import background_copy
 from stepmark.worker.background_copy import WRITE_ERROR, BackgroundCopier
+from tests.unit.state.helpers import capture_state
 from tests.unit.worker.async_io import NO_MMAP, REGISTERED_FD_ONLY, Ring, open_aio_context
 from tests.write_tracking import needs_write_tracking
 

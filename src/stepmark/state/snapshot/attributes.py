@@ -61,9 +61,6 @@ class AttributeTracker:
         self._baselines: dict[str | None, dict[str, Baseline | None]] = {}
         self._record_baselines(graph, reader)
 
-    def mark_all_changed(self) -> None:
-        self._baselines = {path: dict.fromkeys(names) for path, names in self._baselines.items()}
-
     def _is_declared(self, origin: str | None, name: str) -> bool:
         return _get_variable_name(origin, name) in self._job.declarations.names
 

@@ -43,7 +43,7 @@ class Region(msgspec.Struct, gc=False):
 class Capture:
     """A laid-out state that still refers to the live arrays.
 
-    The state must not change between `capture_state` and the return of `write_into`.
+    The state must not change between `describe_state` and the return of `write_into`.
     """
 
     def __init__(self, graph: Graph, structure: Structure) -> None:
@@ -197,15 +197,3 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
     structure.outlines = {path: data for path in paths if (data := origins.outlines.get(path))}
     structure.attributes, structure.portable_paths = graph.tables, origins.encoded_portable_paths
     return graph, structure
-
-
-@suspend_garbage_collection()
-def capture_state(state: object, cursor: object = None, origins: Origins | None = None) -> Capture:
-    """Lay out a state that no loop runs on. Copies no array data."""
-    if origins is None:
-        origins = Origins(state)
-        origins.attributes.mark_all_changed()
-        origins.release_objects()  # Its reference cycle would keep the arrays alive.
-    graph, structure = describe_state(state, cursor, origins)
-    structure.origins = origins.label_nodes(graph)
-    return Capture(graph, structure)

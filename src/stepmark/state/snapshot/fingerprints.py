@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable, Collection, Iterable
 from typing import Any, NamedTuple
 
-from stepmark.state.sources import is_installed_module
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_exempt_class, is_output_file
@@ -19,9 +18,9 @@ _FILE_TYPES = frozenset({io.FileIO, io.BufferedReader, io.BufferedRandom, io.Tex
 class JobContext(NamedTuple):
     """`list_verified_objects` returns the objects that the loader's resume verifies."""
 
-    is_job_module: Callable[[str], bool] = lambda name: not is_installed_module(name)
-    declarations: Declarations = Declarations()
-    list_verified_objects: Callable[[], Iterable[object]] = tuple
+    is_job_module: Callable[[str], bool]
+    declarations: Declarations
+    list_verified_objects: Callable[[], Iterable[object]]
 
 
 class Fingerprint(NamedTuple):

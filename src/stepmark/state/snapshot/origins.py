@@ -71,7 +71,7 @@ class Origins:
     """Create it before any restore. `program` identifies the job's arguments and code."""
 
     @suspend_garbage_collection()
-    def __init__(self, state: object, program: str = "", job: JobContext | None = None) -> None:
+    def __init__(self, state: object, program: str, job: JobContext) -> None:
         self.target = Target(state, Graph("initial"))
         self.program = program
         self.classes = self.target.graph.classes
@@ -93,7 +93,7 @@ class Origins:
             if (origin := self.find_path(module)) is not None
         }
         graph = self.target.graph
-        self.attributes = AttributeTracker(graph, self.find_path, job or JobContext())
+        self.attributes = AttributeTracker(graph, self.find_path, job)
         encode = functools.lru_cache(None, typed=True)(functools.partial(encode_outline, graph))
         self.outlines = {"": encode(self.target.root)} | {
             path: encode(value, graph.attributes_start)

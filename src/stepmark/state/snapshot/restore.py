@@ -45,7 +45,6 @@ from stepmark.state.snapshot.paths import index_paths, is_subpath, join_attribut
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.schedulers import resolve_conflicts
-from stepmark.state.variables.declarations import Declarations
 
 STATE_CHANGE = "state"
 """The argument of --allow-change that accepts what a snapshot of version 2 cannot verify."""
@@ -254,16 +253,6 @@ class StateRestore:
         if loaded:
             graph = Target(state, has_attributes=False).graph
             self.lost_names += tracker.finish_restore(graph, loaded)
-
-
-def restore_state(
-    state: object, buffer: memoryview, thread_count: int, origins: Origins | None = None
-) -> object:
-    """Restore a state that no loop runs on, and return the saved cursor."""
-    saved_variables = SavedVariables((), Declarations(covers_all=True))
-    return StateRestore(
-        state, buffer, thread_count, origins or Origins(state), saved_variables
-    ).cursor
 
 
 @suspend_garbage_collection()
