@@ -193,7 +193,6 @@ def create_job_config(
     scrub_seconds: Annotated[
         float, create_positive_option("Interval between checks of stored fragments.", TUNING)
     ] = DEFAULTS.scrub_seconds,
-    trace_state: Annotated[bool, Option("--trace-state", hidden=True)] = False,
 ) -> JobConfig:
     if checkpoint_steps and checkpoint_seconds:
         raise UsageError("--checkpoint-steps and --checkpoint-seconds exclude each other")
@@ -228,7 +227,6 @@ def create_job_config(
         upload_bytes_per_second=upload_mb_per_second and upload_mb_per_second * 1e6,
         background_copy=background_copy,
         scrub_seconds=scrub_seconds,
-        trace_state=trace_state,
     )
 
 

@@ -28,13 +28,14 @@ def test_help_lists_every_command_and_starts_with_run():
     assert sorted(names) == sorted(COMMANDS)
 
 
-@pytest.mark.parametrize("command", ["run", "node"])
+@pytest.mark.parametrize("command", COMMANDS)
 def test_help_lists_every_option_and_starts_with_the_required_ones(command):
     panels = read_help_panels(command)
-    del panels["Arguments"]
+    panels.pop("Arguments", None)
     options = [p for p in COMMANDS[command].params if p.param_type_name == "option"]
     first = next(iter(panels.values()))
     assert {option.opts[0] for option in options if option.required} <= set(first)
     assert len(first) <= 10
     listed = {name for panel in panels.values() for name in panel}
-    assert listed == {"--help", *(option.opts[0] for option in options if not option.hidden)}
+    assert listed == {"--help", *(option.opts[0] for option in options)}
+    assert [option.opts[0] for option in options if not option.help] == []
