@@ -170,7 +170,7 @@ class Cluster:
                 if role not in host.processes:
                     host.processes[role] = NODE_TYPES[role](self, host)
 
-    def crash(self, node: Node) -> None:
+    def crash_node(self, node: Node) -> None:
         """Kill one process. Its peers see its connections close."""
         node.kill()
         for peer in self.network.nodes_by_id.values():
@@ -190,7 +190,7 @@ class Cluster:
                 node.shut_down()
         self.cut_power(*self.hosts)
 
-    def relaunch(self, **options: object) -> None:
+    def relaunch_job(self, **options: object) -> None:
         """End every process and run the command again, with changed fields of JobConfig."""
         self.cut_power(*self.hosts)
         self.launch_id += 1
@@ -232,13 +232,15 @@ class Cluster:
         self.corrupt_fragments(disk, disk.corrupt)
         host.disk = disk
 
-    def destroy(self, host: Host) -> None:
+    def destroy_host(self, host: Host) -> None:
         self.cut_power(host)
         self.hosts.remove(host)
         if host.disk:
             self.delete_fragments(host.disk, host.disk.fragments)
 
-    def partition(self, first: Iterable[Host], one_way: bool = False) -> set[tuple[Host, Host]]:
+    def partition_network(
+        self, first: Iterable[Host], one_way: bool = False
+    ) -> set[tuple[Host, Host]]:
         """Block what first sends to the other hosts and, unless one_way, the reverse."""
         first = list(first)
         pairs = set(itertools.product(first, (h for h in self.hosts if h not in first)))

@@ -62,7 +62,7 @@ class MachineFaults:
         if (node := self._rng.choice(nodes or [None])) and target == "worker":
             node.kill_worker()
         elif node:
-            cluster.crash(node)
+            cluster.crash_node(node)
             cluster.start(node.host)
         if count > 1:
             self._call_later(period, self._crash_repeatedly, target, period, count - 1)

@@ -163,12 +163,12 @@ class RandomFaults:
     def crash_process(self) -> None:
         if nodes := list(self._cluster.network.nodes_by_id.values()):
             node = self._rng.choice(nodes)
-            self._cluster.crash(node)
+            self._cluster.crash_node(node)
             self._undo_later(self._cluster.start, node.host)
 
     def crash_leader(self) -> None:
         if node := self._cluster.find_leader():
-            self._cluster.crash(node)
+            self._cluster.crash_node(node)
             self._undo_later(self._cluster.start, node.host)
 
     def cut_power(self) -> None:
@@ -200,7 +200,7 @@ class RandomFaults:
         hosts, draw = self._draw_hosts(), self._rng.random()
         if draw < 0.25:
             hosts = [host for host in self._cluster.hosts if host not in hosts]
-        pairs = self._cluster.partition(hosts, one_way=draw < 0.5)
+        pairs = self._cluster.partition_network(hosts, one_way=draw < 0.5)
         self._undo_later(self._cluster.network.partitions.remove, pairs)
 
     def reset_connection(self) -> None:
@@ -291,7 +291,7 @@ class RandomFaults:
     def replace_host(self) -> None:
         host = self._rng.choice(self._cluster.hosts)
         if self._can_destroy(host):
-            self._cluster.destroy(host)
+            self._cluster.destroy_host(host)
             self._cluster.log_event("faults", "host_destroyed", host=host.name)
             self._cluster.add_hosts([host.roles])
 
@@ -427,14 +427,14 @@ class RandomFaults:
         self._command = None
         self._cluster.log_event("operator", "relaunch", **options)
         self._cluster.shut_down()
-        self._cluster.relaunch(**options)
+        self._cluster.relaunch_job(**options)
 
     def _replace_drained_host(self, name: str) -> None:
         self._command = None
         for host in [host for host in self._cluster.hosts if host.name == name]:
             self._cluster.log_event("operator", "drained", host=name)
             if self._can_destroy(host):
-                self._cluster.destroy(host)
+                self._cluster.destroy_host(host)
                 self._cluster.add_hosts([host.roles])
             else:
                 self._relaunch_job()

@@ -68,7 +68,7 @@ def test_archive_keeps_the_milestones_and_the_two_newest_copies(monkeypatch):
 def test_interval_continues_under_a_new_leader():
     cluster = create_cluster(archive_seconds=1000.0)
     cluster.run_until_step(12)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     cluster.run_to_end()
     assert [event["step"] for event in cluster.list_events("archive")] == [2, 40]
 
@@ -111,7 +111,7 @@ def test_abandoned_archive_is_completed_by_the_next_launch(reason):
     assert wait_for_final_status(cluster).archive.is_abandoned
     cluster.archive_store.outages.clear()
     cluster.shut_down()
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_until(lambda: not cluster.checker.newest.outcome)
     assert not wait_for_final_status(cluster).archive.is_abandoned
     assert cluster.archive_store.list_steps() == [11, 22, 33, 40]
@@ -122,7 +122,7 @@ def test_new_leader_completes_the_last_copy():
     cluster.run_until_step(40)
     delay_next_request(cluster, "write", "record", 5.0)
     earlier_files = set(cluster.archive_store.files)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     assert wait_for_final_status(cluster).archive.step == 40
     assert len(cluster.list_events("assignment")) == 1
     parts = cluster.archive_store.record.checkpoints[-1].list_objects()
@@ -198,9 +198,9 @@ def test_milestone_survives_a_fault_during_its_upload(fault, snapshot_seconds):
     if fault == "worker":
         agent.kill_worker()
     elif fault == "machine":
-        cluster.destroy(agent.host)
+        cluster.destroy_host(agent.host)
     elif fault == "leader":
-        cluster.crash(cluster.find_leader())
+        cluster.crash_node(cluster.find_leader())
     cluster.run_to_end()
     assert len(cluster.list_events("milestone_retry")) == (fault == "abort")
     assert [c.step for c in cluster.checker.newest.checkpoints if c.is_milestone] == [11, 22, 33]

@@ -37,7 +37,7 @@ def list_failed_machines(cluster):
 
 def replace_leader(cluster):
     leader = cluster.find_leader()
-    cluster.destroy(leader.host)
+    cluster.destroy_host(leader.host)
     cluster.run_until(cluster.find_leader)
     return leader.host
 
@@ -132,7 +132,7 @@ def test_quarantine_ends_although_no_leader_outlasts_it():
     cluster.run_until(lambda: has_state(cluster, "waiting"))
     cluster.step_errors.clear()
     for _ in range(20):
-        cluster.crash(leader := cluster.find_leader())
+        cluster.crash_node(leader := cluster.find_leader())
         cluster.start(leader.host)
         cluster.run_for(7)
     assert cluster.checker.newest.finished
@@ -145,7 +145,7 @@ def test_drain_of_the_leader_and_a_stop_count_as_no_failure():
     cluster.run_until(lambda: any(name in status.drained for status in cluster.list_statuses()))
     cluster.send_command(Command("stop"))
     cluster.run_until(lambda: cluster.checker.newest.outcome)
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert count_stored_failures(cluster) == 0
 
@@ -179,7 +179,7 @@ def test_attempts_are_counted_across_leaders_and_start_again_in_a_new_launch():
     cluster.run_until(lambda: has_state(cluster, "failed"))
     causes = [event["cause"] for event in cluster.list_events("failure")]
     assert causes == ["exception", "exception", "coordinator", "exception"]
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_until(lambda: not cluster.checker.newest.outcome)
     cluster.run_until(lambda: has_state(cluster, "failed"))
     assert len(cluster.list_events("failure")) == len(causes) + 3
@@ -223,7 +223,7 @@ def test_job_that_crashes_every_12_seconds_makes_progress(target):
         lost_steps.append(status.step - status.committed_step)
         node = cluster.find_leader() if target == "leader" else host.processes["agent"]
         node = find_agent(cluster, index % 4) if target == "any worker" else node
-        node.kill_worker() if target.endswith("worker") else cluster.crash(node)
+        node.kill_worker() if target.endswith("worker") else cluster.crash_node(node)
         cluster.start(node.host)
     assert max(lost_steps[3:]) <= 6  # Of about 28 between two crashes.
 
@@ -232,7 +232,7 @@ def test_status_names_failures_that_a_fixed_interval_cannot_outlast():
     cluster = Cluster(Settings(step_count=1000, options={"checkpoint_steps": 1000}))
     for _ in range(3):
         cluster.run_for(4)
-        cluster.crash(agent := find_agent(cluster, 0))
+        cluster.crash_node(agent := find_agent(cluster, 0))
         cluster.start(agent.host)
     cluster.run_for(4)
     assert get_status(cluster).message == "3 failures since the last checkpoint"

@@ -58,7 +58,9 @@ def fail_holder_while_the_last_rank_uploads(fault):
     holder = cluster.list_hosts("storage")[1]  # Holds a fragment of rank 0, and none of rank 1.
     if fault == "corrupt_and_restart":
         cluster.corrupt_fragments(holder.disk, holder.disk.fragments)
-    {"wipe": cluster.replace_disk, "destroy": cluster.destroy}.get(fault, cluster.cut_power)(holder)
+    {"wipe": cluster.replace_disk, "destroy": cluster.destroy_host}.get(fault, cluster.cut_power)(
+        holder
+    )
     cluster.start(holder)
     cluster.run_until(lambda: cluster.list_events("abort") or cluster.get_committed_step() > 4)
     return cluster
@@ -204,7 +206,7 @@ def test_hung_worker_is_killed_when_its_generation_ends():
     worker = find_agent(cluster, 0).worker
     worker.hangs_in_next_step = True
     cluster.run_for(0.6)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     cluster.run_until(lambda: not worker.is_alive, 2 * FAILURE_TIMEOUT)
     cluster.run_to_end()
     assert [event["cause"] for event in cluster.list_events("failure")] == ["coordinator"]
@@ -219,13 +221,13 @@ def test_manifest_carries_the_digests_of_steps_that_ran_during_the_upload():
 def test_replay_mismatch_is_stored_and_blocks_a_resume_until_it_is_overridden():
     cluster = start_cluster()
     find_agent(cluster, 1).send_from_worker(Failure(1, "replay", 5, "step 5 differs", 1))
-    cluster.crash(cluster.find_leader())  # The mismatch must outlive the generation.
+    cluster.crash_node(cluster.find_leader())  # The mismatch must outlive the generation.
     cluster.run_until(lambda: cluster.checker.newest.outcome)
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_for(LONG_WAIT_SECONDS)
     status = cluster.find_leader().get_status()
     assert (status.state, status.message) == ("failed", "rank 1 at step 5: step 5 differs")
-    cluster.relaunch(allowed_changes=("replay",))
+    cluster.relaunch_job(allowed_changes=("replay",))
     cluster.run_to_end()
 
 
@@ -234,7 +236,7 @@ def test_part_that_is_damaged_beyond_repair_stops_the_job_and_is_named():
     key = cluster.checker.newest.checkpoints[-1].parts[1].base.key
     for host in cluster.list_hosts("storage"):
         cluster.delete_fragments(host.disk, (f for f in host.disk.fragments if f.key == key))
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert "rank 1 at step 4: cannot restore" in cluster.checker.newest.outcome.message
     assert cluster.get_committed_step() == 4

@@ -35,7 +35,7 @@ def test_corrupt_base_is_uploaded_again(corrupt_count, action):
     cluster.run_until_step(5)
     assert "is corrupt or missing" in cluster.list_events("abort")[0]["message"]
     cluster.replace_disk(cluster.list_hosts("storage")[4])
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
 
 
@@ -73,7 +73,7 @@ def test_lost_output_stops_the_job_until_it_is_accepted():
     assert "damaged beyond repair on host0-storage, host1-storage" in message
     assert cluster.get_committed_step() == 4
     cluster.checker.accepts_lost_output = True
-    cluster.relaunch(accept_lost_output=True)
+    cluster.relaunch_job(accept_lost_output=True)
     cluster.run_to_end()
 
 

@@ -105,7 +105,7 @@ def test_empty_disks_do_not_vote():
     heal_network(cluster)
     cluster.start(*(host for host in cluster.hosts if host is not a))
     assert_no_commit(cluster)
-    cluster.relaunch(accept_bare_majority=True)
+    cluster.relaunch_job(accept_bare_majority=True)
     cluster.run_to_end()
     assert cluster.list_events("running")[-1]["step"] == 8
 
@@ -114,7 +114,7 @@ def test_wiped_storage_is_not_read_as_a_new_job():
     cluster = start_cluster()
     for host in cluster.list_hosts("storage"):
         cluster.replace_disk(host)
-    cluster.relaunch()
+    cluster.relaunch_job()
     assert_no_commit(cluster)
     assert {status.state for status in cluster.list_statuses()} == {"failed"}
 
@@ -125,7 +125,7 @@ def test_commit_survives_a_power_loss_right_after_it_is_reported():
         host.disk.sync_seconds = 0.2
     cluster.run_until_step(6)
     committed_step = cluster.get_committed_step()
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert cluster.list_events("running")[-1]["step"] == committed_step
 
@@ -134,11 +134,11 @@ def test_manifest_on_a_minority_is_written_back_before_it_is_restored():
     cluster = start_cluster()
     a = cluster.list_hosts("storage")[0]
     step = write_manifest_to_one_node(cluster, a)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     heal_network(cluster)
     cluster.run_until(lambda: 2 in cluster.checker.start_steps)
     assert cluster.checker.start_steps[2] == step
-    cluster.destroy(a)
+    cluster.destroy_host(a)
     cluster.run_to_end()
 
 
@@ -146,11 +146,11 @@ def test_manifest_on_an_unreachable_minority_is_superseded_permanently():
     cluster = start_cluster(coordinators=3, options={"data_fragments": 1})
     a = cluster.list_hosts("storage")[0]
     write_manifest_to_one_node(cluster, a)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     heal_network(cluster)
-    cluster.partition([a])
+    cluster.partition_network([a])
     cluster.run_until(lambda: len(cluster.checker.start_steps) == 2)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     heal_network(cluster)
     cluster.run_to_end()
     assert list(cluster.checker.start_steps.values()) == [0, 4, 4]
@@ -161,13 +161,13 @@ def test_majority_of_a_stale_member_list_elects_nobody():
     a, b, c = cluster.list_hosts("storage")
     standby = cluster.list_hosts("coordinator")[1]
     added = cluster.add_hosts([("storage",)] * 2)
-    cluster.partition([a, standby])
+    cluster.partition_network([a, standby])
     cluster.run_until(lambda: cluster.checker.newest.next_voters)
     heal_network(cluster)
-    cluster.partition([a, standby], one_way=True)
+    cluster.partition_network([a, standby], one_way=True)
     cluster.run_until(lambda: not cluster.checker.newest.next_voters)
     heal_network(cluster)
-    cluster.partition([a, b, standby])
+    cluster.partition_network([a, b, standby])
     cluster.run_for(LONG_WAIT_SECONDS)
     assert list_voter_names(cluster) == {host.name for host in (c, *added)}
     heal_network(cluster)
@@ -184,7 +184,7 @@ def test_stale_member_list_is_no_proof_that_the_data_is_lost():
     cluster.run_for(FAILURE_TIMEOUT)
     for host in (first, second):
         cluster.replace_disk(host)
-    cluster.partition([stale, first, second, standby])
+    cluster.partition_network([stale, first, second, standby])
     cluster.start(first, second)
     cluster.run_for(LONG_WAIT_SECONDS)
     assert standby.processes["coordinator"].get_status().state == "waiting"
@@ -207,7 +207,7 @@ def test_partitioned_leader_reports_no_quorum_before_a_successor_is_elected(one_
     old_leader = cluster.find_leader()
     assert old_leader.get_status().has_quorum
     assert old_leader.machine.get_record(old_leader.read_clock()).has_quorum
-    cluster.partition([old_leader.host], one_way=one_way)
+    cluster.partition_network([old_leader.host], one_way=one_way)
     cluster.run_until(lambda: not old_leader.get_status().has_quorum, LONG_WAIT_SECONDS)
     assert not old_leader.machine.get_record(old_leader.read_clock()).has_quorum
     assert cluster.checker.newest.version.generation == 1
@@ -218,10 +218,10 @@ def test_partitioned_leader_reports_no_quorum_before_a_successor_is_elected(one_
 def test_restarted_coordinator_does_not_win_the_same_generation_twice():
     cluster = start_cluster(coordinators=1)
     (host,), disks = cluster.list_hosts("coordinator"), cluster.list_hosts("storage")
-    cluster.crash(host.processes["coordinator"])
+    cluster.crash_node(host.processes["coordinator"])
     cluster.start(host)
     cluster.run_until(lambda: all(h.disk.state.promised_generation == 2 for h in disks))
-    cluster.crash(host.processes["coordinator"])
+    cluster.crash_node(host.processes["coordinator"])
     cluster.start(host)
     cluster.run_to_end()
     assert [event["generation"] for event in cluster.list_events("generation")] == [1, 3]
@@ -257,7 +257,7 @@ def test_old_leader_that_returns_with_a_pending_commit_changes_nothing(fault):
     if fault == "pause":
         old_leader.pause()
     else:
-        cluster.partition([old_leader.host], one_way=fault == "one_way_partition")
+        cluster.partition_network([old_leader.host], one_way=fault == "one_way_partition")
     cluster.run_until_step(12)
     old_leader.resume()
     if fault == "pause":  # Before it has handled any message.

@@ -86,7 +86,7 @@ def test_repair_whose_fragment_is_deleted_after_its_read_back_is_repeated():
     for rank in range(2):
         find_agent(cluster, rank).worker.hangs_in_next_step = True
     cluster.run_for(2.0)
-    cluster.destroy(cluster.list_hosts("storage")[0])
+    cluster.destroy_host(cluster.list_hosts("storage")[0])
     cluster.delete_fragments(*run_until_read_back(cluster))
     wait_until_repaired(cluster)
     assert "is corrupt or missing" in cluster.list_events("rewrite_failed")[0]["message"]

@@ -44,14 +44,14 @@ def list_lost_names(cluster):
 
 def test_allowed_change_lasts_until_the_first_commit_of_its_launch():
     cluster = start_cluster()
-    cluster.relaunch(allowed_changes=("dataset",), checkpoint_steps=10)
+    cluster.relaunch_job(allowed_changes=("dataset",), checkpoint_steps=10)
     assert run_until_assignment(cluster).accepted_changes == ("dataset",)
     find_agent(cluster, 0).kill_worker()
     find_agent(cluster, 1).kill_worker()
     assert run_until_assignment(cluster).accepted_changes == ("dataset",)
     cluster.run_until_step(10)
     for node in cluster.list_nodes("agent") + cluster.list_nodes("coordinator"):
-        cluster.crash(node)
+        cluster.crash_node(node)
     cluster.start(*cluster.hosts)
     assert run_until_assignment(cluster).accepted_changes == ()
     cluster.run_to_end()
@@ -79,12 +79,12 @@ def test_second_change_in_one_launch_is_refused(monkeypatch, name):
     set_environment(monkeypatch, **{name: "first"})
     cluster = start_cluster()
     set_environment(monkeypatch, **{name: "second"})
-    cluster.relaunch(allowed_changes=(name,))
+    cluster.relaunch_job(allowed_changes=(name,))
     cluster.run_until_step(10)
     set_environment(monkeypatch, **{name: "third"})
     replace_launchers(cluster, cluster.list_hosts("agent"))
     assert f"--allow-change {name}" in run_until_outcome(cluster).message
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
 
 
@@ -101,7 +101,7 @@ def test_launch_outlasts_the_replacement_of_each_launcher_in_turn():
 def test_launch_goes_on_if_its_survivors_report_after_the_election():
     cluster = start_cluster()
     agent_hosts = cluster.list_hosts("agent")
-    cluster.partition(agent_hosts)
+    cluster.partition_network(agent_hosts)
     generation = cluster.checker.newest.version.generation
     replace_launchers(cluster, [host for host in cluster.hosts if host not in agent_hosts])
     cluster.run_until(lambda: cluster.checker.newest.version.generation > generation)
@@ -129,16 +129,16 @@ def test_request_ends_with_its_launch_in_a_paused_coordinator(action, delay):
     cluster.run_for(1.0)
     if delay != "none":
         standby.receive(None, late_command)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     cluster.run_to_end()
 
 
 def test_new_launch_is_refused_and_records_nothing():
     cluster = start_cluster(has_unsaved_variables=True)
-    cluster.relaunch()
+    cluster.relaunch_job()
     assert REFUSAL_REASON in run_until_outcome(cluster).message
     cluster.launch_model.are_variables_declared = True
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert list_lost_names(cluster) == []
 
@@ -149,7 +149,7 @@ def test_trial_restore_is_refused_also_by_the_next_leader():
     cluster.run_until(cluster.find_leader)
     leader = cluster.find_leader()
     cluster.run_until(lambda: cluster.list_events("trial"))
-    cluster.crash(leader)
+    cluster.crash_node(leader)
     assert REFUSAL_REASON in run_until_outcome(cluster).message
     assert list_lost_names(cluster) == []
 
@@ -166,13 +166,13 @@ def test_loss_is_recorded_before_a_local_snapshot_can_outlive_its_leader():
     assert len(expected) == 3
     drop_writes_to(cluster, cluster.hosts)
     cluster.run_for(1.0)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     heal_network(cluster)
     assert f"common (at step {step})" in run_until_outcome(cluster).message
     assert set(expected) <= set(list_lost_names(cluster))
 
     cluster.launch_model.are_variables_declared = True
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert {variable.is_declared for variable in cluster.checker.newest.lost_variables} == {True}
 

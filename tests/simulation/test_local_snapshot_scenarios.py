@@ -52,7 +52,7 @@ def test_failure_that_leaves_memory_intact_commits_the_newest_set_first(fault_ta
     if fault_target == "worker":
         node.kill_worker()
     else:
-        cluster.crash(node)
+        cluster.crash_node(node)
         cluster.run_for(0.2)
         cluster.start(node.host)
     assert list_restart_steps(cluster) == [step]
@@ -65,7 +65,7 @@ def test_failure_that_leaves_memory_intact_commits_the_newest_set_first(fault_ta
 @pytest.mark.parametrize(("buffer_count", "download_count"), [(2, 3), (3, 1)])
 def test_set_with_one_rank_missing_is_not_committed(buffer_count, download_count):
     cluster = start_cluster(buffer_count)
-    cluster.destroy(find_agent(cluster, 2).host)
+    cluster.destroy_host(find_agent(cluster, 2).host)
     assert list_restart_steps(cluster) == [COMMITTED_STEP]
     assert len({event["rank"] for event in cluster.list_events("download")}) == download_count
     record = cluster.checker.newest
@@ -76,7 +76,7 @@ def test_set_is_committed_once_restarted_storage_nodes_are_confirmed():
     cluster = start_cluster()
     step, nodes = get_set_step(cluster), cluster.list_nodes("storage")[1:]
     for node in nodes:
-        cluster.crash(node)
+        cluster.crash_node(node)
     find_agent(cluster, 1).kill_worker()
     cluster.run_for(0.2)
     cluster.start(*(node.host for node in nodes))
@@ -100,7 +100,7 @@ def test_machine_that_is_lost_during_the_commit_causes_a_fallback():
     find_agent(cluster, 1).kill_worker()
     run_until_upload(cluster)
     cluster.run_for(0.05)
-    cluster.destroy(fault_target.host)
+    cluster.destroy_host(fault_target.host)
     assert list_restart_steps(cluster) == [COMMITTED_STEP]
     assert "the snapshot of rank 2 is lost" in cluster.list_events("abort")[0]["message"]
 
@@ -108,7 +108,7 @@ def test_machine_that_is_lost_during_the_commit_causes_a_fallback():
 def test_generation_that_diverged_has_no_eligible_set():
     cluster = start_cluster()
     find_agent(cluster, 1).send_from_worker(Failure(1, "replay", 30, "step 30 differs", 1))
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert cluster.checker.newest.outcome.blocking
     assert cluster.get_committed_step() == COMMITTED_STEP
@@ -119,7 +119,7 @@ def test_abandoned_set_is_not_eligible_after_a_fallback():
     cluster = start_cluster()
     hosts = [find_agent(cluster, rank).host for rank in range(3)]
     cluster.add_hosts([("agent",)] * 2)
-    cluster.partition(hosts)
+    cluster.partition_network(hosts)
     cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
     heal_network(cluster)
     cluster.run_for(0.5)
@@ -136,7 +136,7 @@ def test_rollback_clears_the_running_generation():
     cluster.run_until(lambda: cluster.checker.newest.outcome.state == "stopped")
     cluster.launch_id += 1  # Only the coordinators start again, so every set is still in memory.
     for node in cluster.list_nodes("coordinator"):
-        cluster.crash(node)
+        cluster.crash_node(node)
         cluster.start(node.host)
     assert list_restart_steps(cluster) == [COMMITTED_STEP]
 

@@ -41,7 +41,7 @@ def test_every_original_machine_is_destroyed_and_replaced_while_the_job_runs():
     for host in list(cluster.hosts):
         cluster.add_hosts([host.roles])
         cluster.run_for(FAILURE_TIMEOUT)
-        cluster.destroy(host)
+        cluster.destroy_host(host)
         wait_until_repaired(cluster)
     assert cluster.get_committed_step() < 120
     cluster.run_to_end()
@@ -52,7 +52,7 @@ def test_drained_machine_leaves_without_a_repeated_step_or_a_lost_fragment():
     cluster = start_cluster(workers=4, spares=1, storage_nodes=5, colocated=True, step_count=40)
     host = cluster.find_leader().host
     drain_host(cluster, host)
-    cluster.destroy(host)
+    cluster.destroy_host(host)
     assert has_full_redundancy(cluster)
     cluster.run_to_end()
     assert cluster.list_events("drain")[0]["step"] == cluster.checker.start_steps[2]
@@ -60,7 +60,7 @@ def test_drained_machine_leaves_without_a_repeated_step_or_a_lost_fragment():
 
 
 @pytest.mark.parametrize("is_forced", [False, True])
-def test_drain_that_the_job_cannot_afford_stops_it_only_if_forced(is_forced):
+def test_drain_without_spare_capacity_stops_the_job_only_if_forced(is_forced):
     cluster = start_cluster()
     machine = find_agent(cluster, 0).host.name
     cluster.send_command(Command("drain", machine=machine, is_forced=is_forced))
@@ -99,7 +99,7 @@ def test_stopped_job_resumes_at_the_step_where_it_stopped():
     cluster.send_command(Command("stop"))
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     step = find_agent(cluster, 0).worker.read_progress().step
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert cluster.checker.start_steps[2] == step > 4
 
@@ -107,7 +107,7 @@ def test_stopped_job_resumes_at_the_step_where_it_stopped():
 def test_voters_never_fall_below_three():
     cluster = start_cluster(storage_nodes=4, step_count=100, options={"data_fragments": 1})
     for host in cluster.list_hosts("storage")[:2]:
-        cluster.destroy(host)
+        cluster.destroy_host(host)
         cluster.run_for(LONG_WAIT_SECONDS)
     cluster.run_to_end()
     assert len(cluster.checker.newest.voters) == 3
@@ -116,8 +116,8 @@ def test_voters_never_fall_below_three():
 def test_change_of_voters_does_not_count_nodes_that_have_just_died():
     cluster = start_cluster(storage_nodes=5, options={"data_fragments": 1})
     a, b, c, d, e = cluster.list_hosts("storage")
-    cluster.destroy(c)
-    cluster.destroy(d)
+    cluster.destroy_host(c)
+    cluster.destroy_host(d)
     # Without A and B, the voters would be C, D and E, which all still look live.
     for host in (a, b):
         cluster.send_command(Command("drain", machine=host.name))
@@ -130,7 +130,7 @@ def test_restarted_node_finds_a_leader_that_is_not_among_its_seed_addresses():
     (seed_host,) = cluster.list_hosts("coordinator")
     cluster.add_hosts([("coordinator",)])
     cluster.run_for(FAILURE_TIMEOUT)
-    cluster.crash(cluster.find_leader())
+    cluster.crash_node(cluster.find_leader())
     cluster.run_until(lambda: 2 in cluster.checker.start_steps)
     restarted = (cluster.list_hosts("storage")[0], cluster.list_hosts("agent")[0])
     cluster.cut_power(*restarted)
@@ -153,7 +153,7 @@ def test_leadership_release_keeps_the_addresses_of_the_other_coordinators():
         m for m in messages if isinstance(m, StorageDirective) and not m.active
     )
     assert added.processes["coordinator"].info.address in release_leadership.coordinators
-    cluster.destroy(seed_host)
+    cluster.destroy_host(seed_host)
     cluster.run_to_end()
     assert cluster.find_leader().host is added
 
@@ -193,7 +193,7 @@ def test_3000_checkpoints_keep_record_fragments_and_coordinator_memory_bounded()
 
 def test_nodes_keep_their_votes_when_a_majority_returns_one_by_one():
     cluster = start_cluster(storage_nodes=11, step_count=200)
-    partitions = [cluster.partition([host]) for host in cluster.list_hosts("storage")[:6]]
+    partitions = [cluster.partition_network([host]) for host in cluster.list_hosts("storage")[:6]]
     cluster.run_for(30)
     for pairs in partitions:
         cluster.network.partitions.remove(pairs)

@@ -37,7 +37,7 @@ def test_failure_during_an_upload_commits_the_newest_set(fault_target, buffer_co
         agent.transfers.upload_seconds = 0.02
     find_agent(cluster, 1).kill_worker()
     if fault_target == "leader":
-        cluster.crash(cluster.find_leader())
+        cluster.crash_node(cluster.find_leader())
     assert list_restart_steps(cluster) == [step]
 
 
@@ -55,8 +55,8 @@ def test_set_replaces_the_output_segment_of_an_upload_that_committed_after_it():
 @pytest.mark.parametrize(("set_count", "download_count"), [(1, 1), (2, 3)])
 def test_only_the_second_set_overwrites_the_committed_part(set_count, download_count):
     cluster = start_cluster(3, set_count, snapshot_seconds=1.0)
-    cluster.crash(agent := find_agent(cluster, 2))
-    cluster.destroy(agent.host)
+    cluster.crash_node(agent := find_agent(cluster, 2))
+    cluster.destroy_host(agent.host)
     assert list_restart_steps(cluster) == [COMMITTED_STEP]
     assert len({event["rank"] for event in cluster.list_events("download")}) == download_count
 

@@ -37,7 +37,7 @@ def test_spare_downloads_while_the_election_waits_for_its_write_back():
     cluster, spare = start_cluster_with_spare()
     generation = cluster.checker.newest.version.generation
     drop_writes_to(cluster, cluster.hosts)
-    cluster.crash(find_agent(cluster, 1))
+    cluster.crash_node(find_agent(cluster, 1))
     cluster.run_until(lambda: spare.machine.buffers.running_restore)
     cluster.run_until(lambda: spare.machine.buffers.restored)
     assert get_newest_part(cluster, 1).digest in spare.machine.buffers.list_part_digests()
@@ -60,7 +60,7 @@ def test_preload_reads_from_nodes_that_have_promised_the_next_generation():
         )
     )
     drop_writes_to(cluster, cluster.hosts)
-    cluster.crash(find_agent(cluster, 1))
+    cluster.crash_node(find_agent(cluster, 1))
     disks = [host.disk for host in cluster.list_hosts("storage")]
     cluster.run_until(lambda: all(disk.state.promised_generation > generation for disk in disks))
     spare.receive(*delayed[-1])
@@ -73,7 +73,7 @@ def test_uploads_are_cancelled_before_the_election_ends():
     survivor = find_agent(cluster, 0)
     cluster.run_until(lambda: survivor.machine.buffers.running_upload)
     drop_writes_to(cluster, cluster.hosts)
-    cluster.crash(find_agent(cluster, 1))
+    cluster.crash_node(find_agent(cluster, 1))
     cluster.run_until(lambda: "upload" in survivor.transfers.cancelled, 0.2)
     assert survivor.machine.directive.is_last
     heal_network(cluster)
@@ -86,7 +86,7 @@ def test_preload_of_an_older_checkpoint_is_replaced_by_the_one_that_the_election
     storage_hosts = cluster.list_hosts("storage")
     step = write_manifest_to_one_node(cluster, storage_hosts[0])
     cluster.cut_power(storage_hosts[1])  # Every quorum includes the node with the manifest.
-    cluster.crash(find_agent(cluster, 1))
+    cluster.crash_node(find_agent(cluster, 1))
     cluster.run_until(lambda: old_part.digest in spare.machine.buffers.list_part_digests())
     heal_network(cluster)
     wait_for_assignment(cluster, spare)
@@ -101,7 +101,7 @@ def test_damage_that_a_preload_found_stops_the_job_after_the_assignment():
     cluster, spare = start_cluster_with_spare()
     drop_writes_to(cluster, cluster.hosts)
     delete_newest_part(cluster, 1)
-    cluster.crash(find_agent(cluster, 1))
+    cluster.crash_node(find_agent(cluster, 1))
     cluster.run_until(lambda: spare.machine.buffers.running_restore)
     cluster.run_until(lambda: not spare.machine.buffers.running_restore)
     assert cluster.checker.newest.outcome is None
@@ -115,9 +115,9 @@ def test_preload_goes_on_until_the_ranks_are_assigned():
     generation = cluster.checker.newest.version.generation
     survivor = find_agent(cluster, 0)
     cluster.network.partitions.append({(spare.host, h) for h in cluster.list_hosts("storage")})
-    cluster.crash(find_agent(cluster, 1))
+    cluster.crash_node(find_agent(cluster, 1))
     cluster.run_until(lambda: spare.machine.buffers.running_restore)
-    cluster.crash(survivor)
+    cluster.crash_node(survivor)
     cluster.run_until(lambda: spare.machine.directive.generation > generation)
     assert not spare.machine.directive.has_group
     heal_network(cluster)
@@ -131,7 +131,7 @@ def test_preload_goes_on_until_the_ranks_are_assigned():
 def restart_agent_with_loading_worker(cluster: Cluster, rank: int):
     host = find_agent(cluster, rank).host
     generation = cluster.checker.newest.version.generation
-    cluster.crash(host.processes["agent"])
+    cluster.crash_node(host.processes["agent"])
     cluster.run_until(lambda: cluster.checker.newest.version.generation > generation)
     cluster.start(host)
     agent = host.processes["agent"]

@@ -53,7 +53,7 @@ def assert_operator_is_needed(cluster):
 def test_witnesses_allow_a_restart_without_a_minority(node_count):
     cluster = start_cluster(storage_nodes=node_count)
     wipe_minority(cluster)
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert cluster.list_events("running")[-1]["step"] == 4
 
@@ -64,7 +64,7 @@ def test_orderly_shutdown_allows_a_restart_without_a_minority(node_count):
     stop_job(cluster)
     step = cluster.get_committed_step()
     wipe_minority(cluster)
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert cluster.list_events("running")[-1]["step"] == step
 
@@ -87,7 +87,7 @@ def test_commit_that_only_one_witness_holds_is_waited_for(node_count):
 def test_bare_majority_reports_no_commit_that_every_witness_lacks():
     cluster = start_cluster()
     erase_commits_from_every_voter(cluster, cluster.list_hosts("witness"))
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     assert cluster.list_events("running")[-1]["step"] == 4
 
@@ -97,7 +97,7 @@ def test_wiped_witness_is_no_evidence():
     erase_commits_from_every_voter(cluster)
     for host in cluster.list_hosts("witness"):
         cluster.replace_disk(host)
-    cluster.relaunch()
+    cluster.relaunch_job()
     assert_operator_is_needed(cluster)
 
 
@@ -107,7 +107,7 @@ def test_crash_without_a_witness_needs_an_operator_also_after_a_later_shutdown(n
     cluster.run_for(0.1)  # Every voter holds the same record, as after a plain crash.
     erase_commits_from_every_voter(cluster)
     for _ in range(2):
-        cluster.relaunch()
+        cluster.relaunch_job()
         assert_operator_is_needed(cluster)
         cluster.shut_down()
 
@@ -123,7 +123,7 @@ def test_image_of_a_shutdown_cannot_hide_a_later_run():
     cluster.cut_power(*cluster.hosts)
     cluster.replace_disk(a)
     cluster.replace_disk(b, image)
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
 
 

@@ -87,7 +87,7 @@ def test_heavy_rank_moves_once_also_with_a_new_leader():
     cluster = start_job(rank_weights={1: 1.6}, spares=4)
     cluster.run_until_step(60)
     for node in cluster.list_nodes("coordinator"):
-        cluster.crash(node)
+        cluster.crash_node(node)
         cluster.start(node.host)
     cluster.run_until_step(100)
     assert [(s.rank, s.is_heavy_rank) for s in get_profile(cluster).slowest_machines] == [(1, True)]
@@ -154,12 +154,12 @@ def test_next_leader_carries_out_a_committed_move_and_avoids_the_slow_spare():
     cluster = start_job()
     slow_host = slow_down_rank(cluster, 0, 2.0)
     cluster.run_until(lambda: cluster.list_events("move"))
-    cluster.crash(
+    cluster.crash_node(
         max(cluster.list_nodes("coordinator"), key=lambda n: n.machine.context.generation)
     )
     run_until_restart(cluster)
     assert slow_host in list_spare_hosts(cluster)
-    cluster.crash(find_agent(cluster, 0))
+    cluster.crash_node(find_agent(cluster, 0))
     run_until_restart(cluster)
     assert find_agent(cluster, 0).host is not slow_host
     cluster.run_to_end()
@@ -182,7 +182,7 @@ def test_stop_during_a_move_stops_and_the_relaunch_avoids_the_slow_host():
     cluster.run_until(lambda: cluster.list_events("outcome"))
     assert cluster.list_events("outcome")[0]["state"] == "stopped"
     cluster.shut_down()
-    cluster.relaunch()
+    cluster.relaunch_job()
     run_until_restart(cluster)
     assert host in list_spare_hosts(cluster)
     cluster.run_to_end()
@@ -233,7 +233,7 @@ def test_only_spares_repair():
     cluster = start_colocated_job()
     cluster.run_until_step(40)
     lost, *spares = list_spare_hosts(cluster)
-    cluster.destroy(lost)
+    cluster.destroy_host(lost)
     repairers = set()
 
     def is_repaired():

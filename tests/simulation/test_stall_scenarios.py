@@ -44,7 +44,7 @@ def test_silent_machine_is_replaced_after_one_timeout(fault, is_stopped_first):
     if fault == "power_loss":
         cluster.cut_power(agent.host)
     else:
-        cluster.partition([agent.host], one_way=fault == "one_way_partition")
+        cluster.partition_network([agent.host], one_way=fault == "one_way_partition")
     cluster.run_until(lambda: cluster.list_events("failure"), 1.3 * FAILURE_TIMEOUT)
 
 

@@ -53,7 +53,7 @@ def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated
     (agent := find_agent(cluster, 2)).kill_worker(-9)
     for step in (45, 115):
         cluster.run_until_completed(step)
-        cluster.destroy(host := cluster.find_leader().host)
+        cluster.destroy_host(host := cluster.find_leader().host)
         names.append(host.name)
     cluster.run_to_end()
     status, expected = get_status(cluster), cluster.measure_lost_seconds()
@@ -79,7 +79,7 @@ def test_store_outage_is_lost_time_and_no_failure(monkeypatch, loses_leader):
     cluster.store_outages.append(list(cluster.hosts))
     cluster.run_for(20)
     if loses_leader:
-        cluster.destroy(cluster.find_leader().host)
+        cluster.destroy_host(cluster.find_leader().host)
     cluster.run_for(20)
     assert get_status(cluster).lost_time.by_cause["outage"] > 36
     cluster.store_outages.clear()
@@ -109,7 +109,7 @@ def test_quarantine_and_its_cost_outlast_the_leader(monkeypatch):
     )
     cluster.run_until_completed(34)
     before = get_status(cluster)
-    cluster.destroy(cluster.find_leader().host)
+    cluster.destroy_host(cluster.find_leader().host)
     cluster.run_until(cluster.find_leader)
     after = get_status(cluster)
     assert list(after.quarantined) == list(before.quarantined) == [host.name]
@@ -125,7 +125,7 @@ def test_dead_spare_is_listed_until_it_returns_and_a_drained_one_is_not():
     cluster.send_command(Command("drain", machine=drained.name))
     cluster.run_until(lambda: drained.name in get_status(cluster).drained)
     cluster.cut_power(dead, drained)
-    cluster.crash(leader := cluster.find_leader())
+    cluster.crash_node(leader := cluster.find_leader())
     cluster.start(leader.host)  # Its successor has never heard from either.
     cluster.run_until_step(cluster.get_committed_step() + 4)
     assert get_status(cluster).dead_machines == (dead.name,)
@@ -137,7 +137,7 @@ def test_killed_launch_is_no_failure_of_the_leaders_machine():
     cluster = start_cluster()
     cluster.cut_power(*cluster.hosts)
     cluster.run_for(100)
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
     timeline = load_timeline(cluster.checker.newest.timeline)
     assert (timeline.launch_count, timeline.machines) == (2, {})

@@ -64,7 +64,7 @@ def test_stop_commits_its_snapshot_and_marks_it_if_the_next_step_does_not_end(fa
     [checkpoint] = cluster.checker.newest.checkpoints
     assert cluster.checker.newest.outcome.state == "stopped"
     assert (checkpoint.step, checkpoint.is_verified) == (step, fault is None)
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()
 
 
@@ -86,7 +86,7 @@ def test_hung_step_after_a_held_snapshot_times_out_although_the_drain_is_suspend
     [spare] = set(cluster.list_hosts("agent")) - set(hosts)
     cluster.send_command(Command("drain", machine=hosts[0].name))
     step = hang_after_next_snapshot(cluster, 1)
-    cluster.destroy(spare)
+    cluster.destroy_host(spare)
     cluster.run_to_end()
     assert list(cluster.checker.start_steps.values()) == [0, step]
 
@@ -139,5 +139,5 @@ def test_stop_during_the_trial_loses_at_most_the_reference_step(phase):
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     assert cluster.get_committed_step() == cluster.sessions[1][0]._machine.step
     assert cluster.checker.newest.trial_step is None
-    cluster.relaunch()
+    cluster.relaunch_job()
     cluster.run_to_end()

@@ -22,7 +22,7 @@ from functools import cached_property
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from stepmark.transport.noise import Session
+    from stepmark.transport.noise import SessionCiphers
 
 MAGIC = b"STEPMRK\x04"  # The last byte is the protocol version.
 NOISE_MODE, TLS_MODE, PLAIN_MODE = b"N", b"T", b"P"
@@ -38,7 +38,7 @@ _MODE_NAMES = {
     MAGIC + PLAIN_MODE: "--trusted-network (no encryption)",
 }
 
-Handshake = Generator[tuple[bytes, int], bytes, "Session | None"]
+Handshake = Generator[tuple[bytes, int], bytes, "SessionCiphers | None"]
 """Yields the bytes to send and the count of bytes to receive next, and is sent those."""
 
 

@@ -75,7 +75,7 @@ class Cipher:
             self._aead = AESGCM(key)
 
 
-class Session(NamedTuple):
+class SessionCiphers(NamedTuple):
     sending: Cipher
     receiving: Cipher
 
@@ -84,7 +84,9 @@ def _derive_shared_key(credentials: Credentials) -> bytes:
     return credentials.compute_proof(PROLOGUE, b"")
 
 
-def agree_as_client(credentials: Credentials) -> Generator[tuple[bytes, int], bytes, Session]:
+def agree_as_client(
+    credentials: Credentials,
+) -> Generator[tuple[bytes, int], bytes, SessionCiphers]:
     state, shared_key = _HandshakeState(), _derive_shared_key(credentials)
     ephemeral, static = X25519PrivateKey.generate(), X25519PrivateKey.generate()
     message = state.mix_ephemeral(_encode_public_key(ephemeral)) + state.encrypt(b"")
@@ -104,10 +106,12 @@ def agree_as_client(credentials: Credentials) -> Generator[tuple[bytes, int], by
         receiving.decrypt_into(confirmation, memoryview(bytearray()))
     except ProtocolError:
         raise AuthenticationError(WRONG_TOKEN) from None
-    return Session(sending, receiving)
+    return SessionCiphers(sending, receiving)
 
 
-def agree_as_server(credentials: Credentials) -> Generator[tuple[bytes, int], bytes, Session]:
+def agree_as_server(
+    credentials: Credentials,
+) -> Generator[tuple[bytes, int], bytes, SessionCiphers]:
     """The first transport message is empty and confirms the key. Zeros instead are a refusal."""
     state, shared_key = _HandshakeState(), _derive_shared_key(credentials)
     peer_ephemeral = state.mix_ephemeral((yield b"", KEY_BYTES))
@@ -132,7 +136,7 @@ def agree_as_server(credentials: Credentials) -> Generator[tuple[bytes, int], by
     confirmation = memoryview(bytearray(TAG_BYTES))
     sending.encrypt_into(b"", confirmation)
     yield bytes(confirmation), 0
-    return Session(sending, receiving)
+    return SessionCiphers(sending, receiving)
 
 
 class _HandshakeState:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from stepmark.transport.handshake import ProtocolError
 
 if TYPE_CHECKING:
-    from stepmark.transport.noise import Cipher, Session
+    from stepmark.transport.noise import Cipher, SessionCiphers
 
 LENGTH = struct.Struct(">H")
 TAG_BYTES = 16
@@ -57,7 +57,7 @@ class EncryptedSocket(socket.socket):
     Poll for input only after recv_into has raised BlockingIOError, because it reads ahead.
     """
 
-    def __init__(self, connection: socket.socket, session: "Session") -> None:
+    def __init__(self, connection: socket.socket, session: "SessionCiphers") -> None:
         timeout = connection.gettimeout()
         super().__init__(connection.family, connection.type, connection.proto, connection.detach())
         self.settimeout(timeout)

@@ -19,7 +19,9 @@ def connections(request):
         ends = [socket.create_connection(listener.getsockname()), listener.accept()[0]]
     if request.param == "encrypted":
         keys = [bytes(32)] * 2
-        ends = [EncryptedSocket(end, noise.Session(*map(noise.Cipher, keys))) for end in ends]
+        ends = [
+            EncryptedSocket(end, noise.SessionCiphers(*map(noise.Cipher, keys))) for end in ends
+        ]
     ends[1].settimeout(60)
     with ends[0], ends[1]:
         yield ends

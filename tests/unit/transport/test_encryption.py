@@ -74,7 +74,7 @@ def use_fixed_keys(monkeypatch):
 
 
 def wrap_socket(connection):
-    return EncryptedSocket(connection, noise.Session(noise.Cipher(KEY), noise.Cipher(KEY)))
+    return EncryptedSocket(connection, noise.SessionCiphers(noise.Cipher(KEY), noise.Cipher(KEY)))
 
 
 def decrypt_with_socket(records, size):

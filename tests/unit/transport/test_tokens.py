@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 from stepmark.cli.main import app
 from stepmark.errors import UsageError
 from stepmark.transport.handshake import Credentials
-from stepmark.transport.noise import Session
+from stepmark.transport.noise import SessionCiphers
 from stepmark.transport.tokens import check_token_strength, read_secret
 from tests.unit.transport.test_encryption import run_key_agreement
 
@@ -59,7 +59,9 @@ def test_password_is_stretched_once_and_never_by_a_connection(write_token):
     token = "a token of the unit tests"
     with mock.patch.object(hashlib, "scrypt", wraps=hashlib.scrypt) as scrypt:
         credentials = Credentials(read_secret(write_token(token), "night"), "night")
-        assert list(map(type, run_key_agreement(credentials, credentials)[1])) == [Session] * 2
+        assert (
+            list(map(type, run_key_agreement(credentials, credentials)[1])) == [SessionCiphers] * 2
+        )
     assert scrypt.call_count == 1
     expected = Scrypt(b"stepmark night", 32, n=2**17, r=8, p=1).derive(token.encode())
     assert credentials.token == expected.hex()
