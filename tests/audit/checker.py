@@ -6,7 +6,13 @@ from collections import Counter, defaultdict
 
 import xxhash
 
-from tests.audit import commit_checks, process_checks, program_checks  # noqa: F401 (more checks)
+from tests.audit import (  # noqa: F401 (they register checks)
+    archive_checks,
+    commit_checks,
+    failure_checks,
+    process_checks,
+    program_checks,
+)
 from tests.audit.history import select_events
 from tests.audit.registry import CHECKS, register_check, register_period_check
 from tests.audit.timeline import (
@@ -240,7 +246,7 @@ def check_readable(scenario, history, model):
     rewinds = list_rewinds(history)
     imports = [rewind for rewind in rewinds if rewind["is_new_job"]]
     for event in history:
-        error = event.get("error")
+        error = None if "url" in event else event.get("error")  # See check_archives_readable.
         if error is None or NO_CHECKPOINT in error or event["time"] < first_reply_time:
             continue
         # An import follows the deletion of the run directories. A rollback deletes only output.

@@ -6,12 +6,14 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import msgspec
 import xxhash
 
 from stepmark import StepmarkError
+from stepmark.parts.archive import OBJECT_DIRECTORY, open_archive
+from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.state import read_rank_state
 from tests.audit.history import read_clock
 from tests.audit.job import describe_state
@@ -26,6 +28,10 @@ STATUS_FIELDS = (
     "committed_step",
     "is_leader",
     "lost_variables",
+    "archive",
+    "failure_count",
+    "failures_by_machine",
+    "lost_time",
 )
 
 
@@ -130,8 +136,44 @@ class Clients:
         fields = self._call_library(read_reply)
         return self._log.append("output", rank=rank, size=size, digest=hasher.hexdigest(), **fields)
 
+    def read_archive(self, rank, choose_step=max):
+        """Read one checkpoint's state and output, as `load_state` and `export --archive` do."""
+        fields = {"rank": rank, "url": self._deployment.archive_url}
+
+        def read_reply(job):
+            state = job.get_status().state
+            checkpoints = {c.step: c for c in job.get_view().record.checkpoints}
+            step = fields["step"] = choose_step(list(checkpoints))
+            reply = describe_state(read_rank_state(job, rank, step))
+            output = b"".join(job.iterate_output(rank, checkpoints[step].parts[rank].output_size))
+            return reply | {
+                "state": state,
+                "output_digest": xxhash.xxh3_64_hexdigest(output),
+                "steps": list(checkpoints),
+                "milestones": [c.step for c in checkpoints.values() if c.is_milestone],
+            }
+
+        result = self._call_library(read_reply, lambda: closing(ArchiveJob(fields["url"])))
+        return self._log.append("archive_read", **fields, **result)
+
+    def read_final_archive(self, url):
+        """The first read is that of the newest checkpoint."""
+        reply = self.read_archive(0)["reply"]
+        for step in reply["steps"] if reply else ():
+            for rank in range(self._world_size):
+                self.read_archive(rank, lambda _steps, step=step: step)
+        start_time, store = read_clock(), open_archive(url).directory
+        command = [*COMMAND, "verify", "--archive", url]
+        result = subprocess.run(command, capture_output=True, text=True)
+        error = result.stdout + result.stderr if result.returncode else None
+        files = [f"{OBJECT_DIRECTORY}/{name}" for name in store.list_sizes(OBJECT_DIRECTORY)]
+        files += store.list_sizes()
+        self._log.append("archive_verify", start=start_time, url=url, error=error, files=files)
+
     def read_final_results(self):
         self._log.append("final_reads")
+        if url := self._deployment.archive_url:
+            self.read_final_archive(url)
         self.get_status()
         self.run_command("verify", "--json")
         self.read_all_output()
@@ -148,6 +190,7 @@ class Clients:
             pollers = [
                 executor.submit(self._poll_status, is_closed),
                 executor.submit(self._poll_readers, is_closed, seed),
+                executor.submit(self._poll_archive, is_closed, seed),
             ]
             try:
                 yield
@@ -172,10 +215,15 @@ class Clients:
             with self.reader_lock:
                 rng.choice(requests)(rng.randrange(self._world_size))
 
-    def _call_library(self, read_reply):
+    def _poll_archive(self, is_closed, seed):
+        rng = random.Random(f"archive readers {seed}")
+        while self._deployment.archive_url and not is_closed.wait(rng.uniform(0.1, 1.5)):
+            self.read_archive(rng.randrange(self._world_size), rng.choice([max, rng.choice]))
+
+    def _call_library(self, read_reply, open_job=None):
         start_time, reply, error = read_clock(), None, None
         try:
-            with self._deployment.open_job() as job:
+            with (open_job or self._deployment.open_job)() as job:
                 reply = read_reply(job)
         except (StepmarkError, OSError) as exception:
             error = f"{type(exception).__name__}: {exception}"

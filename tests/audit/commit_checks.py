@@ -15,7 +15,13 @@ from tests.audit.timeline import (
 )
 
 STOP_TIMEOUT_FACTOR = 4
-WORKER_FAULTS = ("kill_worker", "pause_worker", "suspend_worker_forever", "signal_standby")
+WORKER_FAULTS = (
+    "kill_worker",
+    "pause_worker",
+    "suspend_worker_forever",
+    "signal_standby",
+    "kill_worker_during_overlap",
+)
 
 
 @register_check
@@ -35,6 +41,8 @@ def check_commits_durable(scenario, history, model):
         needs_commit = event["kind"] == "restore" or event.get("event") == "commit"
         if needs_commit and (event["generation"], event["step"]) not in durable:
             yield f"no majority had synced the manifest before {event}"
+        if event["kind"] == "archive_record" and set(event["steps"]) - {s for _, s in durable}:
+            yield f"the archived steps {event['steps']} were not all committed"
 
 
 @register_check

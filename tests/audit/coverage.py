@@ -3,6 +3,7 @@
 from collections import Counter
 
 from tests.audit.commit_checks import list_intact_local_sets
+from tests.audit.failure_checks import list_stored_failures
 from tests.audit.history import select_events
 from tests.audit.scenario import LARGE_STATE_BYTES
 from tests.audit.timeline import (
@@ -35,6 +36,8 @@ def list_features(scenario, history):
         ),
         "trusted network": scenario.is_network_trusted,
         "fixed upload rate": "--upload-mb-per-second" in scenario.options,
+        "scheduled archive": scenario.has_archive,
+        "milestones": "--milestone-steps" in scenario.options,
         "gated uploads": scenario.gated_bytes_per_second,
         "no replay check": not scenario.has_replay_check,
         f"local snapshots in {buffer_count or 3} buffers": scenario.has_local_snapshots,
@@ -49,8 +52,10 @@ def list_features(scenario, history):
 
 def _list_commit_paths(scenario, history):
     yield from ["local set"] * len(select_logged(history, "snapshot"))
-    overlaps = (event["during_upload"] for event in select_logged(history, "snapshot"))
-    yield from ["local set during an upload"] * sum(overlaps)
+    yield from ["milestone repeated"] * len(select_logged(history, "milestone_retry"))
+    yield from ["archive copy failed"] * len(select_logged(history, "archive_failed"))
+    yield from ["membership change"] * len(select_logged(history, "membership"))
+    yield from ["failure that had to be counted"] * len(list_stored_failures(history))
     yield from ["local set that had to be used"] * len(list_intact_local_sets(history))
     yield from ["trial restore"] * len(select_logged(history, "trial"))
     yield from ["move"] * len(select_logged(history, "move"))

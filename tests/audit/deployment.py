@@ -52,6 +52,7 @@ class Deployment:
         self.machines = range(1 if self.is_local else STORAGE_NODE_COUNT)
         self.launchers = {}
         self.archive_options = []
+        self.archive_url = None
         self.job_arguments = ["--", "argument"]
         self._scenario = scenario
         self._directory = directory
@@ -164,6 +165,8 @@ class Deployment:
         workers = str(self._scenario.workload.world_size)
         module = "job" if self._scenario.workload.framework == "numpy" else "torch_job"
         job = [f"tests.audit.{module}:train", "--workers", workers, *self.archive_options]
+        if url := self.archive_url:
+            job += ["--archive", url, "--archive-seconds", str(self._scenario.archive_seconds)]
         job = [] if serve_only else [*job, *self.job_arguments]
         options = [*self.get_client_options(), *self._scenario.options]
         if self.is_local:

@@ -3,7 +3,7 @@
 import math
 
 from tests.audit.history import select_events
-from tests.audit.timeline import list_manifests, select_logged
+from tests.audit.timeline import list_final_reads, list_manifests, select_logged
 
 
 def find_last_event(history, kind):
@@ -256,7 +256,67 @@ def hide_lost_variable(history):
     history.insert(0, {"kind": "variable_lost", "time": 0, "name": "local_step_count"})
 
 
+def change_archived_output(history):
+    find_last_event(history, "archive_read")["reply"]["output_digest"] = "0" * 16
+
+
+def archive_discarded_step(history):
+    find_last_event(history, "archive_read")["reply"]["generations"][-1] -= 1
+
+
+def archive_uncommitted_step(history):
+    find_last_event(history, "archive_record")["steps"][-1] += 1
+
+
+def fail_archive_verification(history):
+    find_last_event(history, "archive_verify")["error"] = "1 cannot be read"
+
+
+def delete_archived_file(history):
+    record = find_last_event(history, "archive_record")
+    history.append({"kind": "archive_deletion", "url": record["url"], "name": record["files"][-1]})
+
+
+def keep_first_archive_record(history):
+    first_record = select_events(history, "archive_record")[0]
+    find_last_event(history, "archive_verify")["files"] += first_record["files"]
+
+
+def report_unarchived_step(history):
+    find_last_event(history, "status")["reply"]["archive"]["step"] += 1
+
+
+def lose_milestone(history):
+    list_final_reads(history, "archive_read")[0]["reply"]["milestones"].pop()
+
+
+def lose_failure_counts(history):
+    commit = select_logged(history, "commit")[-1]
+    history.append(commit | {"event": "failure", "cause": "coordinator", "machines": ["unlisted"]})
+
+
+def count_extra_failure(history):
+    failure_count = len(select_logged(history, "failure"))
+    find_last_event(history, "status")["reply"]["failure_count"] = failure_count + 1
+
+
+def exceed_active_time(history):
+    lost_time = find_last_event(history, "status")["reply"]["lost_time"]
+    lost_time["seconds"] = lost_time["active_seconds"] + 1
+
+
 EXPECTED_CHECKS = {
+    change_archived_output: "archives_match_model",
+    archive_discarded_step: "archives_match_model",
+    archive_uncommitted_step: "commits_durable",
+    fail_archive_verification: "archives_readable",
+    delete_archived_file: "archive_files_kept",
+    keep_first_archive_record: "archives_pruned",
+    report_unarchived_step: "archives_current",
+    lose_milestone: "milestones_kept",
+    lose_failure_counts: "failures_counted",
+    count_extra_failure: "failures_counted",
+    exceed_active_time: "lost_time_bounded",
     sync_other_record: "records_identical",
     omit_read_back: "fragments_confirmed",
     omit_presence_check: "fragments_confirmed",

@@ -91,15 +91,22 @@ def resume_from_archive(run, rng):
     run.wait_until(try_archive, "an archive", 0.3)
     step = int(re.search(r"step (\d+)", events[-1]["reply"])[1])
     run.wait_for_other_faults()
+    return restart_from_archive(run, rng, lambda: (step, ["--from-archive", url], False))
+
+
+def restart_from_archive(run, rng, choose_source):
+    """choose_source returns the step, the options, and whether --archive keeps its URL."""
     deployment = run.deployment
     with run.restart_launchers(deployment.machines):
         start_time = time.monotonic()
         deployment.kill(deployment.machines)
         for machine in deployment.machines:
             shutil.rmtree(deployment.get_run_directory(machine))
-        deployment.archive_options = ["--from-archive", url]
+        step, deployment.archive_options, keeps_url = choose_source()
         offset = int((run.directory / "generation_offset").read_text()) + GENERATION_STRIDE
         run.write_control_file("generation_offset", str(offset))
+        if not keeps_url:
+            run.choose_archive_url()
         log_rewind(run, start_time, step, is_new_job=True)
     target = kill_during_start(run, rng)
     run.wait_until_running()

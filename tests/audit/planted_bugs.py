@@ -70,7 +70,70 @@ CORRUPT_SOURCES = replace(
     ),
     gated_bytes_per_second=12e6,
 )
+MILESTONES = create_directed_scenario(
+    [], options=(*OPTIONS, "--milestone-steps", "16"), step_seconds=0.1
+)
+ARCHIVE_COPIES = replace(MILESTONES, archive_seconds=0.1)
 BUGS = {
+    "archived_output_reordered": PlantedBug(
+        "coordinator/archive/checkpoint_copy.py",
+        "segments = list_segments(record, item)",
+        "segments = list_segments(record, item); segments[1:] = segments[:0:-1]",
+        "archives_match_model",
+        replace(ARCHIVE_COPIES, archive_seconds=5),
+    ),
+    "milestone_files_pruned": PlantedBug(
+        "parts/archive_update.py",
+        "get_file_name, record.iterate_objects()",
+        "get_file_name, replace(record, checkpoints=record.checkpoints[-2:]).iterate_objects()",
+        "archives_readable",
+        ARCHIVE_COPIES,
+    ),
+    "stale_writer_prunes": PlantedBug(
+        "parts/archive_update.py",
+        "self._list_older_files(self._list_unless_fenced(), RECORD_NAME)",
+        "[n for n in self._directory.list_sizes() if 'rd.' in n and parse_copy_id(n) != self._id]",
+        "archive_files_kept",
+        replace(
+            create_directed_scenario(["pause_writer_after_record"] * 3, is_local=False),
+            archive_seconds=0.1,
+        ),
+    ),
+    "archive_never_pruned": PlantedBug(
+        "parts/archive_update.py",
+        "self._delete_files(obsolete)",
+        "pass",
+        "archives_pruned",
+        ARCHIVE_COPIES,
+    ),
+    "final_archive_not_awaited": PlantedBug(
+        "coordinator/archive/schedule.py",
+        "not record.archive.is_final",
+        "not record.outcome",
+        "archives_current",
+        ARCHIVE_COPIES,
+    ),
+    "milestone_retired": PlantedBug(
+        "coordinator/checkpoint/retention.py",
+        " or c.is_milestone or ",
+        " or ",
+        "milestones_kept",
+        MILESTONES,
+    ),
+    "timeline_lost_with_leader": PlantedBug(
+        "coordinator/recovery/failure_recorder.py",
+        "LiveTimeline(record.timeline)",
+        "LiveTimeline()",
+        "failures_counted",
+        create_directed_scenario(["kill_worker", "kill_leader"] * 2, step_seconds=0.1),
+    ),
+    "recovery_time_from_launch": PlantedBug(
+        "protocol/timeline_builder.py",
+        '"recovery_seconds", time - state.boundary_time',
+        '"recovery_seconds", time',
+        "lost_time_bounded",
+        KILLS,
+    ),
     "unverified_base": PlantedBug(
         "coordinator/checkpoint/confirmation.py",
         "dict.fromkeys(objects)",

@@ -1,11 +1,16 @@
 """Logs what no command shows. A probe calls the original and changes no result.
 
-The exception is the choice of gated uploads, which a job of this size would not make by itself.
+The exceptions are requested faults, and the choice of gated uploads, which a job of this size
+would not make by itself.
 """
 
+import errno
 import functools
+import json
 import os
 import random
+import secrets
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -50,6 +55,21 @@ def observe_method(owner, name):
             return result
 
         setattr(owner, name, call_observed)
+
+    return install
+
+
+def precede_method(owner, name):
+    """The decorated function gets the arguments of each call first, and may block or raise."""
+
+    def install(inject):
+        original = getattr(owner, name)
+
+        def call_after_injection(*arguments, **options):
+            inject(*arguments)
+            return original(*arguments, **options)
+
+        setattr(owner, name, call_after_injection)
 
     return install
 
@@ -114,6 +134,7 @@ def install_coordinator_probes():
     from stepmark.coordinator.scheduling.moves import Moves
 
     scenario = read_scenario(Path(os.environ[DIRECTORY_VARIABLE], "scenario.json"))
+    coordinator_id = secrets.token_hex(4)
     if rate := scenario.gated_bytes_per_second:
         UploadModes.choose_gated_rate = lambda modes, _model: rate * (modes.step_seconds > 0)
 
@@ -127,7 +148,9 @@ def install_coordinator_probes():
     def log_event(_result, context, name):
         fields = context.actions[-1].fields
         renamed = {"object_kind" if key == "kind" else key: value for key, value in fields.items()}
-        log_probe("logged", event=name, **renamed)
+        log_probe("logged", event=name, **renamed | {"coordinator": coordinator_id})
+        if fields.get("during_upload"):
+            log_probe("path", name="local set during an upload")
 
     @observe_method(Checkpoints, "advance")
     def log_hold(_result, checkpoints, *_arguments):
@@ -150,7 +173,7 @@ def install_coordinator_probes():
             log_probe_once("path", record.version.generation, name="move planned")
 
 
-def install_storage_probes():
+def install_storage_probes(node_name):
     """A node may be killed between a write and its event, so each start logs the record too."""
     from stepmark.quorum.envelope import MAGIC, decode_envelope
     from stepmark.quorum.record import ControlRecord
@@ -159,6 +182,16 @@ def install_storage_probes():
     from stepmark.storage.fragment_store import get_fragment_path
     from stepmark.storage.machine import StorageMachine
     from stepmark.storage.verifier import FragmentVerifier
+
+    @precede_method(os, "fsync")
+    def degrade_fsync_on_request(_descriptor):
+        path = Path(os.environ[DIRECTORY_VARIABLE], f"disk-{node_name.partition('/')[0]}")
+        with suppress(FileNotFoundError):
+            delay_seconds, has_errors = json.loads(path.read_text())
+            log_probe("path", name=f"fsync {'failed' if has_errors else 'delayed'}")
+            time.sleep(delay_seconds)
+            if has_errors:
+                raise OSError(errno.EIO, "the audit failed this fsync")
 
     def format_fragment(fragment, node_id):
         return f"{node_id:x}/{get_fragment_path(Path(), fragment).name}"

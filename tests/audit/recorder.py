@@ -46,6 +46,7 @@ class Run:
         self._other_faults = []
 
     def execute(self):
+        self.choose_archive_url()
         self.deployment.start(self.deployment.machines)
         self.wait_until(lambda: self.clients.get_status()["error"] is None, "the first status")
         with self.clients.poll_in_background(self.scenario.seed):
@@ -64,6 +65,11 @@ class Run:
         if self.deployment.keeps_serving:
             self.collect_exits(self.deployment.machines, 0)
         self.log.append("end")
+
+    def choose_archive_url(self):
+        if self.scenario.has_archive:
+            offset = (self.directory / "generation_offset").read_text()
+            self.deployment.archive_url = f"{self.s3_url or self.directory}/scheduled-{offset}"
 
     def wait_until(self, condition, description, interval=0.02, timeout=PROGRESS_TIMEOUT_SECONDS):
         deadline = time.monotonic() + timeout

@@ -3,6 +3,8 @@
 from contextlib import ExitStack, suppress
 
 from tests.audit import (  # noqa: F401 (they register faults)
+    archive_faults,
+    disk_faults,
     gate_faults,
     guards,
     launch_faults,

@@ -1,11 +1,12 @@
 """Audits a job on many machines, whose faults the caller injects. The clocks must agree.
 
 python -m tests.audit.remote node DIRECTORY WORKERS STEPS OPTION ...    on each machine
-python -m tests.audit.remote client DIRECTORY WORKERS STEPS JOIN TOKEN_FILE
+python -m tests.audit.remote client DIRECTORY WORKERS STEPS JOIN TOKEN_FILE ARCHIVE_URL
 python -m tests.audit.remote check CLIENT_DIRECTORY NODE_DIRECTORY ...
 
-The options are those of `stepmark node`. DIRECTORY holds the record, and must survive the faults.
-The client polls until the job has finished, and then reads the results.
+The options are those of `stepmark node`, with --archive. DIRECTORY holds the record, and must
+survive the faults. The client polls until the job has finished, and then reads the results.
+The job outlasts the faults: its last step waits until each DIRECTORY/step_limit contains STEPS.
 """
 
 import json
@@ -26,13 +27,16 @@ from tests.audit.probes import create_probe_environment
 from tests.audit.scenario import Scenario, create_workload
 
 SEED = 1
+ARCHIVE_SECONDS = 15
 OPTIONS = (
     *("--checkpoint-seconds", "20", "--snapshot-seconds", "4"),
     *("--trial-restore-seconds", "20", "--create", "--keep-serving"),
+    *("--milestone-steps", "25", "--archive-seconds", str(ARCHIVE_SECONDS)),
 )
 STATE_SIZE_FACTOR = 6
+GATED_BYTES_PER_SECOND = 4e6
 CLOCK_SKEW_SECONDS = 0.1
-SKEW_COUNTS = {"accepted": 1, "enter": 2, "apply": 2, "hold": 2}
+SKEW_COUNTS = {"accepted": 1, "enter": 2, "apply": 2, "hold": 2, "archive_record": 1, "failure": 1}
 """By kind, how many times CLOCK_SKEW_SECONDS an event moves back, ahead of its effects."""
 
 
@@ -43,13 +47,22 @@ def create_remote_scenario(directory, worker_count, step_count):
         workload,
         state_bytes=tuple(STATE_SIZE_FACTOR * size for size in workload.state_bytes),
         replica_bytes=8_000_000,
-        step_seconds=1.0,
+        step_seconds=0.6,
+        slow_rank=1,
         file_format="jsonl.zst",
         composition="packed",
     )
-    scenario = Scenario(SEED, workload, is_local=False, options=OPTIONS, episodes=())
+    scenario = Scenario(
+        SEED,
+        workload,
+        is_local=False,
+        options=OPTIONS,
+        episodes=(),
+        gated_bytes_per_second=GATED_BYTES_PER_SECOND,
+        archive_seconds=ARCHIVE_SECONDS,
+    )
     if not (directory / "scenario.json").exists():
-        create_job_directory(scenario, directory, step_limit=workload.step_count)
+        create_job_directory(scenario, directory, step_limit=workload.step_count - 1)
     return scenario
 
 
@@ -61,7 +74,8 @@ def run_node(directory, worker_count, step_count, *options):
 
 
 class RemoteDeployment:
-    def __init__(self, join, token_path):
+    def __init__(self, join, token_path, archive_url):
+        self.archive_url = archive_url
         self._join = join
         self._token_path = token_path
 
@@ -74,10 +88,10 @@ class RemoteDeployment:
         return closing(Job([(host, int(port)) for host, port in pairs], credentials, None))
 
 
-def run_client(directory, worker_count, step_count, join, token_path):
+def run_client(directory, worker_count, step_count, join, token_path, archive_url):
     create_remote_scenario(directory, worker_count, step_count)
     log = EventLog(directory / "recorder.jsonl")
-    clients = Clients(RemoteDeployment(join, token_path), log, int(worker_count))
+    clients = Clients(RemoteDeployment(join, token_path, archive_url), log, int(worker_count))
     start_time = log.append("fault_start", name="external")["time"]
     with clients.poll_in_background(SEED):
         while not (clients.last_status and clients.last_status.state in ("finished", "failed")):
@@ -92,7 +106,9 @@ def check_records(*directories):
 
     history = [event for directory in directories for event in read_history(Path(directory))]
     for event in history:
-        event["time"] -= CLOCK_SKEW_SECONDS * SKEW_COUNTS.get(event["kind"], 0)
+        event["time"] -= CLOCK_SKEW_SECONDS * SKEW_COUNTS.get(event.get("event", event["kind"]), 0)
+        if event["kind"] == "archive_read" and event["error"]:
+            event["start"] -= 2 * CLOCK_SKEW_SECONDS
     result = check_history(directories[0], sorted(history, key=lambda event: event["time"]))
     print(json.dumps(result, indent=1))
     return 1 if result["violations"] else 0

@@ -92,6 +92,8 @@ class Scenario(Struct, frozen=True):
     is_network_trusted: bool = False
     gated_bytes_per_second: float = 0.0
     """If not 0, every upload that can be gated is, with this minimum rate."""
+    archive_seconds: float = 0.0
+    """If not 0, the job has --archive, and this --archive-seconds."""
 
     @property
     def has_replay_check(self):
@@ -100,6 +102,10 @@ class Scenario(Struct, frozen=True):
     @property
     def has_local_snapshots(self):
         return "--snapshot-seconds" in self.options
+
+    @property
+    def has_archive(self):
+        return self.archive_seconds > 0
 
     @property
     def failure_timeout(self):
@@ -238,7 +244,29 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
         is_trusted,
     )
     can_gate = not is_local and "--upload-mb-per-second" not in options
-    return _enable_gating(scenario, rng) if can_gate and rng.random() < 0.7 else scenario
+    scenario = _enable_gating(scenario, rng) if can_gate and rng.random() < 0.7 else scenario
+    return _add_background_work(scenario, rng)
+
+
+def _add_background_work(scenario, rng):
+    """Add milestones, a scheduled archive and local snapshots during uploads, with their faults."""
+    options, episodes, added_faults = list(scenario.options), list(scenario.episodes), []
+    if rng.random() < 0.5:
+        options += ["--milestone-steps", str(rng.choice([5, 9, 16]))]
+    if rng.random() < 0.6:
+        scenario = replace(scenario, archive_seconds=rng.choice([0.5, 3.0]))
+        archive_faults = [*["interrupt_archive_writer"] * 2, "interrupt_archive_store"]
+        index = rng.randrange(len(episodes))
+        faults = (rng.choice(archive_faults), *episodes[index].faults)
+        episodes[index] = replace(episodes[index], faults=faults)
+        added_faults.append((rng.choice(archive_faults),))
+        added_faults += [("resume_from_scheduled_archive",)] * rng.choice([0, 1, 1, 2])
+        added_faults += [("roll_back_job",)] * (rng.random() < 0.3)
+    if scenario.has_local_snapshots and rng.random() < 0.6:
+        added_faults.append(("kill_worker_during_overlap",))
+    for faults in added_faults:
+        episodes.insert(rng.randint(1, len(episodes)), Episode(0.05, faults))
+    return replace(scenario, options=tuple(options), episodes=tuple(episodes))
 
 
 def _enable_gating(scenario, rng):

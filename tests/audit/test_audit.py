@@ -20,7 +20,8 @@ LOCAL_SCENARIO = Scenario(
     seed=1,
     workload=create_workload(1, world_size=3),
     is_local=True,
-    options=(*OPTIONS, "--spares", "1", "--coordinators", "2"),
+    options=(*OPTIONS, "--spares", "1", "--coordinators", "2", "--milestone-steps", "30"),
+    archive_seconds=2,
     episodes=(
         # The damage comes first: it needs a step boundary, and pin and export need its commit.
         Episode(0.15, ("pin", "export"), damage="corrupt_parts_before_checkpoint"),
