@@ -9,7 +9,7 @@ import typer
 from stepmark.cli import benchmark, inspect, operate, run, tools
 from stepmark.cli.display import escape_controls
 from stepmark.cli.help_panels import PanelCommand, PanelGroup
-from stepmark.errors import StepmarkError, UsageError
+from stepmark.errors import StepmarkError, UsageError, redact_credentials
 from stepmark.protocol.limits import describe_limit
 
 app = typer.Typer(
@@ -72,8 +72,6 @@ def main() -> None:
     except Exception as error:
         if not (isinstance(error, StepmarkError | OSError | MemoryError) or describe_limit(error)):
             raise
-        print(
-            f"error: {escape_controls(str(error) or repr(error))}{describe_limit(error)}",
-            file=sys.stderr,
-        )
+        message = escape_controls(redact_credentials(str(error) or repr(error)))
+        print(f"error: {message}{describe_limit(error)}", file=sys.stderr)
         sys.exit(2 if isinstance(error, UsageError) else 1)

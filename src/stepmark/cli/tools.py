@@ -19,7 +19,7 @@ from stepmark.cli.options import (
     use_options,
 )
 from stepmark.cli.run import TARGET_HELP, Arguments
-from stepmark.errors import UsageError
+from stepmark.errors import UsageError, redact_credentials
 from stepmark.files import write_private_file
 from stepmark.protocol.config import EVENT_LOG_NAME, JobConfig
 from stepmark.protocol.control import JobStatus
@@ -59,13 +59,11 @@ def export_checkpoint(
     warn_of_lost_variables(reader.record.lost_variables)
     if weights is not None:
         weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
-        print(
-            escape_controls(f"exported {weights} of step {reader.checkpoint.step} to {destination}")
-        )
+        _print_copy(f"exported {weights} of step {reader.checkpoint.step}", destination)
         return
     manifest = safetensors_writer.export_checkpoint(reader, destination, rank, overwrite)
     ranks = f"{len(manifest.ranks)} of {manifest.workers} ranks"
-    print(escape_controls(f"exported step {manifest.step} ({ranks}) to {destination}"))
+    _print_copy(f"exported step {manifest.step} ({ranks})", destination)
 
 
 @use_options(job=open_job_or_archive)
@@ -79,7 +77,11 @@ def archive_checkpoint(
     reader = CheckpointReader(job, step)
     warn_of_lost_variables(reader.record.lost_variables)
     archive_writer.archive_checkpoint(reader, destination, overwrite)
-    print(escape_controls(f"archived step {reader.checkpoint.step} to {destination}"))
+    _print_copy(f"archived step {reader.checkpoint.step}", destination)
+
+
+def _print_copy(description: str, destination: str) -> None:
+    print(escape_controls(f"{description} to {redact_credentials(destination)}"))
 
 
 @use_options(job=open_job_or_archive)
