@@ -43,8 +43,21 @@ The price is our own code for the handshake and the framing. A test compares its
 | `NNpsk0` | Anyone who records a connection or accepts one |
 | `XXpsk3` (chosen; one more round trip) | Only someone who accepts a client's connection |
 
-Only a password-authenticated key exchange would close the last case. scrypt makes each guess cost 9 to 15 ms.
-With the imports, a process pays 29 to 43 ms once. A standby worker pays it before it is needed.
+Only a password-authenticated key exchange would close the last case. Release 0.2.0 accepted `passwordpassword`, and
+a guess cost 15 ms of scrypt, because every process derived the key. With `--trusted-network` it cost one HMAC.
+
+| Option | Result |
+|---|---|
+| Derive once when the token file is read, and pass the result to the child processes | Chosen: N = 2^17 costs a guess 0.5 s, in every mode, and a restarted worker nothing |
+| No stretching of a token in a generated form | Chosen: otherwise every `status` would take 0.5 s and 128 MiB more |
+| `node` refuses a token for which zxcvbn estimates fewer than 1e11 guesses | Chosen: the weakest of 5,000 random tokens of 16 hexadecimal digits had 4e12. Under 1% of those with 16 decimal digits are refused. |
+| Refuse every token that is not in a generated form | Not built: the docs allowed any 16 random characters |
+| A salt from the server | Not built: the one who tests guesses is the server, and would send a constant |
+| A salt from the client | Not built: anyone who connects would make a node run scrypt |
+| The `--join` list as the salt | Not built: a reader may use other names or a tunnel |
+
+So the salt is still the job name. A table for the default name that reaches an accepted token needs 1e11 entries, or 1,600
+core-years (projected), if zxcvbn's estimate is right. It is generous for phrases: `my-secret-token-123` passes.
 
 ## The whole job
 

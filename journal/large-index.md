@@ -113,8 +113,26 @@ boundary. Evicting a block once all of its records were read, with blocks of the
 mean size, gives 1.05, and 1.2 over the first million records with shifted ids. Interleaving whole runs
 left windows with one run when the lengths differed, so the order is cut into equal pieces.
 
-A wrapper can fill the cache, and then misses 500 MB: 519 MB for JSONL on S3, and 570 MB for local
-Parquet with text. A job of sampler version 1 keeps its order, and so its cost.
+The cache then filled with half-read blocks, and four runs need eight blocks of 32 MiB anyway. A wrapper's block can also
+overlap three or more inner ones, if a file ends in it. Each batch then read a block again.
+
+| Option | Result |
+|---|---|
+| Evict before the read, and `malloc_trim` | Kept, but not enough: 458 to 595 MB |
+| Keep the blocks that one call uses | Not built: a batch of 8 records seldom touches all |
+| Keep the blocks of the current window, halve the cache of a large dataset, and interleave two runs if blocks exceed 16 MiB | Chosen. A rank's batch then mixes two blocks, not four, unless `shuffle_blocks` says otherwise. |
+
+Three alternating runs each, with `--wrap 1000 --scans 1`:
+
+| Input | Peak MB before | Now | Read us per record before | Now |
+|---|---|---|---|---|
+| Local Parquet with text | 574-577 | 445-448 | 13.8-15.6 | 10.3-12.9 |
+| JSONL on S3 | 493-494 | 386-390 | 20.6-22.8 | 19.5-23.4 |
+| Parquet with text on S3 | 632-633 | 462-472 | 17.6-20.3 | 15.3-16.4 |
+| Arrow on S3 | 599-605 | 507-508 | 29.0-31.2 | 25.9-27.8 |
+
+Arrow on S3 still misses 500 MB; trimming the heap after each read changed nothing. In a scaled-down test, a wrapper with one
+shard read 1.5 to 8.8 times its records' bytes, and now reads 1.1 times. A job of sampler version 1 keeps its order, and so its cost.
 
 ## Malformed records
 
