@@ -125,7 +125,7 @@ Every changed or removed line of an existing test, from `ece3c42` to `b3d9d12`.
 | `test_only_a_changed_program_...` | An unchanged attribute keeps its new value | Strict |
 | `test_stored_runs`: two jobs of 0.2.0 are edited first | The same | Strict: the output's digest is unchanged, and the unedited job is refused |
 | `test_five_candidates_...`: at most 10 generations on each of 64 seeds, not 6 on each of 8 | It had failed. 0.2.0 exceeds 6 on 8 of 256 seeds. | Loosened, although the first reading called it tightened. Five seeds could exceed the old bound, and seed 1 needed 10. [The backoff is fixed](election-backoff.md), and the original test is back. |
-| `test_numbered_keys`, now `test_object_keys` | [Portable paths](object-keys.md) | No second reading yet. Aliases that had to be named must now be exact. |
+| `test_numbered_keys`, now `test_object_keys` | [Portable paths](object-keys.md) | Tightened. Aliases that had to be named must now be exact, but no case read the items by key; `test_shifted_items_stay_under_their_keys` does. |
 | `absent_as_wiped` violates `newest`, not `fencing` | Another check fires first | Strict: the same scenario must catch it |
 | The checker's deadlines for damage; `plant_unverified_base` | Read-backs expire; a new parameter | Stricter; the same bug |
 | `BAD_MACHINE_SEEDS` has another range | It overlapped `LATE_DAMAGE_SEEDS` | Tightened: seed 19,000,941 passes without the fix that it was to test, so `test_lost_quorum` covers that |
@@ -141,3 +141,25 @@ Every changed or removed line of an existing test, from `ece3c42` to `b3d9d12`.
 No correction declares progress. Each declared variable is a resource, a cache, a constant, only printed, or
 rebuilt from `state`. Three programs have a `limit`, each of which the design states: `variable_running_hash`
 and `variable_duckdb_table_after_loop` change C objects, and `torch_default_dtype_set_once_late` a library's global.
+
+## After `86ed77d`
+
+Every changed or removed line of an existing test, apart from imports and renamed identifiers.
+
+| Test | Cause | Verdict |
+|---|---|---|
+| `test_five_candidates_...` | The backoff is fixed | Restored: its text, seeds and bound are those of 0.2.0 |
+| `test_manifest_on_an_unreachable_minority_...`: the start steps 0, 4, 4 without their generations | The original waits for generation 2 to start, and times out with the new backoff | Strict: three generations start, and none from the buried manifest. Their numbers are no promise. |
+| `test_crashes_at_random_...`: at most one crash at each step | With other draws, the original fails the job by the rule for one step | Strict: only the rule under test can now end the job |
+| `test_3000_checkpoints_...`: the timeline is left out of the object count and the record's size | The stored timeline | Tightened: nothing bounded the live timeline. With it, the count must not grow in the second half. |
+| `_check_bounds`: milestones, and one more checkpoint with an archive | Milestones | Strict: the bound without those options is the same |
+| `test_one_rank_is_followed_...`: one coordinator, which pauses | Reads outlast a pause | Restored: the case with three coordinators runs too |
+| `test_messages_equal_those_of_another_noise_...`: the key is given | The launcher stretches the token | Tightened: no test fixed the derivation any more; `test_shared_key_...` does |
+| `test_gated_read_back`, `test_gating_scenarios` | A read-back no longer waits | Obsolete. `test_read_back_ignores_a_closed_gate_but_not_a_fence` keeps the fence. |
+| `test_guard_closes_the_gate_...`; the audit's probe of withheld credits | A late sender may use the guard | Strict: the idle time is now exact |
+| `test_other_encodings_are_rejected`: no gzip | Compression is detected by content | Obsolete |
+| `check_trial_once`, `test_hung_worker_...`, `test_attempts_are_counted_...` | A lost leader is a `failure` event | Strict: only that cause is added |
+| Failure counts come from the timeline | `total_count` is gone | Strict: the same counts |
+| `test_lost_leader`: no trial restore, a wait for the commit, `approx` for two sums | Timing; rounding | Strict, with more assertions |
+| Subgroups in `torch_jobs`; `test_stop_succeeds_...`; `test_upload_behind_closed_gates_...` | More cases | Stricter |
+| A random token in the fault tests; failure domains in two statuses | New refusals | No assertion changed |

@@ -184,3 +184,31 @@ permission is now a file on the volume. One start consumes it, and lost storage 
 
 **Partition columns.** A job of version 0.1.0 on `label=cat/` directories could not resume, because its
 records would gain a column. It now resumes with the records that it had.
+
+## Secrets in archives and messages
+
+A job was run with `-- --api-key hunter2`, and its files were searched. The key was in the control record and in every
+part, and so in the archive, although messages about changed arguments had long hidden it.
+
+| Option | Verdict |
+|---|---|
+| A note in the docs | `--archive` copies the key to a bucket that has other readers than the run directory |
+| Hide the values of options with names such as `--token` | It guesses, and a changed value must still be refused |
+| One digest | A refusal could no longer name the argument |
+| One digest, and each argument's option name with 12 bits of its own | Chosen |
+
+The new fingerprint is a function of the old text, so a record or snapshot of a release is converted as it is read.
+The replay check still hashes the old text. Otherwise the first resume after an upgrade would have looked like a changed
+program, and compared only batches. A run of 0.2.0 whose step was then altered still failed that check. The digest is not
+stretched, so a short password can be guessed from it.
+
+Retries logged the `repr` of each error. That of aiohttp lists the request's headers, so one 503 from an HTTP dataset put its
+`Authorization` header into the rank's log and the text of the outage. A password in the URL appeared in each
+`DataError`. Messages now have an error's type and text, without the password and the query of any URL.
+
+| What stays | Reason |
+|---|---|
+| An archived object is checked by its size, and not read back | Its bytes match their digests as they are sent. Reading them would double the traffic; `verify --archive` does it. |
+| A killed agent leaves an incomplete multipart upload | Readers cannot see it. A lifecycle rule of the bucket removes it. |
+| `rollback` deletes later milestones from the archive | They belong to a history that the operator has discarded |
+| The rank's log and the event log have tracebacks | Both are in the private run directory, and an archive has only error types |

@@ -124,3 +124,44 @@ Opened: sections 9.2 and 9.3 and the security considerations of the Noise specif
 | Noise: data before authentication | Handshake messages have fixed sizes. `decrypt_into` leaves zeros after a wrong tag, which a test now asserts |
 | gzip and zstd, two members cut at every byte | Only the cut exactly between the members is accepted, and that is a valid file. Empty members and skippable frames are read; trailing garbage is an error |
 | The lease, the TCP probe, read-back verification, tar, Arrow, Parquet footers | Only our code was read, and no fault was found |
+
+## After 0.2.0: archives, process groups and input
+
+Opened: listing, range reads, uploads, `close` and the error table in s3fs and fsspec 2026.9, and `new_group` with its
+naming in PyTorch 2.13. The other rows come from reading our code and running the installed libraries. Of the
+roughly 16,000 new lines, the reading covered those that depend most on a library. It left out most of the
+coordinator's and the snapshot format's own logic. [defaults.md](defaults.md#secrets-in-archives-and-messages) has the leaks.
+
+| Finding | Result |
+|---|---|
+| A machine without the archive's mount created the directory on its own disk. The other agents failed, so it wrote the whole copy, which counted as archived. Found by reading. | [A second machine writes the record](background-archive.md#tests) |
+| s3fs sends the last part and completes an upload in `close`, and does not abort it if that fails | The failure of `close` discards the upload too |
+| Pruning took any `objects/WORD.1-2-3-4` for its own file | The name must start with a digest |
+
+| Checked | Result |
+|---|---|
+| s3fs `ls` | It raises for every error of the prefix's own listing, and `FileNotFoundError` for an empty one. The listing cache is off. |
+| s3fs `open` | The third argument is the part size, which must be at least 5 MiB. Setting `closed` before `discard` publishes nothing. |
+| s3fs errors | `ExpiredToken` and `RequestTimeTooSkewed` are `PermissionError`, and `BadDigest` is `EINVAL`. One request gives up at once, and the leader retries the task. |
+| `new_group` with `sort_ranks=False`, one rank, `new_subgroups`, and a 2 by 2 mesh and its flattening | Gather, broadcast and send give Gloo's results on 4 ranks |
+| `use_local_synchronization` reuses a destroyed group's name | Four such groups in a row give the right sums |
+| pyarrow 27: dictionaries, run ends, structs, lists and maps, nested to depth 3 with offsets and nulls | 4,000 random columns equal `to_pylist` |
+| Possessive quantifiers, which are new in Python 3.11 | The Thrift scanner gives equal offsets on Debian's 3.11.2 and on 3.11.7 |
+| scrypt's `maxmem`, the edge-triggered event file, zstd's window for patches, signatures of compressed files, tenacity's callbacks, buffers during an upload | Only our code was read, and no fault was found |
+
+## Runs of both releases, written afresh
+
+[upgrade_check.py](experiments/upgrade_check.py) runs each example with the release itself, to its end and until a
+kill after three commits, and archives the second run. This code then reads all three with `status`, `checkpoints`,
+`verify`, `output`, `export` and `load_state`, reports on and resumes both runs, imports and continues the archive, and
+starts the job anew.
+
+| Release | Jobs | Output, exported tensors and state |
+|---|---|---|
+| 0.1.0 | The README's, DDP, the language model | Identical |
+| 0.2.0 | Those, the tutorial's and FSDP2 | Identical, except for a new FSDP2 job. Its mix has the new order; with sampler version 1 its output is the same. |
+| Both | The tutorial's job on three `node` launchers: killed, served, resumed | The same output and weights |
+
+It found one fault. Serving a release's job stored an empty timeline, and `report --dir` then refused a machine's
+directory instead of reading its event log. No option of 0.2.0 is gone or has another default, and the changelog
+names each removed option of 0.1.0.
