@@ -25,7 +25,7 @@ from stepmark.parts.units import list_units, sample_digests
 from stepmark.protocol.agent import Seal, Snapshot, Upload
 from stepmark.quorum.record import SharedReference
 from stepmark.reader.job import Job
-from stepmark.state.snapshot.capture import capture_state
+from tests.unit.state.helpers import capture_state
 
 STATE_WORDS = 12_500_000
 

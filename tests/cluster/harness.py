@@ -21,15 +21,15 @@ COMMAND = [sys.executable, "-m", "stepmark"]
 TIMEOUT_SECONDS = 90
 
 
-def run_command(*arguments, check_condition=True, **options):
+def run_command(*arguments, check=True, **options):
     result = subprocess.run(
         [*COMMAND, *map(str, arguments)], capture_output=True, timeout=TIMEOUT_SECONDS, **options
     )
-    assert not check_condition or result.returncode == 0, result.stderr.decode()
+    assert not check or result.returncode == 0, result.stderr.decode()
     return result
 
 
-def read_command_output(*arguments, check_condition=True):
+def read_command_output(*arguments, check=True):
     """Run a read-only command in this process, which saves a process start, and return stdout.
 
     With check=False, return None if the command reports an error.
@@ -38,7 +38,7 @@ def read_command_output(*arguments, check_condition=True):
     try:
         result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
     except (StepmarkError, OSError):
-        if check_condition:
+        if check:
             raise
         return None
     finally:
