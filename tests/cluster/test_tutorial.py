@@ -55,3 +55,5 @@ def test_tutorial_commands_give_the_described_results(tmp_path):
     assert worker_log.count("step 100 in process") >= 2
     assert "interrupted" in terminal_output
     assert "same weights: True" in terminal_output
+    assert "finished: step 400, committed 400" in terminal_output  # An archive has no step count.
+    assert "<html" in (tmp_path / "runs/report.html").read_text()
