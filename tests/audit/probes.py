@@ -46,7 +46,7 @@ log_probe_once = functools.cache(log_probe)
 def observe_method(owner, name):
     """The decorated function gets the result of each call, and then the call's arguments."""
 
-    def install(observe):
+    def install_probe(observe):
         original = getattr(owner, name)
 
         def call_observed(*arguments, **options):
@@ -56,13 +56,13 @@ def observe_method(owner, name):
 
         setattr(owner, name, call_observed)
 
-    return install
+    return install_probe
 
 
 def precede_method(owner, name):
     """The decorated function gets the arguments of each call first, and may block or raise."""
 
-    def install(inject):
+    def install_probe(inject):
         original = getattr(owner, name)
 
         def call_after_injection(*arguments, **options):
@@ -71,7 +71,7 @@ def precede_method(owner, name):
 
         setattr(owner, name, call_after_injection)
 
-    return install
+    return install_probe
 
 
 def install_agent_probes():
@@ -95,7 +95,7 @@ def install_agent_probes():
                 ranges[-1][random.randrange(len(ranges[-1]))] ^= 1
                 log_probe("path", name="source of a gated upload corrupted")
 
-    @observe_method(AgentNode, "_execute")
+    @observe_method(AgentNode, "_execute_actions")
     def log_actions(_result, node, actions):
         directive = node._machine.directive
         for action in actions:
@@ -113,7 +113,7 @@ def install_agent_probes():
         if (failure := machine._failure) and failure.cause == "exit":
             log_probe("crash", failure.generation)
 
-    @observe_method(Transfers, "rewrite")
+    @observe_method(Transfers, "rewrite_object")
     def log_rewrite(result, *_arguments):
         if result.stored and result.stored.size >= RESIDENT_BYTES:
             log_probe("path", name="repair or import streamed")
@@ -152,12 +152,12 @@ def install_coordinator_probes():
         if fields.get("during_upload"):
             log_probe("path", name="local set during an upload")
 
-    @observe_method(Checkpoints, "advance")
+    @observe_method(Checkpoints, "advance_attempts")
     def log_hold(_result, checkpoints, *_arguments):
         if checkpoints.permit and checkpoints.permit.hold:
             log_probe_once("hold", checkpoints._generation)
 
-    @observe_method(SetCommit, "advance")
+    @observe_method(SetCommit, "advance_commit")
     def log_set_commit(_result, commit, *_arguments):
         if commit.attempt:
             log_probe_once("path", commit._generation, name="commit on demand started")
@@ -167,7 +167,7 @@ def install_coordinator_probes():
         if (phase := group.trial.phase.name.lower()) != "waiting":
             log_probe_once("path", group._generation, name=f"trial restore {phase}")
 
-    @observe_method(Moves, "advance")
+    @observe_method(Moves, "plan_batch")
     def log_move_plan(_result, moves, _now, record, *_arguments):
         if moves.batch:
             log_probe_once("path", record.version.generation, name="move planned")
@@ -240,6 +240,6 @@ def install_storage_probes(node_name):
 def install_worker_probes():
     from stepmark.worker.background_copy import BackgroundCopier
 
-    @observe_method(BackgroundCopier, "_copy")
+    @observe_method(BackgroundCopier, "_run_copies")
     def log_copy(error, *_arguments):
         log_probe("path", name=f"background copy {'voided' if error else 'completed'}")

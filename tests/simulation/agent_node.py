@@ -47,7 +47,7 @@ class AgentNode(Node):
         if self.machine.directive is directive:
             for task in (directive.archive_task, directive.restore, directive.rewrite):
                 self.transfers.update_holders(task.holders if task else ())
-            self._execute(actions)
+            self._execute_actions(actions)
             self.update_addresses(directive.coordinators)
 
     def send_from_worker(self, message) -> None:
@@ -65,12 +65,12 @@ class AgentNode(Node):
     def _handle_tick(self) -> None:
         progress = self.worker.read_progress()
         self.machine.standby_is_ready |= progress.activity == "stepping" and progress.step % 4 == 3
-        self._execute(self.machine.handle_tick(self.read_clock(), progress))
+        self._execute_actions(self.machine.handle_tick(self.read_clock(), progress))
         if self.worker.waiting_for >= 0:  # A partition may have ended, or a peer died.
             self.worker.call_later(0.0, self.worker.wake)
 
     def _handle_worker_message(self, message) -> None:
-        self._execute(self.machine.handle_worker_message(self.read_clock(), message))
+        self._execute_actions(self.machine.handle_worker_message(self.read_clock(), message))
         if isinstance(message, ProgressMessage):
             self._handle_tick()
 
@@ -78,9 +78,9 @@ class AgentNode(Node):
         step, has_standby = self.worker.read_progress().step, self.machine.standby_is_ready
         self.worker = WorkerProcess(self, has_standby)
         now, successor = self.read_clock(), LOADED if has_standby else None
-        self._execute(self.machine.handle_worker_exit(now, exit_code, step, successor))
+        self._execute_actions(self.machine.handle_worker_exit(now, exit_code, step, successor))
 
-    def _execute(self, actions) -> None:
+    def _execute_actions(self, actions) -> None:
         machine, transfers = self.machine, self.transfers
         for action in actions:
             match action:
@@ -113,7 +113,7 @@ class AgentNode(Node):
                     )
                 case StartRewrite():
                     self._start_task(
-                        "rewrite", transfers.rewrite(action), machine.handle_rewrite_done
+                        "rewrite", transfers.rewrite_object(action), machine.handle_rewrite_done
                     )
                 case StartArchiveTask():
                     work = run_archive_task(self, action.task)
@@ -135,7 +135,7 @@ class AgentNode(Node):
     def _start_task(self, task: str, work: Iterator[float], finish: Callable[..., list]) -> None:
         def run() -> Iterator[float]:
             result = yield from work
-            self._execute(finish(self.read_clock(), result))
+            self._execute_actions(finish(self.read_clock(), result))
 
         self.transfers.cancelled.discard(task)
         self.call_later(0.0, self.run_task, run())

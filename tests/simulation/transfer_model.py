@@ -98,7 +98,7 @@ class Transfers:
                 return True, None
         return False, None
 
-    def rewrite(self, action: StartRewrite) -> Iterator[float]:
+    def rewrite_object(self, action: StartRewrite) -> Iterator[float]:
         rewrite = action.rewrite
         try:
             data = yield from self.download_sources(rewrite)

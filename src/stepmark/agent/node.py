@@ -113,7 +113,7 @@ class AgentNode:
             self._machine.archive_progress = archive.total_bytes
         now, pid = time.monotonic(), self._workers.worker.process.pid
         self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
-        self._execute(self._machine.handle_tick(now, progress))
+        self._execute_actions(self._machine.handle_tick(now, progress))
 
     def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
         if isinstance(directive, CoordinatorList):
@@ -126,22 +126,24 @@ class AgentNode:
         source.job_id, source.generation = directive.job_id, directive.read_generation
         for task in (directive.archive_task, directive.restore, directive.rewrite):
             source.update_holders(task.holders if task else ())
-        self._execute(actions)
+        self._execute_actions(actions)
         self._links.update_addresses(directive.coordinators)
         if directive.spare_buffer_size:
             prefault_in_background(self._buffers[:2], directive.spare_buffer_size)
 
     def _handle_worker_message(self, message: WorkerMessage) -> None:
-        self._execute(self._machine.handle_worker_message(time.monotonic(), message))
+        self._execute_actions(self._machine.handle_worker_message(time.monotonic(), message))
         if isinstance(message, ProgressMessage):
             self._handle_tick()
 
     def _handle_exit(self, exit_code: int, progress: Progress) -> None:
         self._gate.open()
         now, successor = time.monotonic(), self._workers.worker.loaded
-        self._execute(self._machine.handle_worker_exit(now, exit_code, progress.step, successor))
+        self._execute_actions(
+            self._machine.handle_worker_exit(now, exit_code, progress.step, successor)
+        )
 
-    def _execute(self, actions: list[AgentAction]) -> None:
+    def _execute_actions(self, actions: list[AgentAction]) -> None:
         machine, transfers = self._machine, self._transfers
         for action in actions:
             match action:
@@ -172,7 +174,7 @@ class AgentNode:
                         "upload", work, machine.handle_upload_done, *self._plan_upload(action)
                     )
                 case StartRewrite():
-                    rewrite = partial(transfers.rewrite, action)
+                    rewrite = partial(transfers.rewrite_object, action)
                     # It may restore redundancy, so it never falls behind the paced rate.
                     plan = (
                         self._pacer.bytes_per_second,
@@ -233,6 +235,6 @@ class AgentNode:
 
         async def wait_for_result() -> None:
             result = await future
-            self._execute(finish(time.monotonic(), result))
+            self._execute_actions(finish(time.monotonic(), result))
 
         self._tasks.create_task(wait_for_result())

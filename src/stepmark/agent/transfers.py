@@ -107,7 +107,7 @@ class Transfers:
                 return True, None
         return False, None
 
-    def rewrite(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
+    def rewrite_object(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
         lower_thread_priority()
         key = action.rewrite.key
         try:

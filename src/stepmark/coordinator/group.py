@@ -111,7 +111,7 @@ class RankGroup:
         if self.step > self._history.trial_end_step:
             is_due, is_local_due = checkpoints.find_due_levels(now, record)
         is_trial = trial.phase in (TrialPhase.HOLDING, TrialPhase.COMPLETE)
-        checkpoints.advance(
+        checkpoints.advance_attempts(
             now,
             record,
             reports,

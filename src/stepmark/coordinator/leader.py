@@ -205,7 +205,7 @@ class Leader:
         else:
             newest = record.get_newest_checkpoint()
             due = (newest.step if newest else 0) < self._operations.required_step
-            self.moves.advance(now, record, group, self.draining)
+            self.moves.plan_batch(now, record, group, self.draining)
             hold = self._must_stop or is_moving or bool(self.moves.batch)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
@@ -214,7 +214,9 @@ class Leader:
         context, record = self._context, self.record
         has_agents = len(context.registry.agents) >= record.world_size
         if context.config.target is not None and not self.set_commit.is_complete(record):
-            self.set_commit.advance(now, record, self.storage.can_store(), not self._must_stop)
+            self.set_commit.advance_commit(
+                now, record, self.storage.can_store(), not self._must_stop
+            )
             if has_agents or self._must_stop:  # Otherwise the formation only explains the wait.
                 return
         if context.config.target is None or self._must_stop:

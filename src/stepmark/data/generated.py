@@ -8,7 +8,7 @@ import xxhash
 
 from stepmark.data.arguments import check_integer
 from stepmark.data.global_draws import call_user_code
-from stepmark.data.layout import MAX_BLOCK_COUNT, IntArray, Layout, compute_starts, divide_up
+from stepmark.data.layout import MAX_BLOCK_COUNT, DatasetLayout, IntArray, compute_starts, divide_up
 from stepmark.errors import UsageError
 
 MAX_RECORD_COUNT = 2**40
@@ -84,7 +84,7 @@ def _check_shard_sizes(shard_sizes: Sequence[int] | IntArray) -> IntArray:
     return sizes.astype("<i8")
 
 
-def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS) -> Layout:
+def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS) -> DatasetLayout:
     """Divide the shards of `dataset` into blocks."""
     sizes = _check_shard_sizes(dataset.get_shard_sizes())
     shard_starts = compute_starts(sizes)
@@ -95,7 +95,7 @@ def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS
     block_starts = np.arange(first_blocks[-1] + 1) * block_records
     block_starts[:-1] += np.repeat((shard_starts - first_blocks * block_records)[:-1], block_counts)
     block_starts[-1] = record_count
-    return Layout(
+    return DatasetLayout(
         fingerprint=(
             f"{dataset.get_fingerprint()}: {record_count} records in {len(sizes)} shards, "
             f"digest {xxhash.xxh3_64_hexdigest(sizes.tobytes())}"

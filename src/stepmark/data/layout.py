@@ -40,7 +40,7 @@ RecordReader = Callable[[IntArray, list[Segment]], Any]
 
 
 @dataclass(frozen=True)
-class Layout:
+class DatasetLayout:
     """An opened dataset.
 
     Attributes:

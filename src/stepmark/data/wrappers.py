@@ -13,8 +13,8 @@ from stepmark.data.generated import Dataset, compute_layout
 from stepmark.data.index.contexts import WrapperScope, wrapper_scope
 from stepmark.data.layout import (
     MIN_WINDOW_BLOCKS,
+    DatasetLayout,
     IntArray,
-    Layout,
     Segment,
     compute_starts,
     divide_up,
@@ -29,7 +29,7 @@ _HUGE_BLOCK_BYTES = 16 * 2**20  # Above it, the cached blocks of four runs would
 _MAX_ATTRIBUTE_DEPTH = 4
 
 
-def open_user_dataset(dataset: Dataset, context: InputContext) -> Layout:
+def open_user_dataset(dataset: Dataset, context: InputContext) -> DatasetLayout:
     """A wrapper with the shard sizes of a file dataset gets its order."""
     scope = WrapperScope(context)
     token = wrapper_scope.set(scope)
@@ -56,7 +56,7 @@ def open_user_dataset(dataset: Dataset, context: InputContext) -> Layout:
         wrapper_scope.reset(token)
 
 
-def _find_opened(value: object, depth: int) -> Iterator[tuple[Dataset, Layout]]:
+def _find_opened(value: object, depth: int) -> Iterator[tuple[Dataset, DatasetLayout]]:
     """Search the attributes of datasets, and the containers whose first item is a dataset."""
     if isinstance(value, FileDataset):
         if layout := value.get_opened_layout():
@@ -81,11 +81,11 @@ def _is_dataset(value: object) -> bool:
     return hasattr(type(value), "read_records")
 
 
-def _estimate_bytes(layout: Layout) -> int:
+def _estimate_bytes(layout: DatasetLayout) -> int:
     return layout.block_bytes * layout.block_count
 
 
-def _compute_run_layout(dataset: Dataset, inner: Layout) -> Layout:
+def _compute_run_layout(dataset: Dataset, inner: DatasetLayout) -> DatasetLayout:
     """Read runs of consecutive blocks that are as large as those of `inner`.
 
     The wrapper's mapping of ids is unknown, so each of its blocks may overlap two of `inner`.
@@ -119,7 +119,7 @@ def _compute_run_layout(dataset: Dataset, inner: Layout) -> Layout:
 class _WrapperReader:
     """A RecordReader that announces each window to the file dataset inside the wrapper."""
 
-    def __init__(self, layout: Layout, inner: Any, cancelled: threading.Event) -> None:
+    def __init__(self, layout: DatasetLayout, inner: Any, cancelled: threading.Event) -> None:
         self._read_records = layout.create_reader(cancelled)
         self._inner = inner
         self._blocks: IntArray | None = None

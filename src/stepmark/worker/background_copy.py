@@ -84,7 +84,7 @@ class BackgroundCopier:
             capture.write_into(buffer, self._thread_count, deferred.values() if tracker else ())
         finally:
             if tracker:  # An earlier start would compete with write_into for the spare core.
-                self._copy_task = self._executor.submit(self._copy, tracker, deferred, owners)
+                self._copy_task = self._executor.submit(self._run_copies, tracker, deferred, owners)
         if self._stable_indexes is None:
             self._tasks.append(self._executor.submit(self._find_stable_arrays, large, owners))
 
@@ -149,7 +149,7 @@ class BackgroundCopier:
             tracker, self._stable_indexes = None, None
         return tracker
 
-    def _copy(
+    def _run_copies(
         self, tracker: WriteTracker, copies: dict[int, Copy], owners: list[object]
     ) -> str | None:
         with closing(tracker):

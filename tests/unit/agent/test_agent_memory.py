@@ -103,7 +103,7 @@ def test_repair_keeps_a_bounded_share_of_the_part_resident(storage, damaged, tra
     key = damaged.key._replace(attempt=99)
     rewrite = Rewrite(key, (damaged,), (damaged.size,), (), None)
     action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
-    result, growth = measure_peak_growth(lambda: transfers.rewrite(action, Transfer(JOB_ID)))
+    result, growth = measure_peak_growth(lambda: transfers.rewrite_object(action, Transfer(JOB_ID)))
     assert (result.error, result.stored.digest) == (None, damaged.digest)
     assert growth < PART_BYTES / 2
     assert restore_object(transfers, result.stored) == (True, None)
@@ -120,7 +120,7 @@ def test_repair_fails_if_its_temporary_file_is_corrupted(storage, transfers, mon
     monkeypatch.setattr(Uploader, "upload_object", corrupt_and_upload)
     rewrite = Rewrite(stored.key._replace(attempt=98), (stored,), (stored.size,), (), None)
     action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
-    result = transfers.rewrite(action, Transfer(JOB_ID))
+    result = transfers.rewrite_object(action, Transfer(JOB_ID))
     assert result.stored is None
     assert "was corrupted" in result.error
 
@@ -139,7 +139,7 @@ def test_merge_stores_only_the_bytes_of_its_sources(storage, transfers, monkeypa
     monkeypatch.setattr("stepmark.agent.transfers.download_object", download_and_corrupt)
     rewrite = Rewrite(sources[0].key._replace(attempt=97), sources, sizes, (), None)
     action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
-    result = transfers.rewrite(action, Transfer(JOB_ID))
+    result = transfers.rewrite_object(action, Transfer(JOB_ID))
     if is_corrupted:
         assert result.stored is None and "was corrupted" in result.error
     else:

@@ -99,7 +99,7 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
         group.reports = summarize_window(window[:, machines], machines)
         seconds = stride * group.reports[0].step_times.step_seconds
         context.config = JobConfig(speed_sample_seconds=seconds)
-        moves.advance(group.step * 1e3, record, group, set())  # Every call is due.
+        moves.plan_batch(group.step * 1e3, record, group, set())  # Every call is due.
         if moves.batch:
             for move in moves.batch:
                 machines[move.rank] = int(move.target)

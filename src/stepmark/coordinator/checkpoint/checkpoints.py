@@ -98,7 +98,7 @@ class Checkpoints(Committer):
             return not self.committed.final
         return self.attempt is not None and all(map(self.attempt.is_held, reports))
 
-    def advance(
+    def advance_attempts(
         self,
         now: float,
         record: ControlRecord,

@@ -69,7 +69,9 @@ class SetCommit(Committer):
     def is_complete(self, record: ControlRecord) -> bool:
         return record.running_generation == self._name
 
-    def advance(self, now: float, record: ControlRecord, can_store: bool, may_wait: bool) -> None:
+    def advance_commit(
+        self, now: float, record: ControlRecord, can_store: bool, may_wait: bool
+    ) -> None:
         if self.phase is SetPhase.SEARCHING:
             self._search_sets(now, record, can_store, may_wait)
         if self.phase is not SetPhase.UPLOADING:

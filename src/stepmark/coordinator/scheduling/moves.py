@@ -46,7 +46,7 @@ class Moves:
         self._lost_seconds = 0.0
         """What a batch would have saved since one last promised no gain."""
 
-    def advance(
+    def plan_batch(
         self, now: float, record: ControlRecord, group: RankGroup, draining: set[int]
     ) -> None:
         sample_seconds = self._context.config.speed_sample_seconds

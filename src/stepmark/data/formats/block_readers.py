@@ -15,7 +15,7 @@ from stepmark.data.files.compression import create_stream, report_stream_errors
 from stepmark.data.files.file_reader import FileReader, LoadedBlock
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
 from stepmark.data.index.shard_index import Block, Shard, ShardIndex
-from stepmark.data.layout import IntArray, Layout, Segment, group_offsets
+from stepmark.data.layout import DatasetLayout, IntArray, Segment, group_offsets
 from stepmark.data.skipping import create_malformed_error
 from stepmark.errors import UsageError
 
@@ -130,7 +130,11 @@ class RandomAccessReader:
     """Reads any ids, from any thread, through a cache of the most recently used blocks."""
 
     def __init__(
-        self, dataset: "FileDataset[Any]", files: ShardFiles, index: ShardIndex, layout: Layout
+        self,
+        dataset: "FileDataset[Any]",
+        files: ShardFiles,
+        index: ShardIndex,
+        layout: DatasetLayout,
     ) -> None:
         self.index = index
         self._dataset = dataset

@@ -15,7 +15,7 @@ from stepmark.data.formats.block_readers import RandomAccessReader, WindowReader
 from stepmark.data.index.contexts import open_outside_steps, wrapper_scope
 from stepmark.data.index.indexing import Indexer, get_cache_name
 from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
-from stepmark.data.layout import IntArray, Layout
+from stepmark.data.layout import DatasetLayout, IntArray
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
@@ -45,7 +45,7 @@ class FileDataset(ABC, Generic[WindowT]):
     ) -> None:
         self._files = create_shard_files(paths, storage_options, match_directory)
         self._format_name = format_name
-        self._opened: tuple[Layout, RandomAccessReader] | None = None
+        self._opened: tuple[DatasetLayout, RandomAccessReader] | None = None
 
     def get_shard_sizes(self) -> list[int]:
         """Return the record count of each file. The first of these three calls indexes them."""
@@ -60,7 +60,7 @@ class FileDataset(ABC, Generic[WindowT]):
         """Return the verified records with these ids, in the form of Batch.records."""
         return (self._opened or self._open_once())[1].read_records(ids)
 
-    def get_opened_layout(self) -> Layout | None:
+    def get_opened_layout(self) -> DatasetLayout | None:
         return self._opened[0] if self._opened else None
 
     def start_window(self, block_count: int) -> None:
@@ -71,19 +71,19 @@ class FileDataset(ABC, Generic[WindowT]):
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_opened": None}
 
-    def _open_once(self) -> tuple[Layout, RandomAccessReader]:
+    def _open_once(self) -> tuple[DatasetLayout, RandomAccessReader]:
         if (scope := wrapper_scope.get()) and self not in scope.layouts:
             scope.layouts[self] = self.open(scope.context)
         return self._open_locally()
 
-    def _open_locally(self) -> tuple[Layout, RandomAccessReader]:
+    def _open_locally(self) -> tuple[DatasetLayout, RandomAccessReader]:
         # Module-level code runs before the sampler version of a resumed job is known.
         if self._opened is None or self._opened[0].min_sampler_version > get_sampler_version():
             open_outside_steps(get_cache_name(self._format_name, self._files), self.open)
         assert self._opened is not None
         return self._opened
 
-    def open(self, context: InputContext) -> Layout:
+    def open(self, context: InputContext) -> DatasetLayout:
         """Obtain the shard index. This is a collective."""
         if context.is_local:
             return self._open_locally()[0]
@@ -93,7 +93,7 @@ class FileDataset(ABC, Generic[WindowT]):
         read_ahead_records = (
             _READ_AHEAD_BYTES * int(index.block_starts[-1]) // max(payload_bytes, 1)
         )
-        layout = Layout(
+        layout = DatasetLayout(
             fingerprint=(
                 f"{self._format_name}: {index.block_starts[-1]} records in "
                 f"{len(index.data.shards)} shards, digest {index.content_digest}"

@@ -42,7 +42,7 @@ from stepmark.data.index.shard_index import (
     describe_block,
     pack_blocks,
 )
-from stepmark.data.layout import IntArray, Layout
+from stepmark.data.layout import DatasetLayout, IntArray
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
@@ -81,7 +81,7 @@ class ParquetDataset(FileDataset[tables.TableWindow]):
         format_name = f"parquet(columns={self._columns}{options})"
         super().__init__(paths, storage_options, format_name, match_parquet_directory)
 
-    def open(self, context: InputContext) -> Layout:
+    def open(self, context: InputContext) -> DatasetLayout:
         layout = super().open(context)
         saved, (description, _, _) = context.saved_dataset, layout.fingerprint.rpartition(" ")
         if saved != layout.fingerprint and saved.startswith(description):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from stepmark.data.generated import Dataset
 from stepmark.data.index.index_exchange import IndexExchange, OpenDataset
-from stepmark.data.layout import Layout
+from stepmark.data.layout import DatasetLayout
 from stepmark.data.source import InputContext
 
 
@@ -16,7 +16,7 @@ class WrapperScope:
     """The opening of a user's dataset, and the file datasets that it has called meanwhile."""
 
     context: InputContext
-    layouts: dict[Dataset, Layout] = field(default_factory=dict)
+    layouts: dict[Dataset, DatasetLayout] = field(default_factory=dict)
 
 
 wrapper_scope: ContextVar[WrapperScope | None] = ContextVar("wrapper_scope", default=None)

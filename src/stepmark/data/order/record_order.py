@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from stepmark.data.layout import IntArray, Layout, Segment, compute_starts, divide_up
+from stepmark.data.layout import DatasetLayout, IntArray, Segment, compute_starts, divide_up
 from stepmark.data.order.permutation import compute_permutation, derive_key
 
 
@@ -39,7 +39,7 @@ class EpochOrder:
 
     def __init__(
         self,
-        layout: Layout,
+        layout: DatasetLayout,
         seed: int | None,
         epoch: int,
         window_blocks: int,

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import xxhash
 
-from stepmark.data.layout import IntArray, Layout, divide_up
+from stepmark.data.layout import DatasetLayout, IntArray, divide_up
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.record_order import EpochOrder, compute_rank_range
 from stepmark.data.skipping import is_skippable, remove_malformed
@@ -168,7 +168,7 @@ class EpochReader:
 class EpochSource(RecordSource):
     """Every epoch starts with a new batch, so its last batch may be short or empty."""
 
-    def __init__(self, layout: Layout, settings: ReadSettings, has_user_code: bool) -> None:
+    def __init__(self, layout: DatasetLayout, settings: ReadSettings, has_user_code: bool) -> None:
         self.layout = layout
         self.settings = settings
         self.fingerprint = layout.fingerprint
