@@ -110,6 +110,16 @@ def check_archives_current(scenario, history, model):
 
 
 @register_check
+def check_milestones_not_skipped(scenario, history, model):
+    """No node syncs a manifest past a milestone that has no manifest."""
+    highest_step = 0
+    for event in select_events(history, "accepted"):
+        if event["step"] > scenario.find_next_milestone(highest_step):
+            yield f"the manifest of step {event['step']} follows that of step {highest_step}"
+        highest_step = max(highest_step, event["step"])
+
+
+@register_check
 def check_milestones_kept(scenario, history, model):
     """The job's archive, or else its cluster, ends with exactly the multiples of the interval."""
     step_count = scenario.workload.step_count

@@ -147,9 +147,19 @@ def list_intact_local_sets(history):
 
 @register_check
 def check_local_sets_used(scenario, history, model):
-    """After a failure that loses no memory, the job resumes from its newest local snapshots."""
+    """After a failure that loses no memory, the job resumes from its newest local snapshots.
+
+    If they are past a milestone that was still being uploaded, it resumes from that one.
+    check_milestones_not_skipped forbids a later step.
+    """
     for snapshot, restore in list_intact_local_sets(history):
-        if restore["step"] < snapshot["step"]:
+        generation = snapshot["generation"]
+        commits = [*select_logged(history, "commit"), *select_events(history, "restore")]
+        committed_step = max(
+            (e["step"] for e in commits if e["generation"] == generation), default=0
+        )
+        lowest_step = min(snapshot["step"], scenario.find_next_milestone(committed_step))
+        if restore["step"] < lowest_step:
             yield f"step {restore['step']} was restored after {snapshot}"
 
 

@@ -290,6 +290,11 @@ def lose_milestone(history):
     list_final_reads(history, "archive_read")[0]["reply"]["milestones"].pop()
 
 
+def skip_milestone(history):
+    step = find_last_event(history, "archive_record")["milestones"][0]
+    history[:] = [event for event in history if event.get("step") != step]
+
+
 def lose_failure_counts(history):
     commit = select_logged(history, "commit")[-1]
     history.append(commit | {"event": "failure", "cause": "coordinator", "machines": ["unlisted"]})
@@ -314,6 +319,7 @@ EXPECTED_CHECKS = {
     keep_first_archive_record: "archives_pruned",
     report_unarchived_step: "archives_current",
     lose_milestone: "milestones_kept",
+    skip_milestone: "milestones_not_skipped",
     lose_failure_counts: "failures_counted",
     count_extra_failure: "failures_counted",
     exceed_active_time: "lost_time_bounded",

@@ -80,7 +80,7 @@ BUGS = {
         "segments = list_segments(record, item)",
         "segments = list_segments(record, item); segments[1:] = segments[:0:-1]",
         "archives_match_model",
-        replace(ARCHIVE_COPIES, archive_seconds=5),
+        replace(create_directed_scenario([], output_bytes=(300_000,) * 3), archive_seconds=60),
     ),
     "milestone_files_pruned": PlantedBug(
         "parts/archive_update.py",
@@ -119,6 +119,17 @@ BUGS = {
         " or ",
         "milestones_kept",
         MILESTONES,
+    ),
+    "milestone_overtaken": PlantedBug(
+        "coordinator/checkpoint/local_sets.py",
+        "local.step <= milestone",
+        "True",
+        "milestones_not_skipped",
+        create_directed_scenario(
+            ["kill_worker_during_overlap"] * 6,
+            options=(*LOCAL_SNAPSHOTS, "--milestone-steps", "4"),
+            step_seconds=0.12,
+        ),
     ),
     "timeline_lost_with_leader": PlantedBug(
         "coordinator/recovery/failure_recorder.py",

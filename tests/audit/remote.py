@@ -36,7 +36,16 @@ OPTIONS = (
 STATE_SIZE_FACTOR = 6
 GATED_BYTES_PER_SECOND = 4e6
 CLOCK_SKEW_SECONDS = 0.1
-SKEW_COUNTS = {"accepted": 1, "enter": 2, "apply": 2, "hold": 2, "archive_record": 1, "failure": 1}
+SKEW_COUNTS = {
+    "accepted": 1,
+    "enter": 2,
+    "apply": 2,
+    "hold": 2,
+    "archive_record": 1,
+    "failure": 1,
+    "read_back": 2,
+    "present": 2,
+}
 """By kind, how many times CLOCK_SKEW_SECONDS an event moves back, ahead of its effects."""
 
 

@@ -1,5 +1,6 @@
 """What one audit run does: the job, the cluster and the fault schedule, all derived from a seed."""
 
+import math
 import random
 from pathlib import Path
 from typing import Literal
@@ -110,6 +111,10 @@ class Scenario(Struct, frozen=True):
     @property
     def failure_timeout(self):
         return float(self.get_option("--failure-timeout") or 5)
+
+    def find_next_milestone(self, step):
+        interval = int(self.get_option("--milestone-steps") or 0)
+        return (step // interval + 1) * interval if interval else math.inf
 
     def get_option(self, name):
         return self.options[self.options.index(name) + 1] if name in self.options else None
