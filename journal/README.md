@@ -75,6 +75,7 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 | [election-backoff.md](election-backoff.md) | The backoff after a failed election |
 | [library-review.md](library-review.md) | Library assumptions |
 | [defaults.md](defaults.md) | Defaults that could give a wrong result or unauthorized access |
+| [shared-logic.md](shared-logic.md) | Repeated logic, retries, options and internal names |
 | [test-suite.md](test-suite.md) | The tests' time on 2 cores |
 
 | File | Reference material |
