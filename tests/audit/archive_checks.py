@@ -9,7 +9,7 @@ from tests.audit.history import select_events
 from tests.audit.registry import register_check
 from tests.audit.timeline import (
     compute_lineage,
-    find_start_steps,
+    find_lineage_steps,
     list_final_reads,
     list_rewinds,
     list_undisturbed_stops,
@@ -28,7 +28,10 @@ def list_archive_records(history, url, end_time=math.inf):
 @register_check
 def check_archives_match_model(scenario, history, model):
     """At the end, the archive holds no step that a recovery or a rollback has discarded."""
-    final_reads, start_steps = list_final_reads(history, "archive_read"), find_start_steps(history)
+    final_reads, start_steps = (
+        list_final_reads(history, "archive_read"),
+        find_lineage_steps(history),
+    )
     for event in select_replies(history, "archive_read"):
         reply, expected = event["reply"], model.ranks[event["rank"]]
         step = reply["step"]

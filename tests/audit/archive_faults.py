@@ -8,6 +8,7 @@ import psutil
 
 from tests.audit.deployment import send_signal
 from tests.audit.faults import LIFECYCLE_WEIGHTS, find_targets, register_fault
+from tests.audit.history import GENERATION_STRIDE
 from tests.audit.operations import restart_from_archive
 from tests.audit.timed_faults import wait_for_probe
 
@@ -68,9 +69,12 @@ def resume_from_scheduled_archive(run, rng):
 
     def choose_source():
         url, reply = deployment.archive_url, run.clients.read_archive(0)["reply"]
+        offset = int((run.directory / "generation_offset").read_text()) + GENERATION_STRIDE
+        generation = max(reply["generations"], default=0)
+        run.log.append("archive_source", archived_generation=generation, next_offset=offset)
         if reply["milestones"] and rng.random() < 0.3:
             step = rng.choice(reply["milestones"])
             return step, ["--from-archive", url, "--from-step", str(step)], False
-        return reply["steps"][-1], ["--from-archive", url], True
+        return reply["step"], ["--from-archive", url], True
 
     return restart_from_archive(run, rng, choose_source)

@@ -17,6 +17,7 @@ from tests.audit.history import select_events
 from tests.audit.registry import CHECKS, register_check, register_period_check
 from tests.audit.timeline import (
     compute_lineage,
+    find_lineage_steps,
     find_start_steps,
     list_commit_reports,
     list_final_reads,
@@ -166,10 +167,10 @@ def check_states_match_model(scenario, history, model):
 @register_check
 def check_fencing(scenario, history, model):
     """Each saved step comes from the newest generation that could have computed it."""
-    start_steps = find_start_steps(history)
     for _, events in split_periods(history):
         restores = select_events(events, "restore")
         end_time = events[-1]["time"] if events else 0
+        start_steps = find_lineage_steps(history, end_time)
         later = [e["generation"] for e in select_events(history, "restore") if e["time"] > end_time]
         states = [(e, e) for e in restores]
         states += [(e, e["reply"]) for e in select_replies(events, "state")]

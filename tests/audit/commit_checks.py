@@ -165,7 +165,10 @@ def check_local_sets_used(scenario, history, model):
 
 @register_check
 def check_trial_once(scenario, history, model):
-    """A job has at most one trial restore, which is no failure and needs the replay check."""
+    """A job has at most one trial restore, which is no failure and needs the replay check.
+
+    It is repeated only if the job failed before its next commit, and so left it unverified.
+    """
     failed_generations = {
         event["generation"]
         for event in select_logged(history, "failure")
@@ -176,7 +179,10 @@ def check_trial_once(scenario, history, model):
         job_index = event["generation"] // GENERATION_STRIDE
         if job_index in job_indexes or not scenario.has_replay_check:
             yield f"an unexpected trial restore: {event}"
-        job_indexes.add(job_index)
+        ends = [e for e in history if e.get("event") in ("commit", "outcome")]
+        ends = [e for e in ends if e["time"] > event["time"] and e.get("state") != "stopped"]
+        if not ends or ends[0].get("state") != "failed":
+            job_indexes.add(job_index)
         if event["generation"] in failed_generations:
             yield f"a trial restore counted as a failure: {event}"
         restore = find_next_restore(history, event["generation"])

@@ -126,8 +126,8 @@ BUGS = {
         "True",
         "milestones_not_skipped",
         create_directed_scenario(
-            ["kill_worker_during_overlap"] * 6,
-            options=(*LOCAL_SNAPSHOTS, "--milestone-steps", "4"),
+            ["kill_worker"] * 6,
+            options=(*LOCAL_SNAPSHOTS, "--milestone-steps", "6", "--upload-mb-per-second", "2"),
             step_seconds=0.12,
         ),
     ),

@@ -9,7 +9,7 @@ from tests.audit.history import select_events
 from tests.audit.job import RARE_READ_STEPS, RECENT_ID_COUNT
 from tests.audit.registry import register_check
 from tests.audit.scenario import EPOCH_COUNT, MIX_WEIGHTS
-from tests.audit.timeline import compute_lineage, find_start_steps
+from tests.audit.timeline import compute_lineage, find_lineage_steps
 
 
 @register_check
@@ -40,7 +40,7 @@ def check_exactly_once(scenario, history, model):
     if not select_events(history, "final_reads"):
         return []
     workload = scenario.workload
-    lineage = compute_lineage(find_start_steps(history), workload.step_count)
+    lineage = compute_lineage(find_lineage_steps(history), workload.step_count)
     applies = [e for e in select_events(history, "apply") if e["generation"] == lineage[e["step"]]]
     if workload.composition == "single":
         return _check_epochs(workload, applies)

@@ -1,8 +1,8 @@
-"""The failures that permit an unverified manifest."""
+"""The failures that permit an unverified manifest, or a second trial restore."""
 
 import pytest
 
-from tests.audit.commit_checks import check_manifests_verified
+from tests.audit.commit_checks import check_manifests_verified, check_trial_once
 from tests.audit.scenario import Scenario, create_workload
 
 
@@ -25,3 +25,18 @@ def test_only_an_earlier_failure_in_a_stop_permits_it(event_times, violation_cou
     ]
     history = [event | {"generation": 1} for event in events]
     assert len(list(check_manifests_verified(scenario, history, None))) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("names", "violation_count"), [(["outcome"], 0), (["commit", "outcome"], 1), ([], 1)]
+)
+def test_trial_is_repeated_only_after_a_failure_before_the_next_commit(names, violation_count):
+    scenario = Scenario(0, create_workload(0, 3), is_local=True, options=(), episodes=())
+    history = [
+        {"kind": "logged", "event": name, "time": index, "generation": index, "state": "failed"}
+        for index, name in enumerate(["trial", *names, "trial"])
+    ]
+    for event in history:
+        if event["event"] != "outcome":
+            del event["state"]
+    assert len(list(check_trial_once(scenario, history, None))) == violation_count

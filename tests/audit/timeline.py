@@ -129,6 +129,19 @@ def find_start_steps(history):
     return {generation: -negated_step for generation, negated_step in restores}
 
 
+def find_lineage_steps(history, time=math.inf):
+    """Like find_start_steps, without the generations that a resume before time has discarded.
+
+    Those follow a rollback that had not reached the archive when the cluster was lost.
+    """
+    sources = [e for e in select_events(history, "archive_source") if e["time"] < time]
+    return {
+        generation: step
+        for generation, step in find_start_steps(history).items()
+        if not any(e["archived_generation"] < generation < e["next_offset"] for e in sources)
+    }
+
+
 def find_next_restore(history, generation):
     return next(
         (e for e in select_events(history, "restore") if e["generation"] > generation), None
