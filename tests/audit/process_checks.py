@@ -116,6 +116,11 @@ def check_planned_stops_exact(scenario, history, model):
                 continue
             if any(event["generation"] == generation for event in select_logged(history, "trial")):
                 continue
+            retries = select_logged(history, "milestone_retry")
+            if any(
+                e["generation"] == generation and next_step <= e["milestone_step"] for e in retries
+            ):
+                continue  # An aborted milestone is repeated.
             if fault["name"] in DRAINS and is_disturbed_after(history, fault, generation):
                 continue
             # The recorder blocks the last step, so a stop at its boundary cannot complete it.
