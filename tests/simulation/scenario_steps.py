@@ -83,3 +83,9 @@ def assert_no_commit(cluster: Cluster, seconds: float = LONG_WAIT_SECONDS) -> No
     version = cluster.checker.newest.version
     cluster.run_for(seconds)
     assert cluster.checker.newest.version == version
+
+
+def list_holders(cluster, stored):
+    """Return each fragment of stored with its host."""
+    hosts = {host.disk.state.node_id: host for host in cluster.list_hosts("storage")}
+    return [(fragment, hosts[node_id]) for fragment, node_id in stored.list_fragments()]

@@ -9,7 +9,7 @@ from stepmark.parts.archive import get_object_name
 from stepmark.protocol.control import FINAL_STATES, Command
 from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import Cluster, Settings
-from tests.simulation.scenario_steps import find_agent
+from tests.simulation.scenario_steps import find_agent, list_holders
 
 
 def create_cluster(settings=None, **options):
@@ -229,3 +229,20 @@ def test_milestones_without_capacity_are_reported_and_do_not_stop_the_job(limit,
     cluster.run_to_end()
     assert [c.step for c in cluster.checker.newest.checkpoints if c.is_milestone] == [5, 10, 15]
     assert get_status(cluster).skipped_milestone_count == 5
+
+
+@pytest.mark.parametrize("kind", ["part", "output"])
+@pytest.mark.parametrize("damage", ["delete_fragments", "corrupt_fragments"])
+def test_job_with_lost_data_fails_without_waiting_for_the_archive(kind, damage):
+    cluster = create_cluster({"spares": 1}, archive_seconds=1000.0, checkpoint_steps=10)
+    cluster.run_until_step(20)
+    record = cluster.checker.newest
+    stored = (
+        record.checkpoints[-1].parts[1].base if kind == "part" else record.outputs[0][-1].stored
+    )
+    for fragment, host in list_holders(cluster, stored):
+        getattr(cluster, damage)(host.disk, [fragment])
+    cluster.crash_node(find_agent(cluster, 1))
+    status = wait_for_final_status(cluster)
+    assert status.state == "failed" and "damaged beyond repair" in status.message
+    assert status.archive.is_abandoned and cluster.archive_store.list_steps() == [10]

@@ -4,13 +4,7 @@ import pytest
 
 from stepmark.protocol.control import Command
 from tests.simulation.cluster import FAILURE_TIMEOUT
-from tests.simulation.scenario_steps import LONG_WAIT_SECONDS, start_cluster
-
-
-def list_holders(cluster, stored):
-    """Return each fragment of stored with its host."""
-    hosts = {host.disk.state.node_id: host for host in cluster.list_hosts("storage")}
-    return [(fragment, hosts[node_id]) for fragment, node_id in stored.list_fragments()]
+from tests.simulation.scenario_steps import LONG_WAIT_SECONDS, list_holders, start_cluster
 
 
 def get_first_segment(cluster):

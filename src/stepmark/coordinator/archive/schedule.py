@@ -11,7 +11,7 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import retire_checkpoints
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.protocol.agent import ArchiveTask
-from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord
+from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, StoredObject
 
 MAX_RETRY_DOUBLINGS = 5
 
@@ -74,7 +74,10 @@ class ArchiveSchedule:
             is_stopped = must_stop or record.outcome.state == "stopped"
             is_refused = self.copy and self.copy.failure and self.copy.failure.is_refusal
             is_late = now - self._end_time >= self._context.config.archive_timeout
-            if self._retry_time < math.inf and (is_stopped or is_refused or is_late):
+            is_lost = all(
+                any(map(storage.is_lost, _list_sources(record, c))) for c in _list_required(record)
+            )
+            if self._retry_time < math.inf and (is_stopped or is_refused or is_late or is_lost):
                 self._final_error = self._error
 
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
@@ -171,11 +174,15 @@ def _list_required(record: ControlRecord) -> list[Checkpoint]:
     return [*(c for c in record.checkpoints[:-1] if c.is_milestone), record.checkpoints[-1]]
 
 
-def _is_readable(record: ControlRecord, storage: StorageMap, checkpoint: Checkpoint) -> bool:
+def _list_sources(record: ControlRecord, checkpoint: Checkpoint) -> list[StoredObject]:
     objects = checkpoint.list_objects()
     for rank, part in enumerate(checkpoint.parts):
         objects += (s.stored for s in list_segments(record, OutputRange(rank, 0, part.output_size)))
-    return all(storage.may_be_readable(record, stored) for stored in objects)
+    return objects
+
+
+def _is_readable(record: ControlRecord, storage: StorageMap, checkpoint: Checkpoint) -> bool:
+    return all(storage.may_be_readable(record, o) for o in _list_sources(record, checkpoint))
 
 
 def _describe_unreadable(checkpoint: Checkpoint) -> str:

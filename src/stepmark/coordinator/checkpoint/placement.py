@@ -172,6 +172,10 @@ class StorageMap:
         is_redundant = self.get_redundancy(stored) >= self.parity_count
         return is_redundant and self._writable.issuperset(stored.holders)
 
+    def is_lost(self, stored: StoredObject) -> bool:
+        """Whether too few fragments remain, even if every unreachable holder returns."""
+        return sum((n, stored.key) not in self._missing for n in stored.holders) < stored.data_count
+
     def may_be_readable(self, record: ControlRecord, stored: StoredObject) -> bool:
         holders = self.resolve_holders(record, stored.holders)
         readable = [
