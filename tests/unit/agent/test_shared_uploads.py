@@ -25,7 +25,7 @@ from stepmark.parts.upload import Uploader
 from stepmark.protocol.agent import Placement, Seal, Snapshot, Upload
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.record import Checkpoint, Part
-from stepmark.state.snapshot.capture import capture_state
+from tests.unit.state.helpers import capture_state
 from tests.unit.storage.fragment_cluster import (
     CREDENTIALS,
     GENERATION,
