@@ -70,11 +70,11 @@ around the final checkpoint.
 | A reported checkpoint is complete and readable (1, 5) | `commits_complete`, `states_match_model`, `readable` |
 | Each record is applied exactly once (2) | `exactly_once` |
 | State and output equal a failure-free run (2) | `states_match_model` at every step, `final_result` |
-| A restart uses the newest commit, whole and at one step on all ranks (3) | `restores_newest`, `restores_whole` |
+| A restart uses the newest commit, whole and at one step on all ranks (3) | `restores_newest`, `restores_complete` |
 | A commit is reported, and a step runs, only from a manifest that a majority has synced; never from an uncommitted local snapshot (1, 3) | `commits_durable` |
 | A manifest names no corrupt part, share or base, and none of the previous manifest's (1, 5) | `objects_verified` |
 | A manifest has its next step's digests, unless it is final, or that step of a stop failed or timed out | `manifests_verified` |
-| A failure that loses no memory resumes from the newest local snapshots; a corrupt one is never committed | `local_sets_used`; `restores_whole`, `unattended` |
+| A failure that loses no memory resumes from the newest local snapshots; a corrupt one is never committed | `local_sets_used`; `restores_complete`, `unattended` |
 | The trial restore happens once, repeats its steps and is no failure | `trial_once` |
 | Objects of `state` are restored in place, so variables that refer to them are right | `variables_restored` |
 | One version of the record has one content, whether sent whole or as a patch | `records_identical` |
@@ -97,7 +97,7 @@ around the final checkpoint.
 | `generation` never decreases | `generations_monotonic` |
 | Redundancy is never lowered to finish (5) | `parity_kept` |
 | `output` of all ranks ends at one step | `all_output_consistent` |
-| A write during the background copy aborts the attempt | `void_snapshots_aborted`, `states_match_model`, `restores_whole` |
+| A write during the background copy aborts the attempt | `invalid_snapshots_aborted`, `states_match_model`, `restores_complete` |
 | A process runs one generation, and ends before its successor starts; all hash strings alike | `processes_fresh`, `hashes_equal` |
 | `stop`, `drain` and SIGTERM repeat exactly one step, or none with `--no-replay-check` | `planned_stops_exact`, where no other fault struck and no timeout expired; `held_commits_last` always, also for moves |
 | A pending `stop` takes effect within two commits | `stops_not_ignored` |

@@ -138,7 +138,7 @@ def check_exports_match_model(scenario, history, model):
 
 
 @register_check
-def check_restores_whole(scenario, history, model):
+def check_restores_complete(scenario, history, model):
     steps = defaultdict(set)
     for event in select_events(history, "restore"):
         steps[event["generation"]].add(event["step"])

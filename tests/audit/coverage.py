@@ -96,7 +96,7 @@ def count_paths(scenario, history):
     resumes = [event for event in select_events(history, "restore") if event["step"]]
     counts[f"rank resumed with {workload.framework}"] = len(resumes)
     counts["rank resumed with a drawing loader"] = len(resumes) * workload.draws_in_loader
-    counts["void snapshot reported"] = len(select_events(history, "void_snapshot"))
+    counts["invalid snapshot reported"] = len(select_events(history, "invalid_snapshot"))
     counts["part avoided a slow machine"] = _count_avoiding_checkpoints(workload, history)
     counts["undisturbed stop or drain"] = len(list_undisturbed_stops(history))
     counts["commit logged"] = len(select_logged(history, "commit"))

@@ -176,7 +176,7 @@ def pin_checkpoint(run, rng):
 
 
 @register_fault(LIFECYCLE_WEIGHTS, 4)
-def kill_everything(run, rng):
+def kill_all_processes(run, rng):
     run.wait_until_restart_is_tolerated()
     with run.restart_launchers(run.deployment.machines):
         run.deployment.kill(run.deployment.machines)

@@ -129,8 +129,8 @@ def lower_parity(history):
     find_last_event(history, "state")["reply"]["parity_counts"].append(1)
 
 
-def commit_void_snapshot(history):
-    history.append(select_logged(history, "commit")[-1] | {"kind": "void_snapshot"})
+def commit_invalid_snapshot(history):
+    history.append(select_logged(history, "commit")[-1] | {"kind": "invalid_snapshot"})
 
 
 def apply_step_after_successor(history):
@@ -342,7 +342,7 @@ EXPECTED_CHECKS = {
     retract_commit: "commits_monotonic",
     report_commit_early: "commits_complete",
     restore_older_checkpoint: "restores_newest",
-    restore_wrong_state: "restores_whole",
+    restore_wrong_state: "restores_complete",
     change_step_result: "states_match_model",
     repeat_record: "exactly_once",
     skip_record: "exactly_once",
@@ -363,7 +363,7 @@ EXPECTED_CHECKS = {
     commit_on_corrupt_base: "objects_verified",
     share_base: "objects_verified",
     lower_parity: "parity_kept",
-    commit_void_snapshot: "void_snapshots_aborted",
+    commit_invalid_snapshot: "invalid_snapshots_aborted",
     apply_step_after_successor: "processes_fresh",
     reuse_process: "processes_fresh",
     change_hash_seed: "hashes_equal",

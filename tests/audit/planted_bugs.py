@@ -180,11 +180,11 @@ BUGS = {
         "states_match_model",
         EARLY_WRITES,
     ),
-    "void_snapshot_uploaded": PlantedBug(
+    "invalid_snapshot_uploaded": PlantedBug(
         "agent/transfers.py",
         "if action.snapshot.error:",
         "if False:",
-        "void_snapshots_aborted",
+        "invalid_snapshots_aborted",
         EARLY_WRITES,
     ),
     "repair_drops_pages": PlantedBug(
@@ -362,9 +362,11 @@ def main():
     names = sys.argv[1:] or list(BUGS)
     with ThreadPoolExecutor(1 + len(os.sched_getaffinity(0)) // 8) as executor:
         results = dict(zip(names, executor.map(is_bug_detected, names), strict=True))
-    missed_names = [name for name, is_detected in results.items() if not is_detected]
-    print(f"{len(names) - len(missed_names)} of {len(names)} detected; missed: {missed_names}")
-    return 1 if missed_names else 0
+    undetected_names = [name for name, is_detected in results.items() if not is_detected]
+    print(
+        f"{len(names) - len(undetected_names)} of {len(names)} detected; missed: {undetected_names}"
+    )
+    return 1 if undetected_names else 0
 
 
 if __name__ == "__main__":

@@ -101,7 +101,7 @@ def install_agent_probes():
         for action in actions:
             if isinstance(action, StartUpload) and action.snapshot.error:
                 snapshot = action.snapshot
-                log_probe("void_snapshot", snapshot.generation, attempt=snapshot.attempt)
+                log_probe("invalid_snapshot", snapshot.generation, attempt=snapshot.attempt)
             elif action == CancelTransfer("upload") and directive.is_last:
                 log_probe("path", name="upload cancelled before the election")
             elif isinstance(action, StartRestore) and action.download and not directive.assignment:

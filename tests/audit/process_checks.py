@@ -73,11 +73,11 @@ def check_parity_kept(scenario, history, model):
 
 
 @register_check
-def check_void_snapshots_aborted(scenario, history, model):
+def check_invalid_snapshots_aborted(scenario, history, model):
     commits = {(e["generation"], e["attempt"]) for e in select_logged(history, "commit")}
-    for event in select_events(history, "void_snapshot"):
+    for event in select_events(history, "invalid_snapshot"):
         if (event["generation"], event["attempt"]) in commits:
-            yield f"a void snapshot was committed: {event}"
+            yield f"an invalid snapshot was committed: {event}"
 
 
 @register_check

@@ -199,7 +199,7 @@ def create_scenario(seed, fault_weights, lifecycle_weights, damage_weights):
         episodes.append(Episode(rng.choice([0.0, rng.uniform(0, 0.2), 0.1]), faults, damage))
     final_faults = draw_names({n: w for n, w in fault_weights.items() if n.startswith("kill")}, 2)
     if is_local and rng.random() < 0.3:
-        final_faults = ("kill_everything",)
+        final_faults = ("kill_all_processes",)
     if not is_local and rng.random() < 0.15:
         final_faults = ("pause_machine_until_end",)
     workload = create_workload(seed, 4 if has_slow_rank else rng.randint(3, 5 if is_local else 4))

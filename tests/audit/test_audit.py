@@ -26,7 +26,7 @@ LOCAL_SCENARIO = Scenario(
         # The damage comes first: it needs a step boundary, and pin and export need its commit.
         Episode(0.15, ("pin", "export"), damage="corrupt_parts_before_checkpoint"),
         Episode(0.1, ("kill_leader", "kill_worker"), damage="flip_fragment_bits"),
-        Episode(0.2, ("kill_everything",)),
+        Episode(0.2, ("kill_all_processes",)),
     ),
 )
 MACHINES_SCENARIO = Scenario(

@@ -141,7 +141,7 @@ def test_rollback_clears_the_running_generation():
     assert list_restart_steps(cluster) == [COMMITTED_STEP]
 
 
-def test_fenced_worker_that_writes_to_a_buffer_voids_the_set():
+def test_fenced_worker_that_writes_to_a_buffer_invalidates_the_set():
     cluster = start_cluster()
     agent = find_agent(cluster, 1)
     agent.kill_worker()

@@ -108,7 +108,7 @@ DETECTING_SCENARIOS = {
     "mixed_steps": (local_sets.test_snapshots_of_different_steps_are_not_mixed, "complete"),
     "any_generation": (local_sets.test_abandoned_set_is_not_eligible_after_a_fallback, "fencing"),
     "unchecked_seal": (
-        local_sets.test_fenced_worker_that_writes_to_a_buffer_voids_the_set,
+        local_sets.test_fenced_worker_that_writes_to_a_buffer_invalidates_the_set,
         "complete",
     ),
     "reused_upload_buffer": (

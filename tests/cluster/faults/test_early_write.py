@@ -1,4 +1,4 @@
-"""A job whose snapshots are copied after the pause, through a crash and a void snapshot."""
+"""A job whose snapshots are copied after the pause, through a crash and an invalid snapshot."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""A snapshot that is copied after the pause equals the direct one, or is reported void."""
+"""A snapshot that is copied after the pause equals the direct one, or is reported invalid."""
 
 import ctypes
 import mmap
@@ -141,7 +141,7 @@ def map_again(state):
         map_again,
     ],
 )
-def test_change_without_a_store_in_the_main_thread_voids_the_snapshot(change):
+def test_change_without_a_store_in_the_main_thread_invalidates_the_snapshot(change):
     state = {"array": map_array()}
     with create_calibrated_copier(state) as copier:
         assert take_snapshot(copier, state, lambda: change(state)) == (WRITE_ERROR, True)
@@ -255,7 +255,7 @@ def test_discarded_page_counts_as_changed(tmp_path, is_file):
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-def test_forked_child_neither_voids_a_snapshot_nor_blocks_the_next():
+def test_forked_child_neither_invalidates_a_snapshot_nor_blocks_the_next():
     state, (reader, writer), children = [create_array(0)], os.pipe(), []
 
     def fork_child():
@@ -371,7 +371,7 @@ def test_array_that_is_pinned_at_the_pause_is_copied_directly(open_ring, flags, 
         assert take_snapshot(copier, state, run_step) == (None, False)
 
 
-def test_pin_that_begins_and_ends_during_the_copy_voids_the_snapshot(open_ring):
+def test_pin_that_begins_and_ends_during_the_copy_invalidates_the_snapshot(open_ring):
     state = [map_array()]
 
     def run_step():
@@ -383,7 +383,7 @@ def test_pin_that_begins_and_ends_during_the_copy_voids_the_snapshot(open_ring):
         assert take_snapshot(copier, state, run_step) == (WRITE_ERROR, True)
 
 
-def test_direct_read_during_the_copy_voids_the_snapshot(tmp_path):
+def test_direct_read_during_the_copy_invalidates_the_snapshot(tmp_path):
     state = [map_array()]
     (tmp_path / "zeros").write_bytes(bytes(ARRAY_BYTES))
     with (
