@@ -271,7 +271,12 @@ def _add_background_work(scenario, rng):
         added_faults.append(("kill_worker_during_overlap",))
     for faults in added_faults:
         episodes.insert(rng.randint(1, len(episodes)), Episode(0.05, faults))
-    return replace(scenario, options=tuple(options), episodes=tuple(episodes))
+    final_faults = scenario.final_faults
+    if scenario.has_archive and "pause_machine_until_end" not in final_faults:
+        final_faults += (rng.choice(archive_faults),)
+    return replace(
+        scenario, options=tuple(options), episodes=tuple(episodes), final_faults=final_faults
+    )
 
 
 def _enable_gating(scenario, rng):
