@@ -79,12 +79,13 @@ def check_archive_files_kept(scenario, history, model):
 
 @register_check
 def check_archives_pruned(scenario, history, model):
+    """No copy can delete the record that a paused writer completes after the last one."""
     for record in select_events(history, "archive_record"):
         if not set(record["steps"][:-KEPT_CHECKPOINT_COUNT]) <= set(record["milestones"]):
             yield f"the record {record['copy_id']} keeps the steps {record['steps']}"
     for event in list_final_reads(history, "archive_verify"):
         records = sorted(list_archive_records(history, event["url"]), key=lambda r: r["copy_id"])
-        named = {name for record in records for name in record["files"]}
+        named = {name for r in records if r["time"] < records[-1]["time"] for name in r["files"]}
         if records and (names := named.intersection(event["files"]) - set(records[-1]["files"])):
             yield f"the final archive still has {sorted(names)}"
 
