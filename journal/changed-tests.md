@@ -163,3 +163,11 @@ Every changed or removed line of an existing test, apart from imports and rename
 | `test_lost_leader`: no trial restore, a wait for the commit, `approx` for two sums | Timing; rounding | Strict, with more assertions |
 | Subgroups in `torch_jobs`; `test_stop_succeeds_...`; `test_upload_behind_closed_gates_...` | More cases | Stricter |
 | A random token in the fault tests; failure domains in two statuses | New refusals | No assertion changed |
+| State tests capture and restore through `LoopState`; `test_help` covers every command | The worker's path | Strict; stricter |
+| `test_new_leader_completes_the_last_copy`; another store is no refusal | A second machine writes the record | Strict: the record must name the earlier files |
+| The audit's `local_sets_used` allows an uploading milestone | Milestones | Strict: `milestones_not_skipped` forbids a later step, and has a planted bug |
+| `planned_stops_exact` skips a generation that repeats a milestone; `readable` skips archive reads | Milestones; archives | Strict for earlier scenarios. `archives_readable` checks those reads. |
+| `trial_once` allows a second trial if the job failed before the next commit | The product repeats an unverified trial | The check was wrong. The docs now state the rule, and a test covers its limits. |
+| `fencing`, `exactly_once` and `lost_variables_reported` ignore what a resume from an older archive has discarded | Scheduled archives | Strict: the exemption ends at the archived generation or step |
+| `read_back` and `present` events of real machines move 0.2 s back | Their clocks differ | Looser by that allowance, which other events already had. Runs on one machine have none. |
+| Two planted bugs have other scenarios; the fixed schedule has an archive | | Strict: the same checks must fail |
