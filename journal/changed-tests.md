@@ -171,3 +171,4 @@ Every changed or removed line of an existing test, apart from imports and rename
 | `fencing`, `exactly_once` and `lost_variables_reported` ignore what a resume from an older archive has discarded | Scheduled archives | Strict: the exemption ends at the archived generation or step |
 | `read_back` and `present` events of real machines move 0.2 s back | Their clocks differ | Looser by that allowance, which other events already had. Runs on one machine have none. |
 | Two planted bugs have other scenarios; the fixed schedule has an archive | | Strict: the same checks must fail |
+| `archives_pruned` ignores a record that a paused writer wrote after the last copy | No later copy exists to prune it | The check was wrong. Every earlier record still counts. |
