@@ -80,6 +80,10 @@ def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
     redundancy = len(stored.holders) - len(errors) - stored.data_count
     subject, names = describe_object(stored), list(map(view.source.get_name, stored.holders))
     problems = [f"{subject} on {names[number]}: {errors[number]}" for number in sorted(errors)]
+    if isinstance(view.source, RemoteFragmentSource):
+        # Otherwise a silent node would cost one timeout for each of its fragments.
+        silent = [number for number in errors if isinstance(errors[number], TimeoutError)]
+        view.source.update_holders(Holder(stored.holders[n], names[n], None) for n in silent)
     if redundancy >= 0:
         if not matches_digest:
             problems.append(f"{subject} does not match the manifest's digest")
