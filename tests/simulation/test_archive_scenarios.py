@@ -6,6 +6,7 @@ from stepmark.coordinator.archive.checkpoint_copy import PROGRESS_TIMEOUT_SECOND
 from stepmark.coordinator.checkpoint import retention
 from stepmark.parts import archive_update
 from stepmark.parts.archive import get_object_name
+from stepmark.protocol.archive import ArchiveOwner
 from stepmark.protocol.control import FINAL_STATES, Command
 from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.cluster import Cluster, Settings
@@ -115,6 +116,24 @@ def test_abandoned_archive_is_completed_by_the_next_launch(reason):
     cluster.run_until(lambda: not cluster.checker.newest.outcome)
     assert not wait_for_final_status(cluster).archive.is_abandoned
     assert cluster.archive_store.list_steps() == [11, 22, 33, 40]
+
+
+def test_conflict_during_the_run_does_not_stop_the_job():
+    cluster = create_cluster()
+    cluster.archive_store.outages.append(cluster.hosts)
+    cluster.run_until_step(12)
+    cluster.archive_store.files["writer.1-7-1-1"] = b"\n"
+    cluster.archive_store.outages.clear()
+    leader = cluster.find_leader()
+    for node in cluster.list_nodes("coordinator"):
+        node.machine.context.archive_owner = ArchiveOwner(7, None)
+    cluster.crash_node(leader)
+    status = wait_for_final_status(cluster)
+    assert status.state == "finished" and status.archive.is_abandoned
+    assert status.archive.describe_abandonment().endswith(
+        "is the archive of another job; to archive this job, run it again with another "
+        "--archive. Keep the run directories, which hold the result"
+    )
 
 
 def test_new_leader_completes_the_last_copy():

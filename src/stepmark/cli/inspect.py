@@ -22,7 +22,7 @@ from stepmark.cli.display import (
 )
 from stepmark.cli.options import open_job_or_archive, use_options
 from stepmark.protocol.control import ArchiveStatus
-from stepmark.protocol.text import describe_disk_errors, join_names
+from stepmark.protocol.text import describe_disk_errors, format_count, join_names
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import follow_views, iterate_job_output
@@ -69,9 +69,12 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         lines.append("redundancy: some data is unreadable; `stepmark verify` names it")
     elif status.redundancy is not None:
         sharing = _describe_shared_disk(status.storage_nodes_per_disk)
-        lines.append(f"redundancy: {status.redundancy} more storage nodes may be lost{sharing}")
+        nodes = format_count(status.redundancy, "more storage node")
+        lines.append(f"redundancy: {nodes} may be lost{sharing}")
     if count := status.skipped_milestone_count:
-        lines.append(f"warning: the storage nodes had no room for {count} milestones")
+        lines.append(
+            f"warning: the storage nodes had no room for {format_count(count, 'milestone')}"
+        )
     if status.waiting_for_ranks:
         lines.append(f"others wait for rank: {join_names(status.waiting_for_ranks)}")
     if status.nodes:
@@ -79,9 +82,10 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         ranks = sum(node.rank is not None for node in status.nodes)
         leaders = join_names(node.name for node in status.nodes if node.leader)
         lines.append(
-            f"live: {ranks} of {status.workers} ranks, {counts['agent'] - ranks} spares, "
-            f"{counts['storage']} storage nodes, {counts['coordinator']} coordinators "
-            f"(leader: {leaders})"
+            f"live: {ranks} of {format_count(status.workers, 'rank')}, "
+            f"{format_count(counts['agent'] - ranks, 'spare')}, "
+            f"{format_count(counts['storage'], 'storage node')}, "
+            f"{format_count(counts['coordinator'], 'coordinator')} (leader: {leaders})"
         )
     if errors := {node.name: node.disk_error for node in status.nodes if node.disk_error}:
         lines.append(f"disks: {describe_disk_errors(errors)}")

@@ -5,6 +5,7 @@ import random
 from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.placement import choose_parity_count
+from stepmark.coordinator.live_timeline import import_timeline
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import describe_disk_errors, join_names
@@ -182,6 +183,7 @@ class Campaign:
             archive=ArchiveState(origin=(archived.job_id, archived.version, checkpoint.step)),
             outcome=outcome if outcome and outcome.blocking else None,
             lost_variables=archived.lost_variables,
+            timeline=import_timeline(archived.timeline),
         )
 
     def _find_lost_quorum(self, record: ControlRecord, nodes: LiveNodes) -> str | None:

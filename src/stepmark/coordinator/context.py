@@ -10,6 +10,7 @@ from stepmark.coordinator.checkpoint.upload_mode import UploadModes
 from stepmark.coordinator.live_timeline import LiveTimeline
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.actions import Send
+from stepmark.protocol.archive import ArchiveOwner
 from stepmark.protocol.config import JobConfig
 from stepmark.quorum.messages import NodeInfo
 
@@ -54,6 +55,10 @@ class CoordinatorContext:
     """Until when a reader retains the checkpoint of each step."""
     archiving_step: int | None = None
     """Its checkpoint is retained until its copy to the archive ends."""
+    archive_owner: ArchiveOwner | None = None
+    """Of config.archive_destination when this process started, once the store has answered."""
+    has_started_launch: bool = False
+    """This coordinator has led the first generation of a launch."""
     milestone_abort_count: int = 0
     """The generation that repeats a milestone continues the backoff of the aborted attempts."""
 

@@ -113,6 +113,7 @@ class Leader:
         try:
             if self._outcome is None and self.record.outcome is None:
                 self.recorder.observe_machines(self.record, self.draining)
+                self.archive.check_owner(self.record)
                 decision = self._advance_job(now)
             if decision is LeaderDecision.CONTINUE:
                 self._advance_rewrites(now)
@@ -320,6 +321,7 @@ class Leader:
             return
         is_ending = outcome is not None or self._context.info.process_id in self.draining
         record = self.recorder.update_record(record, is_ending)
+        record = self.archive.update_version_vector(record)
         self.rewrites.handle_write_proposed()
         committer.handle_write_proposed()
         open_attempts = self.rewrites.list_open_attempts()

@@ -14,6 +14,13 @@ MAX_MESSAGE_CHARACTERS = 200
 EventFields = Mapping[str, Any]
 
 
+def import_timeline(encoded: bytes) -> bytes:
+    """Prepare an archive's timeline for a new job, whose generations start again at 1."""
+    timeline = decode_timeline(encoded)
+    timeline.builder_state.generation = -1
+    return encoded and encode_timeline(timeline)
+
+
 class LiveTimeline:
     def __init__(self, encoded: bytes = b"") -> None:
         self.timeline: Timeline = decode_timeline(encoded)

@@ -6,6 +6,7 @@ import logging
 import os
 import random
 import socket
+import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -35,6 +36,8 @@ READ_BATCH_SECONDS = 0.02
 READ_BATCH_MINIMUM_WORKERS = 64
 GC_THRESHOLD = 50_000
 """Above the object count of a burst of reports, so that none starts a collection."""
+OWNER_TIMEOUT_SECONDS = 60.0
+"""A later answer of the archive's store is ignored, because it could stop a job in mid-run."""
 Request = CoordinatorMessage | StatusRequest | RecordRequest
 _DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 logger = logging.getLogger(__name__)
@@ -70,6 +73,8 @@ class CoordinatorNode:
 
     async def run(self, listener: socket.socket) -> None:
         gc.set_threshold(GC_THRESHOLD)
+        if self._config.job.target and (url := self._config.job.archive_destination):
+            threading.Thread(target=self._read_archive_owner, args=(url,), daemon=True).start()
         await serve_channels(listener, self._config.credentials, self._serve_channel, self._tasks)
         self._tasks.create_task(self._send_heartbeats())
         if self._config.job.workers >= READ_BATCH_MINIMUM_WORKERS:
@@ -89,6 +94,17 @@ class CoordinatorNode:
 
     def close(self) -> None:
         self._event_writer.shutdown()
+
+    def _read_archive_owner(self, url: str) -> None:
+        """Nothing waits for this thread, so an unreachable store delays no step and no exit."""
+        from stepmark.parts.archive_update import read_archive_owner  # Slow to import.
+        from stepmark.parts.external_directory import open_external_directory
+
+        deadline = time.monotonic() + OWNER_TIMEOUT_SECONDS
+        with suppress(Exception):  # The first copy reports it. Backends share no base class.
+            owner = read_archive_owner(open_external_directory(url, max_retries=2))
+            if time.monotonic() < deadline:
+                self._machine.context.archive_owner = owner
 
     def _handle_tick(self, now: float) -> None:
         self._machine.context.unix_time_offset = time.time() - now

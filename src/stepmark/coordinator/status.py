@@ -8,7 +8,7 @@ from stepmark.coordinator.recovery.outages import list_stalled_readers
 from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.config import Role
 from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfile
-from stepmark.protocol.text import get_natural_order, join_names
+from stepmark.protocol.text import format_count, get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
 
 REPORTED_FAILURE_COUNT = 3
@@ -139,7 +139,7 @@ def _describe_archive_problem(leader: Leader) -> str:
     if error := leader.archive.get_error():
         return f"cannot archive: {error}"
     count = leader.record.skipped_milestone_count
-    return f"the storage nodes had no room for {count} milestones" if count else ""
+    return f"the storage nodes had no room for {format_count(count, 'milestone')}" if count else ""
 
 
 def _describe_repeated_failures(leader: Leader) -> str:

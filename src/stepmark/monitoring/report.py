@@ -10,6 +10,7 @@ from importlib.resources import files
 from rich import filesize
 
 from stepmark.monitoring.chart import draw_timeline
+from stepmark.protocol.text import format_count
 from stepmark.protocol.timeline import STARTUP, Interruption, Losses, Timeline
 
 MAX_LISTED_INTERRUPTIONS = 100
@@ -32,7 +33,8 @@ _LOSS_COLUMNS = ("Detection", "Recovery", "Repeated steps", "Lost")
 def render_report(
     timeline: Timeline, name: str, invalid_line_count: int = 0, dead_machines: Collection[str] = ()
 ) -> str:
-    note = f"Started {_format_time(timeline.start_unix_time)} UTC with {timeline.workers} workers."
+    workers = format_count(timeline.workers, "worker")
+    note = f"Started {_format_time(timeline.start_unix_time)} UTC with {workers}."
     if invalid_line_count:
         note += f" Torn or invalid lines ignored: {invalid_line_count}."
     sections = {

@@ -29,8 +29,15 @@ from stepmark.parts.archive import (
     parse_copy_id,
 )
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, Chunk, ExternalDirectory
-from stepmark.protocol.archive import ArchiveInventory, OpenCopy, PublishCopy
+from stepmark.protocol.archive import (
+    ArchiveInventory,
+    ArchiveOwner,
+    OpenCopy,
+    PublishCopy,
+    describe_other_owner,
+)
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
+from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     NO_VERSION,
@@ -136,7 +143,9 @@ class ArchiveUpdate:
         self._report_progress()
         ids = list_copy_ids(sizes, RECORD_NAME) + list_copy_ids(sizes, WRITER_NAME)
         if max(ids, default=self._id) > self._id:
-            raise UsageError(f"{self._directory.url} has a newer writer, {max(ids)}")
+            raise UsageError(
+                f"{self._directory.url} has a newer writer, {max(ids)}; {OTHER_ARCHIVE_ADVICE}"
+            )
         if (name := WRITER_NAME + self._id.format_suffix()) not in sizes:
             raise self._create_missing_file_error(name)
         return sizes
@@ -148,14 +157,19 @@ class ArchiveUpdate:
         if not (ids := list_copy_ids(sizes, RECORD_NAME)):
             return COMMAND_COPY, _EMPTY_RECORD
         base = self._archive.read_record(ids[-1], sizes)
-        if (base.job_id, base.version, base.get_committed_step()) == state.origin:
+        if _get_origin(base) == state.origin:
             return ids[-1], base
         if base.job_id != self._id.job_id:
             raise self._create_other_job_error()
+        if not state.is_descendant_of(base.archive):
+            raise UsageError(
+                f"{self._directory.url} was written from another copy of this job's run "
+                f"directories; {OTHER_ARCHIVE_ADVICE}"
+            )
         if base.version.sequence > version.sequence:
             raise UsageError(
                 f"{self._directory.url} holds a newer state of this job than its storage nodes; "
-                "pass another --archive"
+                f"{OTHER_ARCHIVE_ADVICE}"
             )
         for sequence, step in state.rollbacks:
             if sequence >= base.version.sequence:
@@ -187,14 +201,27 @@ class ArchiveUpdate:
             logger.warning("cannot prune the archive: %s", error)
 
     def _create_other_job_error(self) -> UsageError:
-        url = self._directory.url
-        return UsageError(f"{url} is the archive of another job; pass another --archive")
+        return UsageError(describe_other_owner(self._directory.url))
 
     def _create_missing_file_error(self, name: str) -> OtherStoreError:
         return OtherStoreError(
             f"{self._directory.url} lacks {name}, which this job has written; "
             "--archive must name the same store on every machine"
         )
+
+
+def read_archive_owner(directory: ExternalDirectory) -> ArchiveOwner | None:
+    """Return None if no job has written to directory."""
+    sizes = directory.list_sizes()
+    record_ids, writer_ids = list_copy_ids(sizes, RECORD_NAME), list_copy_ids(sizes, WRITER_NAME)
+    if not record_ids:
+        return ArchiveOwner(writer_ids[-1].job_id, None) if writer_ids else None
+    record = Archive(directory).read_record(record_ids[-1], sizes)
+    return ArchiveOwner(max(record_ids + writer_ids).job_id or record.job_id, _get_origin(record))
+
+
+def _get_origin(record: ControlRecord) -> tuple[int, Version, int]:
+    return record.job_id, record.version, record.get_committed_step()
 
 
 def _count_kept_bytes(segments: tuple[OutputSegment, ...], files: Mapping[str, int]) -> int:

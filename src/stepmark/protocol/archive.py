@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.record import (
     ArchiveState,
     Checkpoint,
@@ -47,6 +48,16 @@ class ArchiveInventory(Struct, frozen=True):
     """By digest, the size and the suffix of each file that the new checkpoint may name."""
 
 
+class ArchiveOwner(NamedTuple):
+    job_id: int
+    origin: tuple[int, Version, int] | None
+    """The ArchiveState.origin with which another job may continue the archive."""
+
+    def accepts_job(self, record: ControlRecord) -> bool:
+        is_successor = self.origin is not None and self.origin == record.archive.origin
+        return is_successor or self.job_id == record.job_id
+
+
 class ArchiveTaskId(NamedTuple):
     generation: int
     copy_number: int
@@ -62,6 +73,10 @@ class ArchiveResult(Struct, frozen=True):
     """Only an operator can remove the cause of the error."""
     is_other_store: bool = False
     """The agent does not see the file that the opening of the copy has written."""
+
+
+def describe_other_owner(url: str) -> str:
+    return f"{url} is the archive of another job; {OTHER_ARCHIVE_ADVICE}"
 
 
 def create_archive_record(
@@ -87,4 +102,5 @@ def create_archive_record(
         lost_variables=source.lost_variables,
         failure_log=source.failure_log,
         timeline=source.timeline,
+        archive=ArchiveState(version_vector=source.archive.version_vector),
     )

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from stepmark.protocol.agent import Holder
 from stepmark.protocol.config import Role
+from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, LostVariable
 from stepmark.transport.sockets import Address
@@ -91,9 +92,11 @@ class ArchiveStatus(Struct, frozen=True):
     """The job has ended without a complete archive."""
 
     def describe_abandonment(self) -> str:
+        is_conflict = self.error.endswith(OTHER_ARCHIVE_ADVICE)
+        advice = "" if is_conflict else ", remove the cause, and run the job again"
         return (
             f"the archive {self.url} is not up to date: {self.error}. Keep the run directories, "
-            "which hold the result, remove the cause, and run the job again"
+            f"which hold the result{advice}"
         )
 
 

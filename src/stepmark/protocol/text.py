@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterable, Mapping
 
 MAX_LISTED_NAMES = 8
+OTHER_ARCHIVE_ADVICE = "to archive this job, run it again with another --archive"
 
 
 def get_natural_order(name: str) -> list[tuple[str, int]]:
@@ -16,6 +17,10 @@ def join_names(names: Iterable[object]) -> str:
     text = ", ".join(ordered[:MAX_LISTED_NAMES]) or "none"
     excess = len(ordered) - MAX_LISTED_NAMES
     return f"{text} and {excess} more" if excess > 0 else text
+
+
+def format_count(count: int, singular_noun: str) -> str:
+    return f"{count} {singular_noun}{'' if count == 1 else 's'}"
 
 
 def describe_disk_errors(errors_by_node: Mapping[str, str]) -> str:

@@ -180,6 +180,13 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
     """The job id, the version and the step of the archive that the job was created from."""
     rollbacks: tuple[tuple[int, int], ...] = ()
     """For each rollback, the sequence of the last record before it, and its target step."""
+    version_vector: dict[int, int] = field(default_factory=dict)
+    """By the launch id of each leader, the sequence of the last record that it changed."""
+
+    def is_descendant_of(self, other: Self) -> bool:
+        """Copies of a run directory share a job id and sequences, but no later launch id."""
+        vector = self.version_vector
+        return all(vector.get(key, -1) >= value for key, value in other.version_vector.items())
 
 
 class ControlRecord(Struct, frozen=True):

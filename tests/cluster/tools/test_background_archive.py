@@ -9,6 +9,7 @@ import pytest
 import stepmark
 from stepmark.errors import UsageError
 from stepmark.parts.archive import get_object_name, read_archive_record
+from stepmark.protocol.timeline_builder import load_timeline
 from tests.cluster.harness import Cluster, read_command_output, run_command, signal_node
 from tests.cluster.tools import counting_job
 from tests.cluster.tools.support import (
@@ -131,6 +132,7 @@ def test_archive_follows_a_rollback_and_a_job_that_was_created_from_it(cluster, 
     (record_path,) = archive.glob("record*")
     assert counting_job.ERROR_TEXT.encode() not in record_path.read_bytes()
     assert read_command_output("status", "--archive", archive).startswith(b"failed")
+    earlier = json.loads(read_command_output("status", "--archive", archive, "--json"))
 
     shutil.rmtree(cluster.run_dir)
     (tmp_path / "error-35").unlink()
@@ -138,6 +140,12 @@ def test_archive_follows_a_rollback_and_a_job_that_was_created_from_it(cluster, 
     assert cluster.read_events("running")[0]["step"] >= 22
     assert read_command_output("output", "--archive", archive) == EXPECTED_OUTPUT
     assert list_milestones("--archive", archive) == MILESTONES
+    status = json.loads(read_command_output("status", "--archive", archive, "--json"))
+    assert (status["state"], status["failure_count"]) == ("finished", 1)
+    assert status["failures_by_machine"] == earlier["failures_by_machine"]
+    assert status["lost_time"]["seconds"] > earlier["lost_time"]["seconds"]
+    timeline = load_timeline(read_archive_record(str(archive)).timeline)
+    assert (timeline.launch_count, timeline.state) == (3, "finished")
 
 
 @pytest.mark.parametrize(

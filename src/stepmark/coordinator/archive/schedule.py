@@ -10,7 +10,9 @@ from stepmark.coordinator.archive.checkpoint_copy import CheckpointCopy, OutputR
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import retire_checkpoints
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.errors import UsageError
 from stepmark.protocol.agent import ArchiveTask
+from stepmark.protocol.archive import describe_other_owner
 from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, StoredObject
 
 MAX_RETRY_DOUBLINGS = 5
@@ -49,6 +51,19 @@ class ArchiveSchedule:
         """Whether the nodes must stay up, even if the job has ended."""
         has_checkpoint = record.checkpoints and not self._is_importing()
         return bool(self._url and has_checkpoint and not record.archive.is_final)
+
+    def check_owner(self, record: ControlRecord) -> None:
+        """Raise UsageError if a launch starts with a URL that only another job has written."""
+        context, state = self._context, record.archive
+        context.has_started_launch |= record.launch_generation == self._generation
+        if not (self._url and context.has_started_launch and context.archive_owner):
+            return
+        owner, context.archive_owner = context.archive_owner, None
+        if (state.step is None or state.url != self._url) and not owner.accepts_job(record):
+            raise UsageError(
+                f"{describe_other_owner(self._url)}. To continue the archived job instead, "
+                "pass its --dir, or --from-archive with an empty --dir"
+            )
 
     def schedule_copy(
         self,
@@ -94,6 +109,12 @@ class ArchiveSchedule:
             self._outdated_version = record.version
             self._set_copy(None)
         return record if state == record.archive else replace(record, archive=state)
+
+    def update_version_vector(self, record: ControlRecord) -> ControlRecord:
+        """Call it for every write, also without an archive, which a later launch may add."""
+        entry = {self._context.info.launch_id: record.version.sequence}
+        state = replace(record.archive, version_vector=record.archive.version_vector | entry)
+        return replace(record, archive=state)
 
     def _complete_copy(
         self, record: ControlRecord, copy: CheckpointCopy, elapsed_seconds: float

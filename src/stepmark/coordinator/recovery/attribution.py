@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.scheduling.assignment import MachineHealth
 from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.text import format_count
 from stepmark.quorum.failure_log import FailedRank, FailureEntry, FailureLog
 
 RETRIED_CAUSES = ("exit", "exception", "input")
@@ -71,7 +72,7 @@ class Attribution:
         for failed in newest.ranks:
             attempts = self._list_attempts(failed)
             if self._is_reproducible(newest.cause, failed, attempts, rank_machines):
-                return f"{len(attempts)} failures at the same step"
+                return f"{format_count(len(attempts), 'failure')} at the same step"
         # A crash that depends on the clock occurs at another step each time.
         bad_machines = self._find_bad_machines() if self._can_swap_ranks() else {}
         count = sum(

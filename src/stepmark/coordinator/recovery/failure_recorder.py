@@ -35,8 +35,9 @@ class FailureRecorder:
         self._stored_event_count = self._count_stored_events()
 
     def start_generation(self, now: float, record: ControlRecord) -> None:
-        """Continue the record's log and timeline if another leader has written them."""
-        if record.failure_log.generation > self.log.generation:
+        """Continue the record's log and timeline if another leader or job has written them."""
+        is_imported = record.timeline and not self.log.generation
+        if is_imported or record.failure_log.generation > self.log.generation:
             self.log = record.failure_log
             self._context.live_timeline = LiveTimeline(record.timeline)
             self._stored_event_count = self._count_stored_events()
