@@ -41,8 +41,21 @@ leader reuses them with no further state.
 
 fsspec's `with open(...)` publishes the bytes written so far if the body raises. `write_chunks` now discards them.
 
-Two copies of one run directory have one job id. The one that is behind is refused, but if both run with
-the same URL and changed code, the archive cannot tell their histories apart.
+Two copies of one run directory have one job id. At first only the one with the lower sequence was refused, and
+only until it had caught up. It then reused the other's output segments: in a test the archive said `finished`
+and passed `verify`, but had 1 of the 3 lines that the job had added. Comparing the output would mean reading all of it
+for each copy, because compaction changes the segments. Instead, each write of the control record notes its sequence
+under the leader's random launch id, and a job extends only an archive whose version vector its own includes. That
+takes 12 bytes per launcher that has led. A directory that is restored from an older backup therefore needs a new URL.
+
+## Another job's URL
+
+The launcher cannot check it, because an empty replacement machine looks like a new job. A check before the creation
+would make training wait for the store. So each coordinator reads the archive's owner in a thread, and the one that
+starts the launch fails it if the answer arrives within 60 s and the job has not archived to that URL. Any
+later conflict fails only the copies.
+
+A job that is created from an archive continues its timeline. Its first copy used to replace the only failure history left.
 
 ## Exact milestones
 

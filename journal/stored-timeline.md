@@ -52,4 +52,4 @@ the change, and 16.0%, 15.5% and 15.1% after it, in alternating runs on a loaded
 - A machine that dies together with the leader's is listed as dead, but is charged no failure.
 - A failure during a store outage is counted, and its cost goes to the outage. An outage is charged to a machine only
   if its rank is evicted for it.
-- The timeline of a job of 0.2.0, or of one created from an archive, starts at its first launch with this release.
+- The timeline of a job of 0.2.0 starts at its first launch with this release.
