@@ -198,11 +198,11 @@ class Job:
             yield data
 
     def _has_newer_record(self, view: CommittedView) -> bool:
-        """Refresh the view, unless another thread has already fetched a newer record."""
-        return any(
-            self.get_view(refresh).record.version != view.record.version
-            for refresh in (False, True)
-        )
+        """Refresh the view, unless another thread has already fetched a newer record.
+
+        Two records of an archive may have one version, if a copy was repeated.
+        """
+        return any(self.get_view(refresh).record != view.record for refresh in (False, True))
 
     def _retain_progress(self, status: JobStatus) -> JobStatus:
         """A standby, or a leader without a quorum, may know less than an earlier reply showed."""
