@@ -27,23 +27,31 @@ python report_comparison.py RESULTS
 
 Times are measured seconds, with 95% intervals. The lost time is projected for p = 1.
 
-| Job | System and run | C of each checkpoint | C | L | R | Quiet step | Lost time |
+| Job | System | Checkpoints | C | L | R | Lost time of each run | Pooled |
 |---|---|---|---|---|---|---|---|
-| 64 ranks | Stepmark 1, all gated | -0.73, 2.74, -1.17 | 0.3 ± 5.3 | 32.6 | 2.9 | 2.20 | 1.05% |
-| | Peer 1, unpaced | 3.56, 3.30, 3.40 | 3.4 ± 0.3 | 15.6 | 36.6 | 2.66 | 3.00% |
-| | Peer 1, 50 MB/s | 3.29, 4.28 | 3.8 ± 6.3 | 17.8 | 36.6 | 2.66 | 3.15% |
-| FSDP2, 10 ranks | Stepmark 1, two gated | 1.38, 0.84, 2.92 | 1.7 ± 2.7 | 26.4 | 5.7 | 2.21 | 2.08% |
-| | `ece3c42` 1 | 3.82, 3.27, 2.68 | 3.3 ± 1.4 | 25.4 | 5.5 | 2.23 | 2.74% |
-| Synthetic, 10 ranks | Stepmark 1, all gated | 1.71, 1.15, 1.84 | 1.6 ± 0.9 | 32.0 | 6.7 | 1.86 | 2.06% |
-| | `ece3c42` 1 | 2.31, 1.96, 2.30 | 2.2 ± 0.5 | 25.3 | 5.5 | 1.85 | 2.30% |
+| 64 ranks | Stepmark, all gated | 9 | 0.63 ± 0.92 | 32.6 | 2.7 | 1.05, 1.39, 1.69% | **1.41%** |
+| | Peer, unpaced | 9 | 3.81 ± 0.65 | 17.9 | 33.3 | 3.00, 3.08, 3.30% | 3.13% |
+| | Peer, 50 MB/s | 6 | 3.64 ± 0.53 | 17.4 | 33.3 | 3.15, 2.93, 3.11% | **3.07%** |
+| | Peer, 25 MB/s, in a fourth run | 2 | 2.95 and 0.53 | 19.1 | 32.3 | 2.27% | |
+| FSDP2, 10 ranks | Stepmark, 6 gated | 9 | 2.18 ± 0.71 | 27.1 | 5.6 | 2.08, 2.56, 2.25% | 2.31% |
+| | `ece3c42` | 9 | 2.92 ± 0.52 | 23.8 | 5.5 | 2.74, 2.30, 2.73% | 2.60% |
+| Synthetic, 10 ranks | Stepmark, all gated | 6 | 1.85 ± 0.43 | 31.9 | 5.9 | 2.06, 2.33% | 2.20% |
+| | `ece3c42` | 6 | 2.22 ± 0.31 | 25.4 | 5.1 | 2.30, 2.32% | 2.31% |
+| | `baseline` | 6 | 2.88 ± 0.16 | 4.0 | 0.9 | 2.36, 2.35% | 2.36% |
 
-In Stepmark's first run of 64 ranks, the mean rank's delay was 0.11 ± 0.11 s and the exchange took 0.24 ± 0.21 s longer.
-The synthetic outputs equal the model's.
+The ratio to the peer is **0.46** in the three alternating runs, and 0.47 with 5 s more for a silent machine. **Against the
+fourth run it is 0.62, which misses the target.** That run has only two samples, so the peer's best rate is not established.
+
+At 64 ranks, Stepmark's mean rank was delayed by 0.13 ± 0.06 s, and the exchange by 0.23 ± 0.08 s. Its quiet steps took
+2.04 to 2.20 s, and the peer's 2.53 to 2.86 s, which the lost time does not count. The synthetic outputs equal the model's.
+
+On ten machines every machine holds a fragment of every part, so the slowest one must receive too. The mean rank's delay falls
+from 1.87 to 0.47 s, and C hardly does. That group had two runs of each version, not three.
 
 ## What went wrong
 
 - I planned 210 s for a run of the peer, and it needs about 315 s. The timeout ended its first run at step 53 of 58,
   after the recovery, so **its final digests were not checked**.
-- The peer's L is 15 s even unpaced, so a rate below 50 MB/s would add little to L, and might lower its C.
+- The peer's L is 15 s even unpaced, so a rate below 50 MB/s would add little to L, and might lower its C. I tried that only afterwards.
 - `ece3c42` cannot resume FSDP2 if PyTorch is in a `pip install --target` directory, whose classes it takes for the
   job's. The runs use a link named `site-packages`. This version passes `stepmark check` without the link.

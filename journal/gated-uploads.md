@@ -97,6 +97,26 @@ round. The first checkpoint of each run is omitted, because it had no receiver w
 - Runs 1 to 6 classed a rank as slow from its past waits, and let it ignore the credits. The schedule now replaces that class.
 - In run 8 the slowest rank sent 390 to 470 MB during its steps, which cost about 0.3 s. The snapshot cost about 0.1 s.
 
+## 512 ranks
+
+[The figures](../docs/performance.md#512-workers) are from the only run at this size. It also passed `--allow-change arithmetic`,
+and two requested checkpoints in the first minute gave the leader its paced sample: 3.1 s, with a mean rank's delay of 1.05 s.
+The gated samples were 0.18, 0.45, -1.22, 1.26, 0.77, 0.40, 0.20 and -0.71 s. A step varies by 0.1 s, and each sample compares 15
+steps with 6 or 7, so I trust the corrected 0.49 s more than their mean: runs 6 and 8, the
+[comparison at 64 ranks](comparison-64.md) and the simulation all lie between 0.25 and 0.65 s.
+
+| Part of C | Seconds | Source |
+|---|---|---|
+| The snapshot | 0.06 for the mean rank; 0.15 ± 0.19 corrected | Measured |
+| The exchange | 0.08 ± 0.12 | Measured |
+| The rest, mostly slow ranks that send during their steps | About 0.25 | By subtraction; run 8 traced it |
+
+That gives 1.3%, which misses the target of 1.1% and is 0.1 to 0.2 points above the simulated roofline. Every commit took the whole
+schedule, so some rank always reached its deadline. The step took 1.40 times the median work before the batch of moves, and 1.37 after
+it, but the first figure rests on three steps. A failure reached its election after 0.55 s, and a killed leader after 0.94 s.
+
+The silent machine was destroyed by a call that took 8 s, so its R counts from its last message. From the start of that call it is 11.5 s.
+
 ## Wrong guesses
 
 - **One waiting end is better than none.** Bytes that were due within a step were sent at once if either end waited.

@@ -36,4 +36,5 @@ servers. Writes are discarded, and those of one server are limited to 3 MiB/s. E
 The 10 s are the failure timeout, in which the slow stream blocks the others, and the repetition of one fragment. A shorter
 timeout would risk dropping receivers that only wait for a busy core. Without a spare, the other nine fragments were completed
 and then discarded, because the code was too wide. The upload now stops at once. What made a commit take 58 s on real machines
-is still unknown. A held checkpoint of 3 ranks on 11 local storage nodes took 7 s for 1.5, also with 0.2.0.
+is still unknown. On 11 real machines with 9 ranks, and one disk at 3 MiB/s for 45 s, the two commits of `dee850d` in that time took 12.5 and
+5.1 s, against 5.1 to 9.2 s afterwards (one run, with a higher upload rate). A held checkpoint of 3 ranks on 11 local storage nodes took 7 s for 1.5, also with 0.2.0.
