@@ -94,6 +94,12 @@ around the final checkpoint.
 | `stop`, `checkpoint`, `drain` and `pin` complete | `commands_complete`, exit codes in `unattended` |
 | An export holds one step, equal to the reference; a manifest exists only on success | `exports_match_model`, `fencing` |
 | An archive or a `rollback` resumes at its step, with the same final bits | `rewinds_exact`, `imports_monotonic`, `final_result` |
+| A scheduled archive holds only committed steps, equal to the reference; at the end, none that a rollback discarded | `commits_durable`, `archives_match_model` |
+| An interrupted copy or an old writer leaves the archive readable (4) | `archives_readable`, `archive_files_kept` |
+| The archive keeps only the milestones and two checkpoints | `archives_pruned` |
+| It has each step that `status` reports for it, and the last one of a job that finishes or stops | `archives_current` |
+| Exactly the multiples of `--milestone-steps` are kept | `milestones_not_skipped`, `milestones_kept` |
+| Failure counts outlast a leader and name machines; lost time is not negative, nor more than the active time | `failures_counted`, `lost_time_bounded` |
 | `generation` never decreases | `generations_monotonic` |
 | Redundancy is never lowered to finish (5) | `parity_kept` |
 | `output` of all ranks ends at one step | `all_output_consistent` |
@@ -107,7 +113,8 @@ around the final checkpoint.
 | A hung or stopped worker is replaced; the job ends with no operator; no process is left | `unattended` |
 
 Not audited here: network partitions and packet loss, power loss (SIGKILL keeps the page cache), full
-or slow disks, failure-domain labels, fingerprints other than `args`, the replay check's detection, the
+disks, slow reads, damaged or conflicting archives, an expired `--archive-timeout`, skipped milestones, the amount of lost time,
+failure-domain labels, fingerprints other than `args`, the replay check's detection, the
 loss of a quorum, SIGTERM to every process at once, straggler timeouts, token files, packing with a number of
 epochs, JAX, merged exports, the encryption of connections other than a client's, and large clusters. `rollback`, the refusals and SIGTERM to one machine wait for the other faults of their
 episode. On many machines, kills strike at the end of the job only with `--keep-serving`.
@@ -437,3 +444,65 @@ A module under such a key is then refused. It misses a shift that leaves every s
 File times show that the test ended 0.2 s after the launcher replaced `launch.json`, before any worker ran. `Job.open_directory` read
 that file twice, so it could combine the ended launch's token file and addresses with the new launch's live process. A test that
 forces this order failed with `FileNotFoundError`. The file is now read once. That this was the observed failure is inferred.
+
+## Results of the sixth audit
+
+It covers the changes since `86ed77d`. Half of the schedules now have milestones, and six in ten write an archive, which a client
+reads throughout. `archive_faults.py` blocks a writer at one of five points of a copy, and then kills it or pauses it until a
+later copy has ended, in half of the cases with its leader. It also interrupts the store, and resumes from the archive after deleting
+the cluster. `disk_faults.py` delays and fails `fsync`. All figures are measured, with 2 to 4 runnable threads for each core.
+
+| Source | Seeds | Schedules | Product faults | Wrong checks |
+|---|---|---|---|---|
+| `c5f4aec`, with the earlier recorder | From 65,000 | 24 | 0 | 0 |
+| `b57ad48` | From 65,103 | 100 | 2 | 10 |
+| `e98cca8` | From 65,300, and 4 failed seeds | 84 | 0 | 1 |
+| `6e1420c` | From 65,400 | 24 | 0 | 1 |
+| `7f0a6cc` | 44 from 66,000; 20 from 66,100; 24 from 66,200 | 88 | 1 | 0 |
+| `bc8e6f5` | From 66,300, and 66,036 | 23 | 1 | 0 |
+| `de5ee96`, after the last fix | 20 from 66,400; 14 from 66,500; and 66,302 | 35 | 0 | 0 |
+
+A run from 65,100 was ended after 5 passes, because the recorder passed `--archive-seconds` without `--archive`.
+The simulator passed all its seeds in the ten ranges: 6,000 on `7f0a6cc` from offset 660,000, and 940 on `de5ee96` from 670,000.
+All 36 planted bugs are detected on both commits. Nine are new. Two of those needed another change or schedule, because the first
+one showed no effect.
+
+No schedule lost committed data, restored a wrong state or gave wrong bytes. Each fix has a test that fails before it.
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| A job whose data was damaged beyond repair retried an impossible last copy until `--archive-timeout`, and did not show its error meanwhile. | 65159, 65194 | `12b1ce0`: it waits for unreachable data, but not for lost data. |
+| `verify` waited 10 s for each fragment of a paused machine, and the finished job waited for that reader. | 66036 | `bc8e6f5`: a node that has timed out counts as unreachable for the rest of the command. |
+| A read called an intact archive damaged. A repeated copy had replaced an output file, and its record had the same version. | 66302 | `de5ee96`: a reader compares the records, not their versions. |
+
+The evidence of the 146 schedules from `7f0a6cc` on, with that of the last 35 in parentheses:
+
+| Promise | Evidence |
+|---|---|
+| 1: durable and verified | 2,503 commits; 80,774 (19,640) synced records; 104,734 (21,901) read-backs; 24,523 (5,638) presence checks |
+| 2: exactly once, bit for bit | 65,181 (15,483) steps, 6,390 reads of output, 6,652 of state, 61 exports and 9,474 (2,360) reads of archives equal the model |
+| 3: the newest checkpoint | 4,887 (1,248) restores; 231 commits on demand; 68 rollbacks; 96 resumes from an archive |
+| 4: fencing | The generation of each step in those restores, states and exports; 17 resumed old leaders; 82 archive writers resumed after a later copy |
+| 5: never incomplete | 200 aborts; 27 corrupt local sets refused; 19 corrupted upload buffers; 16 commits after silent corruption, 12 with deltas and 8 of shares; 1,453 failed calls of `fsync` |
+| Programs | 114 with deltas; 53 with shares; 18 with FSDP2 or ZeRO; 34 mixed; 35 packed; 16 moves; 364 gated commits; 285 local sets during an upload |
+| Archives and history | 1,507 records; 202 failed copies; 29 repeated milestones; 647 failures that had to be counted; 198 membership changes |
+
+### Checks that were wrong
+
+| Check | Seeds | What it now accepts |
+|---|---|---|
+| `local_sets_used` | 65103 and 5 others | A recovery during a milestone's upload resumes at that milestone. `milestones_not_skipped` was added, and forbids a later step. |
+| `fencing`, `exactly_once`, `archives_match_model` | 65142, 65192 | A job resumes from an archive that a rollback has not reached. The lineage then omits the generations after that rollback. |
+| `trial_once` | 65147 | A second trial, if the job failed before the commit after the first. |
+| `planned_stops_exact` | 65172 | A drain aborts a milestone whose base is on the drained machine, and its steps are repeated. With a fixed interval and no local snapshots, that costs up to one interval. |
+| `lost_variables_reported` | 65324 | A job from an archive that precedes every step without the variable does not name it. |
+| `archives_pruned` | 65416 | A paused writer leaves its record after the last copy. Readers ignore it. |
+
+### On real machines, with an archive
+
+`ad3d921` ran 200 steps of 16 workers, and 2 spares, on two-core VMs. Two more VMs held an S3 server and the client. The job had gated
+uploads, local snapshots, deltas, shares, packed data, a milestone every 25 steps and a copy every 15 s. The fault plan had five
+partitions (two workers, two coordinators, the store, an even split, and one in one direction), two power losses on all of the job's machines,
+one on a single machine, and a slow disk. Steps sleep, so this is a control-plane test.
+
+There was no violation in 4,158 steps, 160 restores, 16 commits (10 gated), 2,576 status replies, 195 reads of output and 443 of the archive.
