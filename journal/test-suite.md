@@ -96,3 +96,13 @@ and with a detection time of 0. That agent was really dead. The log of the origi
 
 The changed test was weaker: it accepted any later loss, such as a spare that exits after it takes the rank.
 Since `651ca84` the test requires exactly one failure, the loss of rank 1, outside the interval of the kill.
+
+## Two failures under load
+
+`test_checkpoint_commits_while_a_rank_is_paused_with_its_gate_closed` kills its launchers and starts them again. Once, the new
+launcher found its agent's port in use. A worker inherits that socket, and exits only after its agent, so a scheduler's restart
+could meet the same race. The launcher now retries a busy port for 10 s. The test is unchanged.
+
+`test_slow_machine_is_shown_and_replaced[train_ddp]` failed beside an audit, at a load average of 120 on 32 cores. It fails in the
+same way on two cores with six busy loops. There the ranks took 20 s to start, and the remaining minute could not repay twice
+that, so the planner rightly moved nothing. The test is unchanged, and so assumes a start of under about 20 s.

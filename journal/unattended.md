@@ -122,3 +122,21 @@ A rehearsal on loopback had 14 launchers for 10 ranks, 2,400 steps, and default 
 
 The other 13 launchers exited with 0. The weights, every rank's state and the 24,000 lines of output from the
 archive equalled those of the clean run, and its status named the three machines.
+
+### On 16 machines
+
+Commit ad3d921 ran 10 ranks for 2,000 steps on 14 two-core VMs, with default settings and `--archive`. A 15th served 200
+zstd shards and the archive with SeaweedFS, and a 16th did the clean run on local files. All figures are measured.
+
+| Fault | What the job did | Cost in `status` |
+|---|---|---|
+| One machine's worker dies every 20 s | Quarantined it at the second death, and used a spare | 8.7 s |
+| One machine is partitioned from the store | Named it after 7 s, and replaced it after 65 s | 67.9 s |
+| The store is killed for 7 minutes | Waited, with no failure | 7:05 |
+| The leader's machine, which has a rank, is destroyed | Ran again after 7 s, and still listed the earlier failures | 14.0 s |
+
+The other 13 launchers exited with 0, and their machines were then destroyed. The weights, every rank's state and the 20,000
+lines of output from the archive equalled those of the clean run. The archive's status and report named the three machines.
+
+An earlier run of c5f4aec had the same result, but did not count: a move had taken the rank from the machine that I then
+partitioned, so no read failed.
