@@ -48,7 +48,6 @@ class AgentMachine:
         failure_timeout: float,
         index: BufferIndex | None = None,
         sample_seconds: float = SPEED_SAMPLE_SECONDS,
-        has_spare_core: bool = True,
     ) -> None:
         self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0)
@@ -72,7 +71,7 @@ class AgentMachine:
         self._variables: VariableReport | None = None
         self._progress_text = self._store_error = ""
         self._progress = Progress()
-        self._steps = StepWindow(sample_seconds, has_spare_core)
+        self._steps = StepWindow(sample_seconds)
         self._progress_time = self._snapshot_time = 0.0
         self._report_count = 0
         self._published: tuple[object, ...] = ()

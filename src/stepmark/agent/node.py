@@ -58,9 +58,8 @@ class AgentNode:
         assert config.memory
         self._index_descriptor = config.memory.index
         self._buffers = list(map(SharedBuffer, config.memory.buffers))
-        job, has_spare_core = config.job, config.copy_threads > 1
         self._machine = AgentMachine(
-            info, job.failure_timeout, self._load_index(), job.speed_sample_seconds, has_spare_core
+            info, config.job.failure_timeout, self._load_index(), config.job.speed_sample_seconds
         )
         self._transfers = Transfers(config, self._buffers)
         self._workers = WorkerSupervisor(config, tasks, self._handle_worker_message)
@@ -75,7 +74,7 @@ class AgentNode:
         self._gate = Gate(config.gate)
         self._gate.open()
         self._may_gate = config.gate and config.job.upload_bytes_per_second is None
-        self._pacer = UploadPacer(job, has_spare_core)
+        self._pacer = UploadPacer(config.job, has_spare_core=config.copy_threads > 1)
         self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
             tasks,
             config.coordinators,

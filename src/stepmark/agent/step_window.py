@@ -11,9 +11,7 @@ WINDOW_SAMPLES = 30
 class StepWindow:
     """A sample is a run of whole steps that lasts at least sample_seconds."""
 
-    def __init__(self, sample_seconds: float, has_spare_core: bool = True) -> None:
-        """Without a spare core no wait counts as idle, because gating gains nothing there."""
-        self._has_spare_core = has_spare_core
+    def __init__(self, sample_seconds: float) -> None:
         self.times: StepTimes | None = None
         self._sample_seconds = sample_seconds
         self._samples: deque[StepTotals] = deque(maxlen=WINDOW_SAMPLES)
@@ -28,8 +26,6 @@ class StepWindow:
         sample = progress.totals.subtract_totals(self._sampled)
         if sample.step_count <= 0:
             return
-        if not self._has_spare_core:
-            sample = sample._replace(idle_seconds=0.0)
         if sample.work_seconds + sample.exchange_seconds >= self._sample_seconds:
             self._samples.append(sample)
             self._sampled = progress.totals
