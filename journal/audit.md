@@ -506,3 +506,6 @@ partitions (two workers, two coordinators, the store, an even split, and one in 
 one on a single machine, and a slow disk. Steps sleep, so this is a control-plane test.
 
 There was no violation in 4,158 steps, 160 restores, 16 commits (10 gated), 2,576 status replies, 195 reads of output and 443 of the archive.
+
+Commit `f87181d`, which differs from `de5ee96` only by a [reverted rule](comparison-64.md#one-core-and-one-machine), passed 16 of 16
+schedules from seed 70,000.

@@ -48,6 +48,23 @@ At 64 ranks, Stepmark's mean rank was delayed by 0.13 ± 0.06 s, and the exchang
 On ten machines every machine holds a fragment of every part, so the slowest one must receive too. The mean rank's delay falls
 from 1.87 to 0.47 s, and C hardly does. That group had two runs of each version, not three.
 
+## One core, and one machine
+
+Three groups of 12 one-core VMs each ran the synthetic job with `cd86e73` and `ece3c42`, by the same method.
+
+| Version | C | L | Mean rank's delay | Lost time in each group | Pooled |
+|---|---|---|---|---|---|
+| `ece3c42` | 8.15 ± 0.69 | 16.6 | 4.39 | 4.37, 3.93, 4.08% | 4.13% |
+| `cd86e73`, which chose gating | 7.52 ± 1.60 | 34.7 | 1.87 | 4.17, 3.74, 4.48% | 4.14% |
+| `f87181d`, which never gates without a spare core | 9.11 ± 0.88 | 17.3 | 4.22 | None, 4.25, 4.45% | 4.36% |
+
+I wrote `f87181d` after the first half of the runs, which compared different groups and suggested a regression. The complete runs show
+none, so it is reverted. Its first run met the script's timeout before the last commit, and left no leader's log. Its
+output was right up to the committed step 120 of 130.
+
+On one idle 32-core machine, four alternating runs of `stepmark bench --workers 2 --spares 0 --storage-nodes 3 --state-mb 200
+--hash-rounds 600 --checkpoint-steps 12 --steps 170` projected 0.93 to 1.12% for `ece3c42`, and 0.96 to 1.14% for `9a9ad87`. Both medians are 1.01%.
+
 ## What went wrong
 
 - I planned 210 s for a run of the peer, and it needs about 315 s. The timeout ended its first run at step 53 of 58,
