@@ -27,7 +27,9 @@ from stepmark.quorum.record import (
 KEY = ObjectKey(1, 1, 0, "part")
 
 
-@pytest.fixture(params=["directory", "s3"])
+@pytest.fixture(
+    params=["directory", pytest.param("s3", marks=pytest.mark.xdist_group("s3_server"))]
+)
 def directory(request, tmp_path):
     if request.param == "directory":
         return open_external_directory(str(tmp_path))
