@@ -15,7 +15,7 @@ from stepmark.transport.sockets import receive_exactly
 library = pytest.importorskip("noise.connection")
 
 CREDENTIALS = Credentials("a secret of the unit tests", "night")
-PROLOGUE = b"STEPMRK\x04N"
+PROLOGUE = b"STEPMRK\x05N"
 HANDSHAKE_MESSAGE_BYTES = 48, 96, 64
 
 
