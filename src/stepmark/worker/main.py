@@ -30,6 +30,7 @@ from stepmark.protocol.worker import ProgressMessage, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.error_text import describe_error, is_usage_exit
+from stepmark.worker.finalization import finalize_globals_at_exit
 from stepmark.worker.program import Program
 from stepmark.worker.rank_variables import explain_missing_group, forbid_rank_reads, set_rank
 from stepmark.worker.replay import StepReplayError
@@ -76,6 +77,7 @@ def main() -> None:
     if directive.assignment is None:
         os._exit(0)  # The job's exit handlers would see the initial state.
     _run_generation(Session(setup, link, buffers, directive, program))
+    finalize_globals_at_exit()
 
 
 @contextmanager
