@@ -20,7 +20,7 @@ from tests.cluster.acceptance.support import (
     list_descendants,
     wait_for_exits,
 )
-from tests.cluster.harness import COMMAND, TIMEOUT_SECONDS
+from tests.cluster.harness import COMMAND, TIMEOUT_SECONDS, wait_until
 
 
 def test_collectives_arguments_requests_and_finish(job):
@@ -115,8 +115,9 @@ def test_status_and_output_never_go_backwards(job, expected_output):
 @pytest.mark.parametrize(("number", "exit_code"), [(signal.SIGINT, 130), (signal.SIGKILL, -9)])
 def test_ended_launcher_leaves_nothing_behind(job, number, exit_code):
     job.run_until("step-4", 3, checkpoint_steps=3, workers=2)
+    # Each of the 2 agents starts a standby a second after the first step.
+    wait_until(lambda: len(list_descendants(job.cluster.process)) == 10)
     processes = list_descendants(job.cluster.process)
-    assert len(processes) == 8
     token = (job.cluster.run_dir / "token").read_text()
     assert not any(token in " ".join(process.cmdline()) for process in processes)
     # The kernel frees anonymous memory files with their last process, unlike named ones.
