@@ -14,8 +14,9 @@ from typing import Protocol
 
 import msgspec
 
+from stepmark.transport.admission import HandshakeLimiter, accept_in_thread
 from stepmark.transport.handshake import Credentials
-from stepmark.transport.sockets import authenticate_client, receive_message
+from stepmark.transport.sockets import receive_message
 
 ACCEPTED = b"A"
 STALE_GENERATION = b"G"
@@ -105,13 +106,12 @@ class ExchangeListener:
                 self._pending.append((hello, connection))
 
     def _accept_connections(self) -> None:
-        poller = select.poll()
+        limiter, poller = HandshakeLimiter(), select.poll()
         poller.register(self._socket, select.POLLIN)
         poller.register(self._close_descriptor, select.POLLIN)
         while poller.poll() and not self._closed.is_set():
             try:
-                connection, _ = self._socket.accept()
-                threading.Thread(target=self._receive_hello, args=[connection], daemon=True).start()
+                accept_in_thread(self._socket, self.credentials, limiter, self._receive_hello)
             except BlockingIOError:
                 continue
             except (OSError, RuntimeError):
@@ -120,7 +120,6 @@ class ExchangeListener:
 
     def _receive_hello(self, connection: socket.socket) -> None:
         try:
-            connection = authenticate_client(connection, self.credentials)
             hello = receive_message(connection, _HELLO_DECODER)
         except OSError:
             connection.close()

@@ -33,12 +33,8 @@ from stepmark.storage.fragment_store import FragmentStore, open_fragment, read_u
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.verifier import FragmentVerifier
 from stepmark.storage.warning_log import WarningLog
-from stepmark.transport.sockets import (
-    authenticate_client,
-    receive_batches,
-    receive_message,
-    send_message,
-)
+from stepmark.transport.admission import HandshakeLimiter, accept_in_thread
+from stepmark.transport.sockets import receive_batches, receive_message, send_message
 
 TRANSFER_TIMEOUT_SECONDS = 300.0
 _REQUEST_DECODER: msgspec.msgpack.Decoder[FragmentRequest | WriteRecord] = msgspec.msgpack.Decoder(
@@ -72,22 +68,17 @@ class FragmentServer:
 
     def _accept_connections(self, listener: socket.socket) -> None:
         listener.setblocking(True)
+        credentials, limiter = self._config.credentials, HandshakeLimiter()
         while listener.fileno() >= 0:
             try:
-                connection, _ = listener.accept()
-                threading.Thread(
-                    target=self._serve_connection, args=(connection,), daemon=True
-                ).start()
+                accept_in_thread(listener, credentials, limiter, self._serve_connection)
             except (OSError, RuntimeError) as error:  # Out of descriptors or threads.
                 time.sleep(0.1)
                 if listener.fileno() >= 0:
                     self._warnings.log_warning("cannot accept a connection: %s", error)
 
-    def _serve_connection(self, accepted: socket.socket) -> None:
-        with (
-            suppress(OSError),
-            authenticate_client(accepted, self._config.credentials) as connection,
-        ):
+    def _serve_connection(self, connection: socket.socket) -> None:
+        with suppress(OSError), connection:
             while True:
                 connection.settimeout(None)
                 request = receive_message(connection, _REQUEST_DECODER)

@@ -15,13 +15,14 @@ from stepmark.transport.records import BATCH_PLAINTEXT_BYTES, MAX_RECORD_BYTES, 
 
 Address = tuple[str, Annotated[int, msgspec.Meta(ge=0, le=65535)]]
 KEEPALIVE_SECONDS = 10
+LISTEN_BACKLOG = 4096
 BATCH_TIMEOUT_MILLISECONDS = 100
 """A slower batch is read as it arrives, so that the socket's timeout still measures silence."""
 ResultT = TypeVar("ResultT")
 
 
 def create_listener(host: str, port: int) -> socket.socket:
-    return socket.create_server((host, port), backlog=4096)
+    return socket.create_server((host, port), backlog=LISTEN_BACKLOG)
 
 
 def configure_socket(connection: socket.socket) -> None:

@@ -6,12 +6,14 @@ import math
 import socket
 import struct
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
+from functools import partial
 from typing import TYPE_CHECKING, Any, Generic, cast
 
 import msgspec
 
 from stepmark.transport import handshake
+from stepmark.transport.admission import RETRY_SECONDS, HandshakeLimiter
 from stepmark.transport.framing import MessageT, encode_frame
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.receiver import MessageReceiver
@@ -117,8 +119,8 @@ async def serve_channels(
     credentials: Credentials,
     handle: Callable[[Channel], Awaitable[None]],
     tasks: asyncio.TaskGroup,
-) -> asyncio.Server:
-    """Run handle for each authenticated connection, as a member of tasks.
+) -> AsyncExitStack:
+    """Run handle for each authenticated connection, as a member of tasks, until the result closes.
 
     asyncio would only log a handler's exception. In the task group, it ends the node, whose state
     the handler may have left half updated. Nothing that precedes authentication runs there.
@@ -130,7 +132,9 @@ async def serve_channels(
         finally:
             channel.close()
 
-    async def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def authenticate_connection(
+        unregister: Callable[[], None], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         channel = Channel(reader, writer)
         try:
             async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT_SECONDS):
@@ -139,10 +143,33 @@ async def serve_channels(
             logger.debug("refused a connection: %r", error)
             channel.close()
             return
+        finally:
+            unregister()
         if not _start_task(tasks, serve_channel(channel)):
             channel.close()
 
-    return await asyncio.start_server(accept_connection, sock=listener, backlog=4096)
+    async def open_streams(connection: socket.socket, unregister: Callable[[], None]) -> None:
+        callback = partial(authenticate_connection, unregister)
+        protocol = asyncio.StreamReaderProtocol(asyncio.StreamReader(), callback)
+        with suppress(OSError):
+            await loop.connect_accepted_socket(lambda: protocol, connection)
+
+    async def accept_connections() -> None:
+        """One iteration of the event loop, which may be slow, accepts the whole backlog."""
+        while True:
+            with suppress(OSError):  # Descriptors have run out, or the peer has left.
+                while limiter.make_room():
+                    connection, _ = await loop.sock_accept(listener)
+                    unregister = limiter.register_connection(connection)
+                    _start_task(tasks, open_streams(connection, unregister))
+            await asyncio.sleep(RETRY_SECONDS)
+
+    limiter, loop, server = HandshakeLimiter(), asyncio.get_running_loop(), AsyncExitStack()
+    server.enter_context(listener).setblocking(False)
+    task = tasks.create_task(accept_connections())
+    server.push_async_callback(asyncio.wait, [task])
+    server.callback(task.cancel)
+    return server
 
 
 def call_in_task_group(

@@ -1,0 +1,84 @@
+"""Limits the connections that have not authenticated, so that they cannot use up descriptors."""
+
+import resource
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.sockets import LISTEN_BACKLOG, authenticate_client
+
+GRACE_SECONDS = 0.25
+"""At the limit, a handshake that is older gives way to the next connection."""
+RETRY_SECONDS = 0.02
+DESCRIPTORS_PER_HANDSHAKE = 8
+"""A handshake holds two descriptors, so all of them hold at most a quarter of RLIMIT_NOFILE."""
+
+
+class HandshakeLimiter:
+    """Thread-safe. Connections beyond the limit wait in the listener's backlog."""
+
+    def __init__(self) -> None:
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._limit = min(LISTEN_BACKLOG, descriptor_limit // DESCRIPTORS_PER_HANDSHAKE)
+        self._lock = threading.Lock()
+        self._start_times: dict[socket.socket, float] = {}
+
+    def make_room(self) -> bool:
+        """Return whether another connection may be accepted now."""
+        with self._lock:
+            if len(self._start_times) < self._limit:
+                return True
+            oldest, start_time = next(iter(self._start_times.items()))
+            if time.monotonic() - start_time < GRACE_SECONDS:
+                return False
+            del self._start_times[oldest]
+            with oldest, suppress(OSError):
+                oldest.shutdown(socket.SHUT_RDWR)
+            return True
+
+    def register_connection(self, connection: socket.socket) -> Callable[[], None]:
+        """Return the function to call when the handshake has ended."""
+        duplicate = connection.dup()  # A handshake may close `connection`, or detach it for TLS.
+
+        def unregister_connection() -> None:
+            with self._lock, duplicate:
+                self._start_times.pop(duplicate, None)
+
+        with self._lock:
+            self._start_times[duplicate] = time.monotonic()
+        return unregister_connection
+
+
+def accept_in_thread(
+    listener: socket.socket,
+    credentials: Credentials,
+    limiter: HandshakeLimiter,
+    handle: Callable[[socket.socket], None],
+) -> None:
+    """Accept at most one connection. A new thread authenticates it and passes it to `handle`.
+
+    Raises OSError or RuntimeError if descriptors or threads have run out.
+    """
+    if not limiter.make_room():
+        time.sleep(RETRY_SECONDS)
+        return
+    accepted, _ = listener.accept()
+    unregister_connection = limiter.register_connection(accepted)
+
+    def serve_connection() -> None:
+        try:
+            connection = authenticate_client(accepted, credentials)
+        except OSError:
+            return
+        finally:
+            unregister_connection()
+        handle(connection)
+
+    try:
+        threading.Thread(target=serve_connection, daemon=True).start()
+    except RuntimeError:
+        unregister_connection()
+        raise

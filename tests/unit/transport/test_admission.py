@@ -1,0 +1,63 @@
+"""Connections that never authenticate hold a bounded share of a server's descriptors."""
+
+import asyncio
+import resource
+import socket
+import threading
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from stepmark.exchange.listener import ExchangeListener
+from stepmark.transport import handshake
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.sockets import connect, create_listener
+from stepmark.transport.streams import serve_channels
+
+CREDENTIALS = Credentials("a token of the unit tests")
+DESCRIPTOR_LIMIT = 80
+IDLE_COUNT = 60
+
+
+def start_exchange_listener(listener, cleanup):
+    cleanup.callback(ExchangeListener(listener, CREDENTIALS, 1).close)
+
+
+def start_channel_server(listener, cleanup):
+    stop = threading.Event()
+
+    async def run_server():
+        async with (
+            asyncio.TaskGroup() as tasks,
+            await serve_channels(listener, CREDENTIALS, lambda _: asyncio.sleep(0), tasks),
+        ):
+            await asyncio.to_thread(stop.wait)
+
+    thread = threading.Thread(target=asyncio.run, args=[run_server()])
+    thread.start()
+    cleanup.callback(thread.join)
+    cleanup.callback(stop.set)
+
+
+def count_open_connections(connections):
+    count = 0
+    for connection in connections:
+        with suppress(ConnectionError):
+            try:
+                connection.recv(1, socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                count += 1
+    return count
+
+
+@pytest.mark.parametrize("start_server", [start_exchange_listener, start_channel_server])
+def test_idle_connections_give_way_to_a_client_with_the_token(monkeypatch, start_server):
+    monkeypatch.setattr(handshake, "HANDSHAKE_TIMEOUT_SECONDS", 120)
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (DESCRIPTOR_LIMIT, DESCRIPTOR_LIMIT))
+    with ExitStack() as cleanup:
+        listener = create_listener("127.0.0.1", 0)
+        address = listener.getsockname()
+        start_server(listener, cleanup)
+        idle = [cleanup.enter_context(socket.create_connection(address)) for _ in range(IDLE_COUNT)]
+        connect(address, CREDENTIALS, 60).close()  # It is accepted after all idle connections.
+        assert count_open_connections(idle) <= DESCRIPTOR_LIMIT // 8
