@@ -4,7 +4,7 @@ Invariants:
 - One version has one content.
 - `version.sequence` never decreases from one committed record to the next.
 - The record names every live object. An object that a committed record has retired is never
-  named again, so it may be deleted at any later time.
+  named again, so it may be deleted at any later time, unless `archive.source_keys` lists it.
 """
 
 from collections.abc import Collection, Iterator, Mapping
@@ -182,6 +182,17 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
     """For each rollback, the sequence of the last record before it, and its target step."""
     version_vector: dict[int, int] = field(default_factory=dict)
     """By the launch id of each leader, the sequence of the last record that it changed."""
+    origin_digest: bytes = b""
+    """Of the checkpoint that origin names."""
+    published_sequence: int = 0
+    """The sequence in the last record that the job has written to url, or 0."""
+    source_keys: tuple[ObjectKey, ...] = ()
+    """Objects that the record has retired, and that stay on disk while the copy reads them."""
+
+    def __post_init__(self) -> None:
+        """Format version 3 shows only that some record was written."""
+        if self.step is not None and not self.published_sequence:
+            force_setattr(self, "published_sequence", 1)
 
     def is_descendant_of(self, other: Self) -> bool:
         """Copies of a run directory share a job id and sequences, but no later launch id."""
