@@ -21,6 +21,7 @@ import numpy  # noqa: F401
 import msgspec
 
 from stepmark.data.order.sampler_version import select_sampler_version
+from stepmark.data.rules import select_rules_version
 from stepmark.errors import DataError, StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Failure
@@ -100,7 +101,9 @@ def _run_generation(session: Session) -> None:
         try:
             start_outage_reports(session)
             is_resume = session.assignment.start_step is not None
-            select_sampler_version(session.assignment.input_fingerprint if is_resume else None)
+            saved_fingerprint = session.assignment.input_fingerprint if is_resume else None
+            select_sampler_version(saved_fingerprint)
+            select_rules_version(saved_fingerprint)
             with explain_missing_group():
                 run_function(session.program.function, session)
         except BaseException as error:

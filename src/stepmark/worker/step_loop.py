@@ -12,6 +12,7 @@ import msgspec
 
 from stepmark.data.batch import Batch
 from stepmark.data.loader import Loader
+from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import BatchSource, InputContext
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.fingerprint import describe_differences
@@ -150,7 +151,7 @@ class StepLoop(Generic[BatchT]):
     def _open_source(self, context: InputContext) -> dict[str, str]:
         session, assignment = self._session, self._session.assignment
         self._source.open(context)
-        fingerprint = self._source.get_fingerprint()
+        fingerprint = self._source.get_fingerprint() | describe_rules_version()
         if context.sampler_version > 1:  # With any source, the job may also iterate over a Loader.
             fingerprint = fingerprint | {"sampler_version": str(context.sampler_version)}
         session.machine.step_count = step_count = self._source.get_step_count()
