@@ -1,5 +1,6 @@
 """File datasets on a real S3 server, with injected errors."""
 
+import copy
 import socket
 import threading
 import uuid
@@ -67,6 +68,16 @@ def test_failed_listing_never_omits_a_directory(tmp_path, s3_server, proxy, pref
     dataset = JsonlDataset(f"{prefix}/*/*.jsonl", storage_options=options)
     assert read_batches(open_loader(dataset, tmp_path, shuffle=False))[0][3] == [1, 2]
     assert not proxy.faults
+
+
+def test_reading_leaves_storage_options_unchanged(tmp_path, s3_server, proxy, prefix):
+    s3_server.create_filesystem().pipe(f"{prefix}/a.jsonl", b"1")
+    options = s3_server.get_storage_options(proxy.server_port)
+    options["config_kwargs"]["retries"] = {"max_attempts": 10}
+    expected = copy.deepcopy(options)
+    dataset = JsonlDataset(f"{prefix}/*.jsonl", storage_options=options)
+    assert read_batches(open_loader(dataset, tmp_path))[0][3] == [1]
+    assert options == expected
 
 
 def test_explicit_urls_are_retried_too(tmp_path, s3_server, proxy, prefix, dataset):

@@ -124,7 +124,7 @@ class _RemoteFiles(ShardFiles):
         import fsspec
 
         try:
-            self._filesystem, _ = fsspec.url_to_fs(urls[0], **storage_options)
+            self._filesystem, _ = fsspec.url_to_fs(urls[0], **_copy_options(storage_options))
         except (ImportError, ValueError) as error:
             raise UsageError(redact_credentials(f"cannot open {urls[0]!r}: {error}")) from error
         self._listed_entries: dict[str, Any] = {}
@@ -199,6 +199,13 @@ class _RemoteFiles(ShardFiles):
         return call_with_retries(function, f"cannot read {self.get_path(name)!r}", cancelled)
 
 
+def _copy_options(value: Any) -> Any:
+    """Copy nested dicts, which botocore edits in place. Sessions and credentials stay shared."""
+    if not isinstance(value, dict):
+        return value
+    return {name: _copy_options(item) for name, item in value.items()}
+
+
 def _get_scheme(path: str) -> str:
     return path.partition("://")[0] if "://" in path else ""
 
@@ -232,6 +239,6 @@ def create_shard_files(
     if len(schemes) > 1:
         raise UsageError(f"paths must share one URL scheme, got {schemes}")
     if schemes[0] not in ("", "file"):
-        return _RemoteFiles(patterns, match_directory, storage_options or {})
+        return _RemoteFiles(patterns, match_directory, dict(storage_options or {}))
     patterns = [_make_absolute(pattern.removeprefix("file://")) for pattern in patterns]
     return _LocalFiles(patterns, match_directory)
