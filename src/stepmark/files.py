@@ -1,28 +1,12 @@
 """Durable file operations."""
 
-import errno
 import fcntl
 import os
 import stat
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
-from stepmark.errors import CorruptionError, UsageError
-
-_MEDIA_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
-
-
-@contextmanager
-def convert_media_errors(path: Path) -> Iterator[None]:
-    """Raise CorruptionError if the device or the file system reports that path is damaged."""
-    try:
-        yield
-    except OSError as error:
-        if error.errno not in _MEDIA_ERRORS:
-            raise
-        raise CorruptionError(f"cannot read {path}: {error.strerror}") from error
+from stepmark.errors import UsageError
 
 
 def sync_directory(directory: Path) -> None:

@@ -198,7 +198,8 @@ def install_storage_probes(node_name):
 
     @observe_method(FragmentVerifier, "_verify_batch")
     def log_confirmation(has_ended, verifier, _request, fragments, check_data):
-        inventory, node_id = verifier._machine.inventory, verifier._machine.acceptor.state.node_id
+        machine = verifier._machine
+        inventory, node_id = machine.inventory - machine.unreadable, machine.acceptor.state.node_id
         names = [format_fragment(f, node_id) for f in fragments if f in inventory]
         if has_ended and names:
             log_probe("read_back" if check_data else "present", fragments=names)

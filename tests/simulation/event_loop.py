@@ -20,6 +20,11 @@ class Disk:
     """Only a read of the data shows that these fragments are damaged."""
     corrupts_writes: bool = False
     is_failing: bool = False
+    is_full: bool = False
+    """The reserve for the control record remains."""
+    is_hung: bool = False
+    has_read_errors: bool = False
+    unreadable: set[FragmentId] = field(default_factory=set)
     sync_seconds: float = 0.01
     capacity_bytes: int = 1 << 30
 

@@ -140,8 +140,10 @@ def plant_unread_fragments() -> AbstractContextManager:
 
 
 def plant_lasting_read_back() -> AbstractContextManager:
-    return patch(
-        "stepmark.coordinator.checkpoint.confirmation.READ_BACK_AGE_TIMEOUTS", float("inf")
+    return patch.multiple(
+        "stepmark.coordinator.checkpoint.confirmation",
+        READ_BACK_AGE_TIMEOUTS=float("inf"),
+        READ_BACK_IDLE_TIMEOUTS=float("inf"),
     )
 
 

@@ -12,6 +12,7 @@ from stepmark.quorum.record import has_majority
 from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.checker import require
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
+from tests.simulation.disk_faults import DiskFaults
 from tests.simulation.event_loop import Disk, Host
 from tests.simulation.late_damage import LateDamage
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
@@ -36,6 +37,8 @@ SLOW_UPLOAD_SEEDS = range(64_000_000, 65_000_000)
 """With these seeds, an upload takes several steps, so local snapshots overlap it."""
 ARCHIVE_SEEDS = range(37_000_000, 38_000_000)
 """With these seeds, jobs keep milestones, and archive to a slow store that has outages."""
+DISK_FAULT_SEEDS = range(41_000_000, 42_000_000)
+"""With these seeds, disks also fail reads, hang and fill up, some or all at once."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -94,6 +97,9 @@ def create_faulty_cluster(seed: int) -> Cluster:
         settings = adapt_settings(settings, rng)
     if seed in LATE_DAMAGE_SEEDS:
         settings.options.update(checkpoint_steps=rng.choice((1, 2, 5)), trial_restore_seconds=1.0)
+    if seed in DISK_FAULT_SEEDS:
+        settings.options["checkpoint_steps"] = rng.choice((1, 2, 5, None))
+        settings = replace(settings, step_count=rng.randint(24, 60))
     if seed in GATED_SEEDS:
         settings.options["checkpoint_steps"] = rng.choice((1, 2, 5))
         settings = replace(settings, has_gated_uploads=True, upload_seconds=rng.choice((0.05, 0.4)))
@@ -130,6 +136,8 @@ def create_faulty_cluster(seed: int) -> Cluster:
         LateDamage(cluster, rng, FAULT_SECONDS, faults.stop_job)
     if seed in BAD_MACHINE_SEEDS:
         MachineFaults(cluster, rng)
+    if seed in DISK_FAULT_SEEDS:
+        DiskFaults(cluster, rng, FAULT_SECONDS)
     return cluster
 
 

@@ -25,10 +25,8 @@ class StorageNode(Node):
         self.machine.capacity_bytes = disk.capacity_bytes
         self._leader: Node | None = None
         self._unsynced: AcceptorState | None = None
-        self.call_periodically(
-            config.retry_seconds,
-            lambda: self._execute_actions(self.machine.handle_tick(self.read_clock())),
-        )
+        self.sync_delay_seconds = 0.0
+        self.call_periodically(config.retry_seconds, self._handle_tick)
 
     def handle_message(self, source, message) -> None:
         self._execute_actions(self.machine.handle_message(self.read_clock(), message), source)
@@ -51,20 +49,27 @@ class StorageNode(Node):
 
     def shut_down(self) -> None:
         self.kill()
-        if not self.disk.is_failing:
+        if not (self.disk.is_failing or self.disk.is_hung):
             self._write_state(self.machine.acceptor.get_final_state())
 
     def discard_if_damaged(self, fragments, check_data: bool = True) -> None:
         for fragment in fragments:
-            if fragment not in self.disk.fragments or (
+            if self.disk.has_read_errors or fragment in self.disk.unreadable:
+                self.machine.set_readable(fragment, False)
+            elif fragment not in self.disk.fragments or (
                 check_data and fragment in self.disk.corrupt
             ):
                 self.machine.discard_fragment(fragment)
                 self.disk.fragments.pop(fragment, None)
+            elif check_data:
+                self.machine.set_readable(fragment, True)
 
     def write_fragment(self, fragment: FragmentId, content: bytes) -> str | None:
         """Sync an admitted fragment. Return the reason for a refusal, or None to acknowledge."""
-        if self.disk.is_failing:
+        if self.disk.is_hung:
+            return "timeout"
+        if self.disk.is_failing or self.disk.is_full:
+            self.machine.health.refuse_fragments()
             return "write_failed"
         self.disk.fragments[fragment] = content
         self.disk.corrupt.discard(fragment)
@@ -81,8 +86,29 @@ class StorageNode(Node):
         if refusal := self.machine.check_access(job_id, generation):
             return refusal.reason
         self.cluster.checker.observe_access(self.disk, generation)
+        if self.disk.is_hung:
+            return "timeout"
         self.discard_if_damaged([fragment])
+        if self.disk.has_read_errors or fragment in self.disk.unreadable:
+            return "unreadable"
         return self.disk.fragments.get(fragment, "lost")
+
+    def _handle_tick(self) -> None:
+        health = self.machine.health
+        health.begin_operation("read")
+        if not self.disk.is_hung:
+            health.end_operation("read", "Input/output error" if self.disk.has_read_errors else "")
+            self.discard_if_damaged(sorted(self.machine.unreadable))
+        self._execute_actions(self.machine.handle_tick(self.read_clock()))
+
+    def _call_after_io(self, callback, *arguments, delay_seconds: float = 0.0) -> None:
+        def call_unless_hung() -> None:
+            if self.disk.is_hung:
+                self.call_later(0.1, call_unless_hung)
+            else:
+                callback(*arguments)
+
+        self.call_later(delay_seconds + self._draw_sync_seconds(), call_unless_hung)
 
     def _execute_actions(self, actions, sender: Node | None = None) -> None:
         network = self.network
@@ -94,15 +120,11 @@ class StorageNode(Node):
                     network.send(self, sender, action.message)
                 case PersistState():
                     self._unsynced = action.state
-                    self.call_later(self._draw_sync_seconds(), self._finish_sync)
+                    self._call_after_io(self._finish_sync, delay_seconds=self.sync_delay_seconds)
                 case VerifyFragments():
-                    self.call_later(
-                        self._draw_sync_seconds(), self._verify_fragments, action.request, sender
-                    )
+                    self._call_after_io(self._verify_fragments, action.request, sender)
                 case ApplyCommit():
-                    self.call_later(
-                        self._draw_sync_seconds(), self._delete_fragments, action.retired
-                    )
+                    self._call_after_io(self._delete_fragments, action.retired)
                 case Relay():
                     network.send(self, network.nodes_by_address.get(action.address), action.message)
 

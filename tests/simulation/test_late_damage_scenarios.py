@@ -49,7 +49,12 @@ def assert_stop_repeats_its_attempt(cluster):
 
 @pytest.mark.parametrize(
     ("damage", "delay_seconds"),
-    [("delete_fragments", 0.0), ("delete_fragments", 12.0), ("corrupt_fragments", 60.0)],
+    [
+        ("delete_fragments", 0.0),
+        ("delete_fragments", 12.0),
+        ("corrupt_fragments", 2.0),
+        ("corrupt_fragments", 60.0),
+    ],
 )
 def test_stop_finds_damage_during_a_long_step(damage, delay_seconds):
     cluster, disk, fragments = start_long_held_step()

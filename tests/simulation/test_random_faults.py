@@ -18,11 +18,13 @@ from tests.simulation import test_overlap_scenarios as overlap
 from tests.simulation import test_restart_scenarios as restarts
 from tests.simulation import test_sharing_scenarios as sharing
 from tests.simulation.checker import Violation
+from tests.simulation.disk_faults import DISK_FAULT_KINDS
 from tests.simulation.machine_faults import MACHINE_FAULT_KINDS
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.random_faults import (
     ARCHIVE_SEEDS,
     BAD_MACHINE_SEEDS,
+    DISK_FAULT_SEEDS,
     FAULT_KINDS,
     FIRST_TWO_LEVEL_SEED,
     GATED_SEEDS,
@@ -81,7 +83,7 @@ DETECTING_SCENARIOS = {
         "durable",
     ),
     "unchecked_presence": (
-        lambda: late_damage.test_stop_finds_damage_during_a_long_step("delete_fragments", 12.0),
+        late_damage.test_presence_expires_while_another_write_is_pending,
         "durable",
     ),
     "unchecked_upload": (lambda: late_damage.test_changed_buffer_aborts_the_attempt(0), "complete"),
@@ -211,6 +213,13 @@ def test_job_keeps_its_milestones_and_a_complete_archive_under_random_faults():
     assert {result.seed: result.error for result in results if result.error} == {}
     names = {event.name for result in results for event in result.events}
     assert {"archive", "archive_failed", "milestone_retry"} <= names
+
+
+def test_job_keeps_every_promise_while_disks_fail_reads_hang_and_fill_up():
+    results = [run_seed(seed) for seed in DISK_FAULT_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    names = {event.name for result in results for event in result.events}
+    assert {*DISK_FAULT_KINDS, "rewrite", "rewrite_failed"} <= names
 
 
 def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():

@@ -99,7 +99,11 @@ class Transfers:
         return False, None
 
     def rewrite_object(self, action: StartRewrite) -> Iterator[float]:
-        rewrite = action.rewrite
+        rewrite, disk = action.rewrite, self._agent.host.disk
+        while disk and disk.is_hung:
+            yield 0.1
+        if disk and disk.is_full:
+            return RewriteResult(rewrite.key, None, "No space left on device")
         try:
             data = yield from self.download_sources(rewrite)
             stored = yield from self._store_object("rewrite", data, rewrite.key, action.placement)

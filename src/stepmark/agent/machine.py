@@ -52,7 +52,7 @@ class AgentMachine:
         self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0)
         self.buffers = BufferState(list(self._index.contents))
-        self.transferred_bytes = self.archive_progress = self.part_size = 0
+        self.transferred_bytes = self.archive_progress = self.rewrite_progress = self.part_size = 0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
         self._info = info
@@ -298,5 +298,6 @@ class AgentMachine:
             archive_result=self._archive.result,
             archive_progress=self.archive_progress,
             next_upload=next_upload,
+            rewrite_progress=self.rewrite_progress,
         )
         return [Publish(report)]

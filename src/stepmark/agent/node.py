@@ -111,6 +111,8 @@ class AgentNode:
                 upload.bytes_per_second = None  # The job's last checkpoint is queued behind it.
         if archive := self._running.get("archive"):
             self._machine.archive_progress = archive.total_bytes
+        if rewrite := self._running.get("rewrite"):
+            self._machine.rewrite_progress = rewrite.total_bytes
         now, pid = time.monotonic(), self._workers.worker.process.pid
         self._machine.idle_seconds = self._cpu.measure_idle_seconds(now, pid)
         self._execute_actions(self._machine.handle_tick(now, progress))

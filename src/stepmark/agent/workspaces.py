@@ -31,6 +31,7 @@ class Spool(Workspace):
         self._accessed_bytes = 0
 
     def allocate_buffer(self, size: int) -> memoryview:
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # It may have been wiped.
         with tempfile.TemporaryFile(dir=self._directory) as file:
             os.posix_fallocate(file.fileno(), 0, size)
             mapping = mmap.mmap(file.fileno(), size)

@@ -14,7 +14,7 @@ from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.live_timeline import EventFields
-from stepmark.coordinator.membership import Membership, update_node_names
+from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
@@ -37,6 +37,7 @@ from stepmark.coordinator.storage_view import StorageView
 from stepmark.coordinator.time_profile import ProfileLog
 from stepmark.errors import StepmarkError
 from stepmark.protocol.lost_variables import describe_inexact_result
+from stepmark.quorum.identities import update_node_names
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.proposer import Proposer
 from stepmark.quorum.record import ControlRecord, Outcome
@@ -265,12 +266,10 @@ class Leader:
         return not self.group.is_running if self.group else self.set_commit.attempt is not None
 
     def _advance_rewrites(self, now: float) -> None:
-        agents = []
-        if not self._is_restoring() and self._outcome is None and self.record.outcome is None:
-            agents = self._list_spares()
-            if self.group and (not agents or self.rewrites.redundancy == 0):
-                agents += self.group.assignments
-        self.rewrites.advance_tasks(now, self.record, self.storage, agents)
+        is_allowed = not (self._is_restoring() or self._outcome or self.record.outcome)
+        spares = self._list_spares() if is_allowed else []
+        ranks = self.group.assignments if is_allowed and self.group else {}
+        self.rewrites.advance_tasks(now, self.record, self.storage, spares, ranks)
 
     def _advance_archive(self, now: float) -> None:
         record, elapsed_seconds = self.record, self.recorder.log.elapsed_seconds

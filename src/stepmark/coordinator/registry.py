@@ -21,6 +21,7 @@ class Registry:
         self.named_witnesses: tuple[int, ...] = ()
         """Those of the highest known record. On an old disk image, one may hold no job."""
         self.agents: dict[int, AgentReport] = {}
+        """Those that have worked for another job are left out: they ignore every directive."""
         self.coordinators: dict[int, CoordinatorReport] = {}
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
@@ -125,6 +126,10 @@ class Registry:
 
     def _add_agent_report(self, report: AgentReport) -> bool:
         """An attempt waits for all ranks, so only the last one to leave a stage is urgent."""
+        if report.job_id not in (0, self.job_id) and self.job_id:
+            if known := self.agents.pop(report.info.process_id, None):
+                self._remove_from_stage(known)
+            return known is not None
         previous = self.agents.get(report.info.process_id)
         self.agents[report.info.process_id] = report
         self._stage_counts[_get_upload_stage(report)] += 1
@@ -154,7 +159,15 @@ class Registry:
 
 
 def _get_availability(report: StorageReport) -> tuple[object, ...]:
-    return report.info.process_id, report.confirmed, report.disk_is_healthy, report.missing_keys
+    return (
+        report.info.process_id,
+        report.confirmed,
+        report.disk_is_healthy,
+        report.missing_keys,
+        report.unreadable_keys,
+        report.refuses_fragments,
+        report.wiped_fragments,
+    )
 
 
 def _get_vote(report: StorageReport) -> tuple[object, ...]:

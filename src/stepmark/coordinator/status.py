@@ -132,7 +132,12 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
     if ranks := group.list_lagging_ranks():
         return "running", f"waiting for rank {join_names(ranks)}"
     message = group.checkpoints.last_error or _describe_repeated_failures(leader)
-    return "running", message or _describe_archive_problem(leader)
+    return "running", message or _describe_archive_problem(leader) or _describe_repair(leader)
+
+
+def _describe_repair(leader: Leader) -> str:
+    error = leader.rewrites.last_error
+    return error and f"the last repair or compaction failed: {error}"
 
 
 def _describe_archive_problem(leader: Leader) -> str:

@@ -42,9 +42,9 @@ class _Shutdown(Exception):
 
 def _import_node_class(role: Role) -> Callable[[NodeConfig, NodeInfo, asyncio.TaskGroup], Node]:
     if role == "storage":
-        from stepmark.storage.node import StorageNode
+        from stepmark.storage.startup import StorageProcess
 
-        return StorageNode
+        return StorageProcess
     if role == "coordinator":
         from stepmark.coordinator.node import CoordinatorNode
 
@@ -55,10 +55,10 @@ def _import_node_class(role: Role) -> Callable[[NodeConfig, NodeInfo, asyncio.Ta
 
 
 async def _run_witness(config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
-    from stepmark.storage.node import StorageNode
+    from stepmark.storage.startup import create_node
 
     try:
-        witness = StorageNode(config, info, tasks, is_witness=True)
+        witness = await create_node(config, info, tasks, is_witness=True)
     except OSError as error:
         logging.warning("running without %s: %s", info.name, error)
     else:

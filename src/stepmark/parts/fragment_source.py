@@ -31,7 +31,8 @@ class FragmentSource(Protocol):
     def open(self, fragment: FragmentId, node_id: int) -> AbstractContextManager[OpenFragment]:
         """Raises RefusedError with reason "lost" if the node lacks it, else another OSError."""
 
-    def is_reachable(self, node_id: int) -> bool: ...
+    def is_reachable(self, node_id: int) -> bool:
+        """Whether the node is likely to answer. A download asks the others first."""
 
     def get_name(self, node_id: int) -> str: ...
 
@@ -52,7 +53,8 @@ class RemoteFragmentSource:
         self._holders.update((holder.node_id, holder) for holder in holders)
 
     def is_reachable(self, node_id: int) -> bool:
-        return self._holders[node_id].address is not None
+        holder = self._holders[node_id]
+        return holder.address is not None and holder.disk_is_healthy
 
     def get_name(self, node_id: int) -> str:
         return self._holders[node_id].name

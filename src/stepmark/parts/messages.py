@@ -60,7 +60,7 @@ class Accepted(Struct, frozen=True, tag=True):
 
 
 class Refusal(Struct, frozen=True, tag=True):
-    reason: Literal["fenced", "catching_up", "other_job", "lost", "write_failed"]
+    reason: Literal["fenced", "catching_up", "other_job", "lost", "unreadable", "write_failed"]
     message: str
 
 

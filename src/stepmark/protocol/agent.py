@@ -38,6 +38,7 @@ class Holder(Struct, frozen=True, array_like=True):
     name: str
     address: Address | None
     """None while the node is unreachable."""
+    disk_is_healthy: bool = True
 
 
 class Placement(Struct, frozen=True, array_like=True):
@@ -341,6 +342,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     """It changes while the archive task makes progress."""
     next_upload: Upload | None = None
     """The snapshot of the directive's next_permit."""
+    rewrite_progress: int = 0
+    """It changes while the rewrite makes progress."""
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

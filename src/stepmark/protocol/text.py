@@ -24,4 +24,4 @@ def format_count(count: int, singular_noun: str) -> str:
 
 
 def describe_disk_errors(errors_by_node: Mapping[str, str]) -> str:
-    return f"{join_names(errors_by_node)} cannot write: {min(errors_by_node.values())}"
+    return f"{join_names(errors_by_node)} {min(errors_by_node.values())}"

@@ -38,12 +38,18 @@ class StorageReport(Struct, frozen=True, tag=True):
     probe: int
     leader_is_silent: bool
     disk_error: str = ""
-    """Why the last write of the node's state failed."""
+    """Why the node cannot write its state, or cannot read its disk."""
     missing_keys: tuple[ObjectKey, ...] = ()
     is_witness: bool = False
     shutdown_version: Version = NO_VERSION
     capacity_bytes: int = 0
     """The free space of the disk, plus what the node's fragments use."""
+    unreadable_keys: tuple[ObjectKey, ...] = ()
+    """Unlike the fragments of missing_keys, these may become readable again."""
+    refuses_fragments: bool = False
+    """The disk is full, or has recently failed to store a fragment."""
+    wiped_fragments: tuple[tuple[int, ObjectKey], ...] = ()
+    """An earlier identity of this disk and a key, for each of its fragments that is gone."""
 
     @property
     def disk_is_healthy(self) -> bool:
@@ -106,6 +112,9 @@ class FragmentsConfirmed(Struct, frozen=True, tag=True):
     read_count: int = 0
     """Grows as long as the disk answers."""
     round_number: int = 0
+    unreadable: tuple[FragmentId, ...] = ()
+    check_seconds: float = 0.0
+    """How long the check has taken, without the pauses of the node's process."""
 
 
 MessageToStorage = StorageDirective | WriteRecord | ReadRecord | ConfirmFragments

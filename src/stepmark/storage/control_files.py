@@ -1,13 +1,16 @@
 """The files that hold a storage node's vote and the last record it knows to be committed."""
 
+import errno
 import logging
+import os
 import secrets
 import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from stepmark.errors import CorruptionError
-from stepmark.files import convert_media_errors, replace_file, sync_directory
+from stepmark.files import replace_file, sync_directory
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import ControlRecord
@@ -15,28 +18,46 @@ from stepmark.quorum.record import ControlRecord
 STATE_FILE = "control"
 COMMITTED_FILE = "committed"
 _STAGING_PREFIX = "staging-"
+_MEDIA_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 logger = logging.getLogger(__name__)
 
 
+class UnreadableStateError(OSError):
+    """The control file may be intact, so it must not be replaced."""
+
+
 def read_state(data_dir: Path) -> AcceptorState | None:
-    """Return None if the file is missing or corrupt."""
+    """For readers. Return None if the file is missing or corrupt, or the device cannot read it."""
     try:
-        return decode_envelope(_read_file(data_dir / STATE_FILE), AcceptorState)
-    except FileNotFoundError:
-        return None
-    except CorruptionError as error:
-        logger.warning("ignoring %s: %s", data_dir / STATE_FILE, error)
+        return _read_state_file(data_dir / STATE_FILE)
+    except OSError as error:
+        _ignore_media_error(data_dir / STATE_FILE, error)
         return None
 
 
 def load_or_create_state(data_dir: Path) -> AcceptorState:
     """A node that has lost its vote gets a new identity, which is no member until admitted."""
-    state = read_state(data_dir)
+    path = data_dir / STATE_FILE
+    try:
+        state = _read_state_file(path)
+    except OSError as error:
+        raise UnreadableStateError(error.errno, error.strerror, str(path)) from error
     if state is None:
         state = AcceptorState(node_id=1 + secrets.randbits(62))
         write_state(data_dir, state)
     sync_directory(data_dir)  # The previous process may have died just after a rename.
     return state
+
+
+def set_state_aside(data_dir: Path) -> Path:
+    return (data_dir / STATE_FILE).rename(data_dir / f"unreadable-{secrets.token_hex(8)}")
+
+
+def probe_state(data_dir: Path) -> None:
+    """Read the start of the control file from the device. The next write replaces a missing one."""
+    with suppress(FileNotFoundError), (data_dir / STATE_FILE).open("rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        os.pread(file.fileno(), 1, 0)
 
 
 def fence_earlier_writers(data_dir: Path) -> Path:
@@ -63,12 +84,29 @@ def write_committed_record(data_dir: Path, encoded_record: bytes, staging_dir: P
 
 
 def read_committed_record(data_dir: Path) -> ControlRecord | None:
+    """The file is not synced, so a power loss may leave any content."""
+    path = data_dir / COMMITTED_FILE
     try:
-        return decode_envelope(_read_file(data_dir / COMMITTED_FILE), ControlRecord)
+        return decode_envelope(path.read_bytes(), ControlRecord)
     except (FileNotFoundError, CorruptionError):
+        return None
+    except OSError as error:
+        _ignore_media_error(path, error)
         return None
 
 
-def _read_file(path: Path) -> bytes:
-    with convert_media_errors(path):
-        return path.read_bytes()
+def _read_state_file(path: Path) -> AcceptorState | None:
+    try:
+        return decode_envelope(path.read_bytes(), AcceptorState)
+    except FileNotFoundError:
+        return None
+    except CorruptionError as error:
+        logger.warning("ignoring %s: %s", path, error)
+        return None
+
+
+def _ignore_media_error(path: Path, error: OSError) -> None:
+    """The other nodes have the record too. Any other error, such as EACCES, is the reader's."""
+    if error.errno not in _MEDIA_ERRORS:
+        raise error
+    logger.warning("ignoring %s: %s", path, error)

@@ -64,7 +64,9 @@ class FragmentServer:
 
     def start(self, listener: socket.socket) -> None:
         threading.Thread(target=self._accept_connections, args=(listener,), daemon=True).start()
-        threading.Thread(target=self.verifier.scrub_periodically, daemon=True).start()
+        verifier = self.verifier
+        for check in (verifier.scrub_periodically, verifier.retry_unreadable_periodically):
+            threading.Thread(target=check, daemon=True).start()
 
     def _accept_connections(self, listener: socket.socket) -> None:
         listener.setblocking(True)
@@ -104,14 +106,25 @@ class FragmentServer:
         return self._serve_write(connection, request)
 
     def _serve_read(self, connection: socket.socket, fragment: FragmentId) -> Refusal | None:
-        try:
-            with open_fragment(self._store.data_dir, fragment) as (file, header):
-                send_message(connection, header)
+        with ExitStack() as resources:
+            try:
+                file, header = resources.enter_context(
+                    open_fragment(self._store.data_dir, fragment)
+                )
+            except (FileNotFoundError, CorruptionError) as error:
+                self.verifier.discard_fragment(fragment)
+                return Refusal("lost", str(error))
+            except OSError as error:
+                self.verifier.mark_unreadable(fragment, error)
+                return Refusal("unreadable", str(error))
+            send_message(connection, header)
+            try:
                 if header.size and _send_data(connection, file, header) != header.size:
                     raise ConnectionAbortedError(f"{fragment} was truncated during the read")
-        except (FileNotFoundError, CorruptionError) as error:
-            self.verifier.discard_fragment(fragment)
-            return Refusal("lost", str(error))
+            except OSError as error:  # The reader would take a refusal for the fragment's data.
+                if not isinstance(error, ConnectionError | TimeoutError):
+                    self.verifier.mark_unreadable(fragment, error)
+                raise
         return None
 
     def _serve_write(self, connection: socket.socket, request: WriteFragment) -> Refusal | None:
@@ -124,6 +137,9 @@ class FragmentServer:
         except (OSError, CorruptionError) as error:
             if not self._store.has_directories():  # Not a faulty disk, which writers would avoid.
                 return Refusal("catching_up", "node was wiped and is about to restart")
+            if isinstance(error, OSError):
+                with self._lock:
+                    self._machine.health.refuse_fragments()
             message = f"{error}{describe_limit(error)}"
             self._warnings.log_warning("cannot store %s: %s", request.fragment, message)
             return Refusal("write_failed", message)

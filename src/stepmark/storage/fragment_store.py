@@ -21,7 +21,7 @@ import msgspec
 import xxhash
 
 from stepmark.errors import CorruptionError
-from stepmark.files import convert_media_errors, create_directory, sync_directory
+from stepmark.files import create_directory, sync_directory
 from stepmark.parts.messages import FragmentHeader
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import FragmentId
@@ -44,9 +44,8 @@ def get_fragment_path(data_dir: Path, fragment: FragmentId) -> Path:
 def open_fragment(
     data_dir: Path, fragment: FragmentId
 ) -> Iterator[tuple[io.FileIO, FragmentHeader]]:
-    """Raises FileNotFoundError, or CorruptionError for a wrong trailer or a media error."""
-    path = get_fragment_path(data_dir, fragment)
-    with convert_media_errors(path), path.open("rb", buffering=0) as file:
+    """Raises FileNotFoundError or CorruptionError if it is lost, and OSError if it may not be."""
+    with get_fragment_path(data_dir, fragment).open("rb", buffering=0) as file:
         yield file, _read_trailer(file, fragment)
 
 
@@ -91,6 +90,7 @@ class FragmentStore:
         self._lock = threading.Lock()
         self._free_files: list[tuple[int, Path]] = []
         self._largest_deletion_count = 0
+        self._refused_size: int | None = None
 
     def has_directories(self) -> bool:
         return os.path.isdir(self._incoming_dir) and os.path.isdir(self._fragments_dir)
@@ -102,6 +102,13 @@ class FragmentStore:
             with suppress(FileNotFoundError):
                 capacity += path.stat().st_size
         return capacity
+
+    def is_full(self) -> bool:
+        """Whether the last fragment that found no room would still find none."""
+        size = self._refused_size
+        if size is not None and shutil.disk_usage(self.data_dir).free >= size + RESERVED_BYTES:
+            self._refused_size = size = None
+        return size is not None
 
     def list_fragments(self) -> list[FragmentId]:
         matches = (_NAME_PATTERN.fullmatch(name) for name in os.listdir(self._fragments_dir))
@@ -154,11 +161,14 @@ class FragmentStore:
         check_data: bool = True,
         begin_read: Callable[[], None] = lambda: None,
     ) -> bool:
-        """Check the trailer, and the data if check_data, as read from the disk and no cache."""
+        """Check the trailer, and the data if check_data, as read from the disk and no cache.
+
+        Raises OSError if the file cannot be read, which shows neither damage nor its absence.
+        """
         path = get_fragment_path(self.data_dir, fragment)
         begin_read()
         try:
-            with convert_media_errors(path), path.open("rb", buffering=0) as file:
+            with path.open("rb", buffering=0) as file:
                 # For the trailer, and for the data on a file system without O_DIRECT.
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 header = _read_trailer(file, fragment)
@@ -218,6 +228,7 @@ class FragmentStore:
             path.unlink(missing_ok=True)
             self.release_free_files()
             if (free := shutil.disk_usage(self.data_dir).free) < size + RESERVED_BYTES:
+                self._refused_size = size
                 raise OSError(
                     errno.ENOSPC,
                     f"the disk of {self.data_dir} is full: {free} bytes are free, and a fragment "

@@ -23,6 +23,7 @@ from stepmark.quorum.messages import (
 )
 from stepmark.quorum.patches import expand_record
 from stepmark.quorum.record import NO_VERSION, ControlRecord, FragmentId, ObjectKey, Version
+from stepmark.storage.disk_health import DiskHealth
 from stepmark.transport.sockets import Address
 
 
@@ -44,7 +45,7 @@ class ApplyCommit:
 
 @dataclass(frozen=True)
 class VerifyFragments:
-    """Call discard_fragment for each fragment that fails its check, then handle_verified."""
+    """Call discard_fragment or set_readable for each checked fragment, then handle_verified."""
 
     request: ConfirmFragments
 
@@ -58,6 +59,14 @@ class Relay:
 StorageAction = Publish | Reply | PersistState | ApplyCommit | VerifyFragments | Relay
 
 
+@dataclass
+class _Check:
+    """The times are those of DiskHealth.running_seconds."""
+
+    start_seconds: float
+    end_seconds: float | None = None
+
+
 class StorageMachine:
     def __init__(
         self,
@@ -69,20 +78,24 @@ class StorageMachine:
     ) -> None:
         self.acceptor = Acceptor(state, info.process_id)
         self.inventory = set(fragments)
+        self.unreadable: set[FragmentId] = set()
+        """Of inventory, those whose last read failed. They are repaired, but are not lost."""
+        self.health = DiskHealth(failure_timeout)
         self.read_count = self.capacity_bytes = 0
         self._info = info
         self._is_witness = is_witness
         self._failure_timeout = failure_timeout
-        self._is_verified: dict[ConfirmFragments, bool] = {}
-        """Whether the check has ended, for each request whose attempt is unresolved."""
+        self._checks: dict[ConfirmFragments, _Check] = {}
+        """For each request whose attempt is unresolved."""
         self._expected: set[FragmentId] = set()
+        self._wiped_fragments: tuple[tuple[int, ObjectKey], ...] = ()
         self._announced_commit = self._applied = NO_VERSION
         self._leader_time = float("-inf")
         self._persisting = False
-        self._disk_error = ""
         self._report_count = 0
 
     def handle_message(self, now: float, message: MessageToStorage) -> list[StorageAction]:
+        self.health.observe_clock(now)
         acceptor = self.acceptor
         match message:
             case ReadRecord() if acceptor.durable.encoded_record:
@@ -104,7 +117,8 @@ class StorageMachine:
     ) -> list[StorageAction]:
         """Finish a PersistState action. state is None if it failed; the next tick retries."""
         self._persisting = False
-        self._disk_error = error if state is None else ""
+        self.health.observe_clock(now)
+        self.health.end_operation("write", error if state is None else "")
         if state is None:
             return []
         self.acceptor.durable = state
@@ -116,9 +130,10 @@ class StorageMachine:
 
     def handle_verified(self, now: float, request: ConfirmFragments) -> list[StorageAction]:
         """The report comes first, so that the next attempt reuses no damaged object."""
-        if request not in self._is_verified:
+        if request not in self._checks:
             return []
-        self._is_verified[request] = True
+        self.health.observe_clock(now)
+        self._checks[request].end_seconds = self.health.running_seconds
         return [self._publish_report(now), *self.handle_message(now, request)]
 
     def handle_leader_disconnected(self, now: float) -> list[StorageAction]:
@@ -126,6 +141,7 @@ class StorageMachine:
         return [self._publish_report(now)]
 
     def handle_tick(self, now: float) -> list[StorageAction]:
+        self.health.observe_clock(now)
         return [self._publish_report(now), *self._persist_changes()]
 
     def expand_write(self, write: WriteRecord) -> WriteRecord | None:
@@ -142,14 +158,24 @@ class StorageMachine:
     def add_fragment(self, fragment: FragmentId) -> Refusal | None:
         """Register a verified and synced fragment. It may be acknowledged if this returns None."""
         self.inventory.add(fragment)
+        self.unreadable.discard(fragment)
         return self._check_generation(fragment.key.generation)
 
     def discard_fragment(self, fragment: FragmentId) -> None:
         self.inventory.discard(fragment)
+        self.unreadable.discard(fragment)
+
+    def set_readable(self, fragment: FragmentId, is_readable: bool) -> None:
+        """Only a read of all data shows that a fragment is readable."""
+        if is_readable:
+            self.unreadable.discard(fragment)
+        elif fragment in self.inventory:
+            self.unreadable.add(fragment)
 
     def _confirm_fragments(self, request: ConfirmFragments) -> list[StorageAction]:
-        if request not in self._is_verified:
-            self._is_verified[request] = False
+        running_seconds = self.health.running_seconds
+        if (check := self._checks.get(request)) is None:
+            self._checks[request] = _Check(running_seconds)
             return [VerifyFragments(request)]
         fragments = request.fragments + request.presence_only
         lost = tuple(fragment for fragment in fragments if fragment not in self.inventory)
@@ -158,9 +184,11 @@ class StorageMachine:
             request.attempt,
             self.acceptor.state.node_id,
             self._info.process_id,
-            lost if self._is_verified[request] else None,
+            None if check.end_seconds is None else lost,
             self.read_count,
             request.round_number,
+            tuple(fragment for fragment in fragments if fragment in self.unreadable),
+            (check.end_seconds or running_seconds) - check.start_seconds,
         )
         return [Reply(reply)]
 
@@ -197,6 +225,7 @@ class StorageMachine:
         if self._persisting or self.acceptor.state == self.acceptor.durable:
             return []
         self._persisting = True
+        self.health.begin_operation("write")
         return [PersistState(self.acceptor.state)]
 
     def _apply_commit(self, committed: Version) -> list[StorageAction]:
@@ -214,6 +243,7 @@ class StorageMachine:
             if durable.node_id in stored.holders:
                 number = stored.holders.index(durable.node_id)
                 self._expected.add(FragmentId(stored.key, stored.data_count, number))
+        self._wiped_fragments = self._find_wiped_fragments(record)
         retired = sorted(
             fragment
             for fragment in self.inventory
@@ -221,12 +251,25 @@ class StorageMachine:
         )
         for fragment in retired:
             self.discard_fragment(fragment)
-        self._is_verified = {
-            request: is_verified
-            for request, is_verified in self._is_verified.items()
+        self._checks = {
+            request: check
+            for request, check in self._checks.items()
             if not record.is_attempt_resolved(request.generation, request.attempt)
         }
         return [ApplyCommit(durable.encoded_record, tuple(retired), record.outcome is not None)]
+
+    def _find_wiped_fragments(self, record: ControlRecord) -> tuple[tuple[int, ObjectKey], ...]:
+        """A known identity under another name is a disk that has moved, and has no predecessor."""
+        names, own_id, own_name = record.node_names, self.acceptor.state.node_id, self._info.name
+        predecessors = {node for node in names if names[node] == own_name and node != own_id}
+        if not predecessors or names.get(own_id, own_name) != own_name:
+            return ()
+        return tuple(
+            (node, stored.key)
+            for stored in dict.fromkeys(record.iterate_objects())
+            for fragment, node in stored.list_fragments()
+            if node in predecessors and fragment not in self.inventory
+        )
 
     def _publish_report(self, now: float) -> Publish:
         acceptor, durable = self.acceptor, self.acceptor.durable
@@ -243,10 +286,13 @@ class StorageMachine:
                 durable.accepted,
                 probe=acceptor.probe if acceptor.state.promised_to == durable.promised_to else 0,
                 leader_is_silent=now - self._leader_time > self._failure_timeout,
-                disk_error=self._disk_error,
+                disk_error=self.health.get_error(),
                 missing_keys=tuple(sorted(f.key for f in self._expected - self.inventory)),
                 is_witness=self._is_witness,
                 shutdown_version=durable.shutdown_version,
                 capacity_bytes=self.capacity_bytes,
+                unreadable_keys=tuple(sorted(f.key for f in self._expected & self.unreadable)),
+                refuses_fragments=self.health.is_refusing_fragments(),
+                wiped_fragments=self._wiped_fragments,
             )
         )

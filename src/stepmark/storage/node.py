@@ -14,7 +14,6 @@ from pathlib import Path
 
 import msgspec
 
-from stepmark.files import create_directory, lock_directory
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
@@ -50,17 +49,20 @@ CAPACITY_SECONDS = 30.0
 
 class StorageNode:
     def __init__(
-        self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup, is_witness: bool = False
+        self,
+        config: NodeConfig,
+        info: NodeInfo,
+        tasks: asyncio.TaskGroup,
+        state: AcceptorState,
+        staging_dir: Path,
+        is_witness: bool,
     ) -> None:
         self._config = config
         self._tasks = tasks
         self._warnings = WarningLog(logger)
         self._data_dir = Path(info.data_dir)
-        create_directory(self._data_dir)
-        lock_directory(self._data_dir, wait=True)
-        self._staging_dir = control_files.fence_earlier_writers(self._data_dir)
+        self._staging_dir = staging_dir
         self._store = FragmentStore(self._data_dir)
-        state = control_files.load_or_create_state(self._data_dir)
         timeout = config.job.failure_timeout
         self._machine = StorageMachine(
             info, state, self._store.list_fragments(), timeout, is_witness
@@ -95,8 +97,8 @@ class StorageNode:
         await self.send_heartbeats()
 
     async def send_heartbeats(self) -> None:
+        threading.Thread(target=self._probe_disk_periodically, daemon=True).start()
         while True:
-            self._exit_if_wiped()
             self._dispatch_event(self._machine.handle_tick)
             await asyncio.sleep(self._config.job.retry_seconds)
 
@@ -113,6 +115,27 @@ class StorageNode:
                 measurement = self._collector.submit(self._store.measure_capacity)
                 self._machine.capacity_bytes = await asyncio.wrap_future(measurement)
             await asyncio.sleep(CAPACITY_SECONDS)
+
+    def _probe_disk_periodically(self) -> None:
+        """A node that writes no record would otherwise never notice that its disk hangs."""
+        job, health, read_time = self._config.job, self._machine.health, time.monotonic()
+        while True:
+            with self._lock:
+                health.begin_operation("read")
+            self._exit_if_wiped()
+            error = ""
+            if time.monotonic() >= read_time:
+                try:
+                    control_files.probe_state(self._data_dir)
+                    self._server.verifier.probe_active_fragments()
+                    if self._store.is_full():
+                        health.refuse_fragments()
+                    read_time = time.monotonic() + job.failure_timeout
+                except OSError as failure:
+                    error = str(failure)
+            with self._lock:
+                health.end_operation("read", error)
+            time.sleep(job.retry_seconds)
 
     def _exit_if_wiped(self) -> None:
         """The next process reads what is left, and gets a new identity if the vote is gone."""

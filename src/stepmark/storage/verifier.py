@@ -4,7 +4,9 @@ import asyncio
 import logging
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 from stepmark.parts.priority import lower_thread_priority
 from stepmark.protocol.config import JobConfig
@@ -40,6 +42,8 @@ class FragmentVerifier:
         self._machine = machine
         self._lock = machine_lock
         self._warnings = WarningLog(logger)
+        self._active_fragments: dict[int, FragmentId] = {}
+        """By the thread that checks it."""
         self._readers = ThreadPoolExecutor(READ_THREAD_COUNT, initializer=lower_thread_priority)
 
     async def verify_fragments(self, request: ConfirmFragments) -> bool:
@@ -57,18 +61,35 @@ class FragmentVerifier:
             with self._lock:
                 current = set(self._machine.inventory)
             for fragment in sorted(previous & current):
-                try:
-                    self.scrub_fragment(fragment, SCRUB_WAIT_SECONDS)
-                except OSError as error:
-                    self._warnings.log_warning("cannot scrub %s: %s", fragment, error)
+                self.scrub_fragment(fragment, SCRUB_WAIT_SECONDS)
             previous = current
             time.sleep(self._config.scrub_seconds)
 
+    def retry_unreadable_periodically(self) -> None:
+        lower_thread_priority()
+        while True:
+            time.sleep(self._config.failure_timeout / 2)
+            with self._lock:
+                fragments = sorted(self._machine.unreadable)
+            for fragment in fragments:
+                self.scrub_fragment(fragment, SCRUB_WAIT_SECONDS)
+
     def scrub_fragment(self, fragment: FragmentId, wait_seconds: float = 0.0) -> None:
-        if not self._store.is_intact(
-            fragment, True, lambda: self._gate.wait_until_open(wait_seconds)
-        ):
-            self.discard_fragment(fragment)
+        self._check_fragment(fragment, True, lambda: self._gate.wait_until_open(wait_seconds))
+
+    def probe_active_fragments(self) -> None:
+        """Block if a file that is being checked hangs. Its own reader may only lack CPU time."""
+        with self._lock:
+            fragments = set(self._active_fragments.values())
+        for fragment in fragments:
+            with suppress(OSError):
+                self._store.is_intact(fragment, check_data=False)
+
+    def mark_unreadable(self, fragment: FragmentId, error: OSError) -> None:
+        """Start the fragment's repair. Its file stays until a commit has replaced it."""
+        self._warnings.log_warning("cannot read %s: %s", fragment, error)
+        with self._lock:
+            self._machine.set_readable(fragment, False)
 
     def discard_fragment(self, fragment: FragmentId) -> None:
         """Report the fragment as missing from now on, which starts its repair."""
@@ -77,7 +98,27 @@ class FragmentVerifier:
             self._machine.discard_fragment(fragment)
         if was_listed:
             logger.warning("%s is corrupt or missing", fragment)
-            get_fragment_path(self._store.data_dir, fragment).unlink(missing_ok=True)
+            with suppress(OSError):
+                get_fragment_path(self._store.data_dir, fragment).unlink()
+
+    def _check_fragment(
+        self, fragment: FragmentId, check_data: bool, begin_read: Callable[[], None]
+    ) -> None:
+        with self._lock:
+            self._active_fragments[threading.get_ident()] = fragment
+        try:
+            is_intact = self._store.is_intact(fragment, check_data, begin_read)
+        except OSError as error:
+            self.mark_unreadable(fragment, error)
+            return
+        finally:
+            with self._lock:
+                del self._active_fragments[threading.get_ident()]
+        if not is_intact:
+            self.discard_fragment(fragment)
+        elif check_data:
+            with self._lock:
+                self._machine.set_readable(fragment, True)
 
     def _verify_batch(
         self, request: ConfirmFragments, fragments: tuple[FragmentId, ...], check_data: bool
@@ -90,11 +131,7 @@ class FragmentVerifier:
 
         try:
             for fragment in fragments:
-                if not self._store.is_intact(fragment, check_data, begin_read):
-                    self.discard_fragment(fragment)
+                self._check_fragment(fragment, check_data, begin_read)
         except _FencedError:
-            return False
-        except OSError as error:  # Such as a lack of descriptors, which is no proof of a loss.
-            self._warnings.log_warning("cannot verify a fragment: %s", error)
             return False
         return True

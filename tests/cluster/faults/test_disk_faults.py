@@ -38,6 +38,29 @@ def test_node_whose_fsync_fails_loses_its_vote_until_it_recovers(scenario):
     scenario.stop_and_check(redundancy=2)
 
 
+def test_node_whose_reads_hang_loses_its_vote_until_they_return(scenario):
+    scenario.launch_and_commit(storage_nodes=6, failure_timeout=SHORT_TIMEOUT_SECONDS)
+    scenario.set_disk_fault("storage-5", "hung_reads")
+    scenario.wait_for_voters(NAMES)
+    text = read_command_output("status", "--dir", scenario.run_dir).decode()
+    assert "storage-5 cannot read: the disk has not answered for" in text
+    scenario.set_disk_fault("storage-5", "")
+    scenario.wait_for_voters([*NAMES, "storage-5"])
+    scenario.stop_and_check(redundancy=2)
+
+
+def test_node_that_cannot_read_its_control_file_is_replaced(scenario):
+    scenario.launch_and_commit(failure_timeout=SHORT_TIMEOUT_SECONDS)
+    scenario.stop_and_check()
+    directory = scenario.run_dir / NAMES[0]
+    (directory / "control").unlink()
+    (directory / "control").mkdir()  # Each read fails with EISDIR.
+    scenario.launch()
+    wait_until((directory / "control").is_file, scenario.read_log)
+    assert len(list(directory.glob("unreadable-*"))) == 1
+    scenario.wait_for_voters(NAMES)
+
+
 @pytest.mark.parametrize("fault", ["full", "failing_fsync", "stalled"])
 def test_steps_continue_while_no_checkpoint_can_be_stored(scenario, fault):
     before = scenario.launch_and_commit(storage_nodes=3, failure_timeout=SHORT_TIMEOUT_SECONDS)

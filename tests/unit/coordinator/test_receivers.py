@@ -16,6 +16,9 @@ def create_storage(machines, weights):
                 name=name, machine=name, failure_domain=name, process_id=node_id, address=(name, 1)
             ),
             missing_keys=(),
+            unreadable_keys=(),
+            wiped_fragments=(),
+            refuses_fragments=False,
             disk_is_healthy=True,
             confirmed=True,
         )

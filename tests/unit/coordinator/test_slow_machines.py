@@ -22,7 +22,14 @@ def create_storage_map(machine_count, slow_machines, domain_count):
             name=name, machine=name, failure_domain=domain, address=(name, 1), process_id=index
         )
         nodes[index + 1] = SimpleNamespace(
-            node_id=index + 1, info=info, missing_keys=(), disk_is_healthy=True, confirmed=True
+            node_id=index + 1,
+            info=info,
+            missing_keys=(),
+            unreadable_keys=(),
+            wiped_fragments=(),
+            refuses_fragments=False,
+            disk_is_healthy=True,
+            confirmed=True,
         )
     return StorageMap(nodes, (), 2, 8, slow_machines)
 

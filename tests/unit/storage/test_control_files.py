@@ -39,10 +39,14 @@ def test_corrupt_file_gives_a_new_identity(tmp_path, content):
     assert state.node_id != STATE.node_id
 
 
-def test_unreadable_file_gives_a_new_identity(tmp_path, monkeypatch):
+def test_unreadable_file_is_kept(tmp_path, monkeypatch):
     write_state(tmp_path, STATE)
-    monkeypatch.setattr(Path, "read_bytes", raise_media_error)
-    assert load_or_create_state(tmp_path).node_id != STATE.node_id
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", raise_media_error)
+        assert read_state(tmp_path) is None
+        with pytest.raises(OSError, match="injected"):
+            load_or_create_state(tmp_path)
+    assert load_or_create_state(tmp_path) == STATE
 
 
 def test_file_of_a_newer_release_is_refused_and_kept(tmp_path, monkeypatch):

@@ -95,10 +95,11 @@ def test_every_mutation_of_the_trailer_is_refused(store):
 
 
 @pytest.mark.parametrize("function_name", ["pread", "preadv"])
-def test_media_error_counts_as_corruption(store, monkeypatch, function_name):
+def test_media_error_is_not_corruption(store, monkeypatch, function_name):
     write_fragment(store, 1, 100)
     monkeypatch.setattr(os, function_name, raise_media_error)
-    assert not store.is_intact(create_id(1))
+    with pytest.raises(OSError, match="injected"):
+        store.is_intact(create_id(1))
 
 
 def test_wrong_digest_leaves_no_file(store):
@@ -196,3 +197,14 @@ def test_file_is_not_reused_under_a_fragment_name(store, monkeypatch):
     with pytest.raises(ConnectionAbortedError):
         write_fragment(store, 2, IO_BYTES)
     assert store.list_fragments() == []
+
+
+def test_disk_is_full_until_the_refused_fragment_would_fit(store, monkeypatch):
+    usage = shutil.disk_usage(store.data_dir)._replace(free=RESERVED_BYTES + 99)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    assert not store.is_full()
+    with pytest.raises(OSError, match="is full"):
+        write_fragment(store, 1, 100)
+    assert store.is_full()
+    usage = usage._replace(free=RESERVED_BYTES + 100)
+    assert not store.is_full()

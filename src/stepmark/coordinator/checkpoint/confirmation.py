@@ -2,7 +2,8 @@
 
 A commit needs two recent rounds: a read-back of the data, and after it a check of presence, which
 reads one block of each fragment. An age counts from the round's first request, on the leader's
-clock, so a pause or a late reply only adds to it. See journal/verified-commits.md.
+clock, so a pause or a late reply only adds to it. Only the time that the holders needed for those
+same rounds is not counted. See journal/verified-commits.md.
 """
 
 from collections.abc import Iterable, Mapping
@@ -13,8 +14,9 @@ from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject
 
 READ_BACK_AGE_TIMEOUTS = 24
-"""A read-back expires after this many failure timeouts, plus the time that a slow disk needs."""
-SLOW_DISK_BYTES_PER_SECOND = 10e6
+"""For a commit that waits for earlier writes of the record."""
+READ_BACK_IDLE_TIMEOUTS = 1
+"""For one that waits for anything else: a paused leader, or the permission to commit."""
 PRESENCE_AGE_TIMEOUTS = 1
 
 
@@ -35,7 +37,8 @@ class HolderConfirmation:
         self._round_count = 0
         self._read_back: ConfirmationRound | None = None
         self._presence: ConfirmationRound | None = None
-        self._read_back_deadline = self._presence_deadline = 0.0
+        self._active_time = 0.0
+        self._is_read_back_expired = False
 
     @property
     def error(self) -> str | None:
@@ -48,15 +51,26 @@ class HolderConfirmation:
     def confirm_objects(self, now: float, record: ControlRecord, may_commit: bool = True) -> bool:
         """Return whether the objects may be committed at now. It says nothing of a later time."""
         read_back = self._read_back or self._start_read_back(now, record)
-        if not (read_back.collect_replies(now) and may_commit):
+        timeout = self._context.config.failure_timeout
+        self._is_read_back_expired |= now - self._active_time > READ_BACK_IDLE_TIMEOUTS * timeout
+        is_read = read_back.collect_replies(now)
+        if may_commit or not is_read:
+            self._active_time = now
+        if not (is_read and may_commit):
             self._presence = None
             return False
-        if now > self._read_back_deadline:
+        if self._is_read_back_expired:
             self._start_read_back(now, record).collect_replies(now)
             return False
-        if not (self._presence or self._start_presence_check(now, record)).collect_replies(now):
+        presence = self._presence or self._start_presence_check(now, record)
+        if not presence.collect_replies(now):
             return False
-        if now > self._presence_deadline:
+        age_end_time = now - presence.holder_seconds
+        read_back_age = age_end_time - read_back.holder_seconds - read_back.start_time
+        if read_back_age > READ_BACK_AGE_TIMEOUTS * timeout:
+            self._start_read_back(now, record).collect_replies(now)
+            return False
+        if age_end_time - presence.start_time > PRESENCE_AGE_TIMEOUTS * timeout:
             self._start_presence_check(now, record).collect_replies(now)
             return False
         return True
@@ -70,12 +84,7 @@ class HolderConfirmation:
         return list(filter(None, (self._read_back, self._presence)))
 
     def _start_read_back(self, now: float, record: ControlRecord) -> ConfirmationRound:
-        objects = [*self._objects, *(record.iterate_output_objects() if self.reads_output else ())]
-        holders = {node_id for stored in objects for node_id in stored.holders}
-        read_seconds = sum(s.size for s in objects) / len(holders) / SLOW_DISK_BYTES_PER_SECOND
-        self._read_back_deadline = read_seconds + self._compute_deadline(
-            now, READ_BACK_AGE_TIMEOUTS, self._list_rounds()
-        )
+        self._active_time, self._is_read_back_expired = now, False
         self._read_back, self._presence = self._create_round(now, check_data=True), None
         if self.reads_output:
             self._read_back.add_committed_output(record, excluded_nodes=())
@@ -83,24 +92,13 @@ class HolderConfirmation:
 
     def _start_presence_check(self, now: float, record: ControlRecord) -> ConfirmationRound:
         """If the read-back covers the output, only a fragment that passes both rounds counts."""
-        read_back, *expired = self._list_rounds()
-        self._presence_deadline = self._compute_deadline(now, PRESENCE_AGE_TIMEOUTS, expired)
+        assert self._read_back
         self._presence = self._create_round(now, check_data=False)
         if self.checks_output:
-            self._presence.add_committed_output(record, read_back.find_silent_nodes())
+            self._presence.add_committed_output(record, self._read_back.find_silent_nodes())
         return self._presence
 
     def _create_round(self, now: float, check_data: bool) -> ConfirmationRound:
         self._round_count += 1
         round_id = (*self._id, self._round_count)
         return ConfirmationRound(self._context, now, round_id, self._objects, check_data)
-
-    def _compute_deadline(
-        self, now: float, timeout_count: int, expired: list[ConfirmationRound]
-    ) -> float:
-        """A repetition also gets twice the duration of expired, or a slow disk would never pass."""
-        seconds = sum(
-            now - round_.start_time if round_.duration_seconds is None else round_.duration_seconds
-            for round_ in expired
-        )
-        return now + timeout_count * self._context.config.failure_timeout + 2 * seconds

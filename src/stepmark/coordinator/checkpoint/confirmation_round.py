@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import CorruptionError
 from stepmark.protocol.text import join_names
+from stepmark.quorum.identities import find_successors
 from stepmark.quorum.messages import ConfirmFragments, FragmentsConfirmed
 from stepmark.quorum.record import ControlRecord, FragmentId, ObjectKey, OutputSegment, StoredObject
 
@@ -37,8 +38,8 @@ class ConfirmationRound:
     ) -> None:
         """round_id is a generation, an attempt and a round number."""
         self.start_time = now
-        self.duration_seconds: float | None = None
-        """None until advance() first finds every awaited reply."""
+        self.holder_seconds = 0.0
+        """How long the round has had to wait for its slowest holder, by that holder's clock."""
         self.error: str | None = None
         self._context = context
         self._id = round_id
@@ -51,17 +52,19 @@ class ConfirmationRound:
         """How many more fragments of each output object must be found."""
         self._excluded_nodes: Collection[int] = ()
         self._lost: set[FragmentId] = set()
+        self._unreadable: set[FragmentId] = set()
+        self._is_output_found = True
+        self._has_completed = False
         self._send_time = float("-inf")
 
     def add_committed_output(self, record: ControlRecord, excluded_nodes: Collection[int]) -> None:
         """A node that lost its identity answers for it, as it does in a read."""
-        nodes, names = self._context.registry.storage, record.node_names
-        live_ids = {report.info.name: node_id for node_id, report in nodes.items()}
+        successors = find_successors(record, self._context.registry.storage)
         self._excluded_nodes = excluded_nodes
         for stored in record.iterate_output_objects():
             self._needed_counts[stored.key] = stored.data_count
             for fragment, holder in stored.list_fragments():
-                node_id = holder if holder in nodes else live_ids.get(names[holder], holder)
+                node_id = successors[holder].node_id if holder in successors else holder
                 self._checks[node_id].output_fragments.append(fragment)
 
     def handle_reply(self, reply: FragmentsConfirmed) -> bool:
@@ -70,13 +73,17 @@ class ConfirmationRound:
         is_own = (reply.generation, reply.attempt, reply.round_number) == self._id
         if not is_own or check is None or check.result:
             return False
+        if check.fragments or not self._is_output_found:
+            self.holder_seconds = max(self.holder_seconds, reply.check_seconds)
         if reply.lost is None:
             if reply.read_count > check.read_count:
                 check.read_count, check.progress_time = reply.read_count, None
             return False
         check.result = reply
         self._lost.update(reply.lost)
-        self._needed_counts.subtract(f.key for f in check.output_fragments if f not in self._lost)
+        self._unreadable.update(reply.unreadable)
+        failed = {*reply.lost, *reply.unreadable}
+        self._needed_counts.subtract(f.key for f in check.output_fragments if f not in failed)
         return all(other.result for other in self._checks.values() if other.fragments)
 
     def collect_replies(self, now: float) -> bool:
@@ -88,7 +95,8 @@ class ConfirmationRound:
         is_send_due = now - self._send_time >= config.retry_seconds
         if is_send_due:
             self._send_time = now
-        is_output_found = max(self._needed_counts.values(), default=0) <= 0
+        self._is_output_found = max(self._needed_counts.values(), default=0) <= 0
+        stall_seconds = STALL_TIMEOUTS * config.failure_timeout
         is_complete, problems = True, {}
         for node_id, check in self._checks.items():
             if (report := registry.storage.get(node_id)) is None or node_id in self._excluded_nodes:
@@ -97,22 +105,25 @@ class ConfirmationRound:
                 continue
             name, process_id = report.info.name, report.info.process_id
             check.progress_time = now if check.progress_time is None else check.progress_time
-            is_stalled = now - check.progress_time > STALL_TIMEOUTS * config.failure_timeout
+            is_stalled = now - check.progress_time > stall_seconds
             if check.result is None and not is_stalled:
-                is_complete &= is_output_found and not check.fragments
+                is_complete &= self._is_output_found and not check.fragments
                 if is_send_due:
                     self._context.send(process_id, self._create_request(check))
             elif not check.fragments:
-                continue
+                if check.result is None and not self._is_output_found:
+                    self.holder_seconds = max(self.holder_seconds, stall_seconds)
             elif check.result is None:
                 problems[node_id] = f"storage node {name} did not confirm its fragments"
             elif not self._lost.isdisjoint(check.fragments):
                 problems[node_id] = f"a fragment on storage node {name} is corrupt or missing"
+            elif not self._unreadable.isdisjoint(check.fragments):
+                problems[node_id] = f"storage node {name} cannot read a fragment"
             elif check.result.process_id != process_id:
                 self.error = f"storage node {name} restarted after it confirmed its fragments"
-        if is_complete and self.duration_seconds is None:
+        if is_complete and not self._has_completed:
             # Only now, so that one aborted attempt finds all the damage.
-            self.duration_seconds = now - self.start_time
+            self._has_completed = True
             self._record_verifications(now, problems)
             self.error = next(iter(problems.values()), self.error)
         return is_complete and self.error is None
@@ -134,6 +145,7 @@ class ConfirmationRound:
                 f"roll back to a checkpoint before it or, {LOST_OUTPUT_ADVICE}"
             )
         silent = self.find_silent_nodes().intersection(stored.holders)
+        silent.update(n for fragment, n in stored.list_fragments() if fragment in self._unreadable)
         return (
             f"{subject} is on unavailable storage nodes: {join_names(names[n] for n in silent)}; "
             f"{LOST_OUTPUT_ADVICE}"

@@ -8,9 +8,11 @@ from typing import NamedTuple
 from stepmark.coordinator.checkpoint.receivers import WeightedRing
 from stepmark.protocol.agent import Holder, Placement
 from stepmark.protocol.text import get_natural_order
+from stepmark.quorum.identities import find_successors
 from stepmark.quorum.messages import StorageReport
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.quorum.redundancy import count_tolerated_losses
 
 REDIRECT_CANDIDATES = 2
 
@@ -49,8 +51,15 @@ class StorageMap:
     ) -> None:
         self.parity_count = parity_count
         self._nodes = dict(nodes)
-        self._nodes_by_name = {report.info.name: report for report in nodes.values()}
+        self._successors: dict[int, StorageReport] = {}
+        self._successor_names: dict[int, str] | None = None
+        """The node_names from which _successors was computed."""
         self._missing = {(node, key) for node, r in nodes.items() for key in r.missing_keys}
+        for report in nodes.values():
+            self._missing.update(pair for pair in report.wiped_fragments if pair[0] not in nodes)
+        self._unavailable = self._missing.union(
+            (node, key) for node, report in nodes.items() for key in report.unreadable_keys
+        )
         self._usable = {
             node
             for node, report in nodes.items()
@@ -60,9 +69,12 @@ class StorageMap:
         reliable = self._writable.difference(unreliable_nodes)
         if count_domains(nodes[node] for node in reliable) > parity_count:
             self._writable = reliable
+        accepting = {node for node in self._writable if not nodes[node].refuses_fragments}
+        if count_domains(nodes[node] for node in accepting) <= parity_count:
+            accepting = self._writable
         by_domain: dict[str, list[StorageReport]] = defaultdict(list)
         for report in sorted(nodes.values(), key=lambda r: get_natural_order(r.info.name)):
-            if report.node_id in self._writable:
+            if report.node_id in accepting:
                 by_domain[report.info.failure_domain].append(report)
         # Neighbours on the ring are in different domains, and change only near a failed node.
         rows = itertools.zip_longest(*by_domain.values())
@@ -151,24 +163,32 @@ class StorageMap:
 
     def resolve_holders(self, record: ControlRecord, node_ids: Iterable[int]) -> tuple[Holder, ...]:
         """A node that lost its identity answers for it: with the fragment, or that it is lost."""
+        if self._successor_names is not record.node_names:
+            self._successor_names = record.node_names
+            self._successors = find_successors(record, self._nodes)
         holders = []
         for node_id in dict.fromkeys(node_ids):
             name = record.node_names[node_id]
-            report = self._nodes.get(node_id) or self._nodes_by_name.get(name)
-            holders.append(Holder(node_id, name, report.info.address if report else None))
+            if report := self._nodes.get(node_id) or self._successors.get(node_id):
+                holders.append(Holder(node_id, name, report.info.address, report.disk_is_healthy))
+            else:
+                holders.append(Holder(node_id, name, None))
         return tuple(holders)
 
     def get_redundancy(self, stored: StoredObject, assumed_live: Collection[int] = ()) -> int:
-        """Return how many more holders of stored may fail. It is negative if too few remain."""
-        intact_count = sum(
-            (node in self._usable and (node, stored.key) not in self._missing)
-            or node in assumed_live
+        """Return how many more domains may fail. It is negative if stored cannot be read now."""
+        domains = [
+            self._nodes[node].info.failure_domain if node in self._nodes else str(node)
             for node in stored.holders
-        )
-        return intact_count - stored.data_count
+            if (node in self._usable and (node, stored.key) not in self._unavailable)
+            or node in assumed_live
+        ]
+        if len(set(domains)) == len(domains):  # The usual case, for every object at every commit.
+            return len(domains) - stored.data_count
+        return count_tolerated_losses(domains, stored.data_count)
 
     def may_reuse(self, stored: StoredObject) -> bool:
-        """Whether stored has full redundancy, on nodes that would get a new fragment too."""
+        """Whether stored has full redundancy, on nodes that are trusted with a new fragment."""
         is_redundant = self.get_redundancy(stored) >= self.parity_count
         return is_redundant and self._writable.issuperset(stored.holders)
 
@@ -179,6 +199,6 @@ class StorageMap:
     def may_be_readable(self, record: ControlRecord, stored: StoredObject) -> bool:
         holders = self.resolve_holders(record, stored.holders)
         readable = [
-            h for h in holders if h.address and (h.node_id, stored.key) not in self._missing
+            h for h in holders if h.address and (h.node_id, stored.key) not in self._unavailable
         ]
         return len(readable) >= stored.data_count

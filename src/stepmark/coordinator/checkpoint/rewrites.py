@@ -5,7 +5,7 @@ a commit then replaces the old objects with the new one.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -19,6 +19,10 @@ from stepmark.protocol.agent import Holder, Rewrite
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
 
 IMPORT_FAILURE_LIMIT = 3
+STALL_TIMEOUTS = 6
+"""A task without progress then goes to another agent. Each stall doubles this for its object."""
+AVOID_TIMEOUTS = 120
+"""For this long after a failed task, an agent gets one only if all others have failed too."""
 
 Plan = tuple[tuple[StoredObject, ...], tuple[int, ...]]
 """The sources of a rewrite, and the bytes to take from each."""
@@ -27,7 +31,8 @@ Plan = tuple[tuple[StoredObject, ...], tuple[int, ...]]
 @dataclass
 class _Task:
     rewrite: Rewrite
-    start_time: float
+    progress_time: float
+    progress: int = 0
     stored: StoredObject | None = None
     confirmation: HolderConfirmation | None = None
     is_ready: bool = False
@@ -42,6 +47,8 @@ class Rewrites:
         self.has_garbage = False
         self.redundancy: int | None = None
         self.import_count = 0
+        self.last_error = ""
+        """Of the last task, while there is more to do."""
         self._context = context
         self._generation = generation
         self._allocate_attempt = allocate_attempt
@@ -50,6 +57,8 @@ class Rewrites:
         self._planned_for: tuple[object, ...] = ()
         self._retry_times: dict[ObjectKey, float] = {}
         self._failure_counts: Counter[ObjectKey] = Counter()
+        self._stall_counts: Counter[ObjectKey] = Counter()
+        self._agent_failure_times: dict[int, float] = {}
 
     def plan_tasks(
         self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
@@ -64,9 +73,9 @@ class Rewrites:
                 holders = _resolve_holders(record, storage, task.rewrite.sources)
                 task.rewrite = replace(task.rewrite, holders=holders)
         self._retry_times = {key: t for key, t in self._retry_times.items() if key in objects}
-        self._failure_counts = Counter(
-            {key: self._failure_counts[key] for key in self._retry_times}
-        )
+        for counts in (self._failure_counts, self._stall_counts):
+            for key in counts.keys() - self._live_keys:
+                del counts[key]
         redundancies = {key: storage.get_redundancy(stored) for key, stored in objects.items()}
         self.redundancy = min(redundancies.values(), default=None)
         self.import_count = sum(not stored.holders for stored in objects.values())
@@ -82,21 +91,29 @@ class Rewrites:
         for segments in () if self.import_count else record.outputs.values():
             if merged := find_segments_to_merge(segments):
                 self._plans.append((tuple(s.stored for s in merged), tuple(s.size for s in merged)))
+        if not self._plans:
+            self.last_error = ""
 
     def advance_tasks(
-        self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
+        self,
+        now: float,
+        record: ControlRecord,
+        storage: StorageMap,
+        spares: Sequence[int],
+        ranks: Collection[int],
     ) -> None:
-        """agents lists the process ids that may get a task, in order of preference."""
+        """spares and ranks are the process ids that may get a task, in order of preference."""
         for process_id, task in list(self.tasks.items()):
             if error := self._advance_task(now, record, process_id, task):
                 self._record_failure(now, process_id, error)
+        if self.tasks:
+            self._cancel_stalled_task(now, [*spares, *ranks])
         if not self._plans or not storage.can_store():
             return
         agent_count = len(self._context.registry.agents)
         limit = agent_count if self.import_count else max(2, agent_count // 8)
-        idle_agents = [
-            process_id for process_id in reversed(agents) if process_id not in self.tasks
-        ]
+        agents = self._choose_agents(now, spares, ranks)
+        idle_agents = [key for key in reversed(agents) if key not in self.tasks]
         busy = {source.key for task in self.tasks.values() for source in task.rewrite.sources}
         for sources, sizes in self._plans:
             if not idle_agents or len(self.tasks) >= limit:
@@ -116,6 +133,8 @@ class Rewrites:
             if not task.is_ready or task.stored is None:
                 continue
             del self.tasks[process_id]
+            self._agent_failure_times.pop(process_id, None)
+            self.last_error = ""
             self.has_garbage = True
             if len(task.rewrite.sources) == 1:
                 replacements[task.rewrite.sources[0].key] = task.stored
@@ -131,6 +150,29 @@ class Rewrites:
     def list_open_attempts(self) -> list[int]:
         return [task.rewrite.key.attempt for task in self.tasks.values()]
 
+    def _choose_agents(self, now: float, spares: Sequence[int], ranks: Iterable[int]) -> list[int]:
+        """A task slows a rank, so ranks help only if no spare works or no redundancy is left."""
+        start_time = now - AVOID_TIMEOUTS * self._context.config.failure_timeout
+        failure_times = {key: t for key, t in self._agent_failure_times.items() if t > start_time}
+        self._agent_failure_times = failure_times
+        agents = [key for key in spares if key not in failure_times]
+        if not agents or self.redundancy == 0:
+            agents += (key for key in ranks if key not in failure_times)
+        return agents or sorted([*spares, *ranks], key=failure_times.__getitem__)
+
+    def _cancel_stalled_task(self, now: float, agents: Iterable[int]) -> None:
+        """Without another agent, the task goes on: it may only be slow."""
+        if all(key in self.tasks for key in agents):
+            return
+        for process_id, task in self.tasks.items():
+            key = task.rewrite.sources[0].key
+            timeout = STALL_TIMEOUTS * self._context.config.failure_timeout
+            timeout *= 2 ** self._stall_counts[key]
+            if task.confirmation is None and now - task.progress_time > timeout:
+                self._stall_counts[key] += 1
+                self._end_failed_task(now, process_id, f"no progress for {timeout:g} s")
+                return
+
     def _has_live_sources(self, task: _Task) -> bool:
         return self._live_keys.issuperset(source.key for source in task.rewrite.sources)
 
@@ -143,6 +185,8 @@ class Rewrites:
         if task.confirmation is None:
             if report is None:
                 return "the agent failed"
+            if report.rewrite_progress != task.progress:
+                task.progress, task.progress_time = report.rewrite_progress, now
             if report.rewrite is None or report.rewrite.key != key:
                 return None
             if (stored := report.rewrite.stored) is None:
@@ -152,16 +196,27 @@ class Rewrites:
         task.is_ready = task.confirmation.confirm_objects(now, record)
         return task.confirmation.error
 
-    def _record_failure(self, now: float, process_id: int, error: str) -> None:
-        source = self.tasks.pop(process_id).rewrite.sources[0]
+    def _end_failed_task(self, now: float, process_id: int, error: str) -> None:
+        task = self.tasks.pop(process_id)
         self.has_garbage = True
+        if not self._has_live_sources(task):
+            return
+        if task.confirmation is None:  # Otherwise the agent has done its part.
+            self._agent_failure_times[process_id] = now
+        if report := self._context.registry.agents.get(process_id):
+            error = f"{report.info.name}: {error}"
+        self.last_error = error
+        self._context.log_event("rewrite_failed", rank=task.rewrite.key.rank, message=error)
+
+    def _record_failure(self, now: float, process_id: int, error: str) -> None:
+        source = self.tasks[process_id].rewrite.sources[0]
+        self._end_failed_task(now, process_id, error)
         if source.key not in self._live_keys:
             return
         self._failure_counts[source.key] += 1
         failure_count = self._failure_counts[source.key]
         delay = self._context.config.retry_seconds * 2 ** min(failure_count, 8)
         self._retry_times[source.key] = now + delay
-        self._context.log_event("rewrite_failed", rank=source.key.rank, message=error)
         if not source.holders and failure_count >= IMPORT_FAILURE_LIMIT:
             raise StepmarkError(f"cannot import the archive: {error}")
 

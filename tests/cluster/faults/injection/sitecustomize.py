@@ -16,6 +16,7 @@ FAULTS = {
     "full": ("pwrite", "/incoming/", errno.ENOSPC),
     "entirely_full": ("fsync", "", errno.ENOSPC),
     "stalled": ("pwrite", "/incoming/", None),
+    "hung_reads": ("pread", "/control", None),
     "logged_reads": ("preadv", "/fragments/", 0),
 }
 """The function, a substring of the affected paths, and the error: 0 for none, None to block."""
@@ -49,5 +50,5 @@ def inject_faults(function_name, fault_path):
 
 
 if sys.orig_argv[-1].startswith("storage-"):
-    for name in ("fsync", "pwrite", "preadv"):
+    for name in ("fsync", "pwrite", "pread", "preadv"):
         inject_faults(name, Path(os.environ["DISK_FAULT_DIRECTORY"]) / sys.orig_argv[-1])

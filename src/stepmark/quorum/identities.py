@@ -1,0 +1,45 @@
+"""Tells a disk that was wiped from one that is absent, by the names of the live nodes."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from stepmark.quorum.messages import StorageReport
+from stepmark.quorum.record import ControlRecord
+
+FORMER_NAME_PREFIX = "formerly "
+"""No live node has such a name, so none is taken for the successor of the absent node."""
+
+
+def find_successors(
+    record: ControlRecord, nodes: Mapping[int, StorageReport]
+) -> dict[int, StorageReport]:
+    """Return, for each absent node that has lost its identity, the node that has its directory."""
+    live_nodes = {report.info.name: report for report in nodes.values()}
+    names = _get_absent_names(record, nodes)
+    return {node: live_nodes[name] for node, name in names.items() if name in live_nodes}
+
+
+def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:
+    """Keep the name of every member and holder, and no other."""
+    node_ids = record.get_members()
+    for stored in record.iterate_objects():
+        node_ids.update(stored.holders)
+    absent_names = _get_absent_names(record, nodes)
+    names = {
+        node: nodes[node].info.name if node in nodes else absent_names[node]
+        for node in sorted(node_ids)
+    }
+    return replace(record, node_names=names)
+
+
+def _get_absent_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> dict[int, str]:
+    """Once a known disk appears under another name, an absent one may have moved too."""
+    names = record.node_names
+    absent_names = {node: name for node, name in names.items() if node not in nodes}
+    if all(nodes[node].info.name == name for node, name in names.items() if node in nodes):
+        return absent_names
+    return {
+        node: FORMER_NAME_PREFIX + name.removeprefix(FORMER_NAME_PREFIX)
+        for node, name in absent_names.items()
+    }
