@@ -5,7 +5,7 @@ import functools
 import math
 import sys
 from collections.abc import Callable, Collection, Iterable
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -20,11 +20,25 @@ from stepmark.state.memory.ranges import (
     get_executor,
     get_layout,
 )
-from stepmark.state.snapshot.format import STATE_DICT_KINDS, Array, Composite, Value
+from stepmark.state.snapshot.format import (
+    STATE_DICT_KINDS,
+    Array,
+    Composite,
+    Node,
+    Value,
+    get_node_index,
+    list_child_indexes,
+    list_reachable,
+)
 from stepmark.state.snapshot.graph import Graph
-from stepmark.state.snapshot.paths import list_children
+from stepmark.state.snapshot.paths import is_subpath, list_children
 
 _BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque", "instance"}
+DIGEST_VERSION = 2
+"""Version 1, up to release 0.3.0, depends on the addresses of a set's members, omits a datetime's
+fold, reads a container through its subclass's methods, and lists every key path."""
+MAX_PATH_COUNT = 100_000
+"""Shared objects can have exponentially many key paths. A value with more is one leaf."""
 BLOCK_BYTES = 4 << 20
 LARGE_ARRAY_BYTES = 256 << 10
 """Reading a smaller array takes less time than handing it to another thread."""
@@ -36,7 +50,10 @@ _MEMORY = memoryview((ctypes.c_char * sys.maxsize).from_address(0))
 
 
 def compute_state_digests(
-    state: object, thread_count: int = 1, excluded_paths: Collection[str] = ()
+    state: object,
+    thread_count: int = 1,
+    excluded_paths: Collection[str] = (),
+    version: int = DIGEST_VERSION,
 ) -> dict[str, int]:
     """Return a 64-bit digest of the type, shape and contents of each leaf of `state`.
 
@@ -45,18 +62,27 @@ def compute_state_digests(
     attributes of modules and optimizers, which may hold caches and times, and all that is at or
     below one of `excluded_paths`.
     """
-    return start_state_digests(state, thread_count, excluded_paths, lambda _: None)()
+    return start_state_digests(state, thread_count, excluded_paths, lambda _: None, version)()
 
 
 @suspend_garbage_collection()
 def start_state_digests(
-    state: object, thread_count: int, excluded_paths: Collection[str], defer: DeferBlocks
+    state: object,
+    thread_count: int,
+    excluded_paths: Collection[str],
+    defer: DeferBlocks,
+    version: int = DIGEST_VERSION,
 ) -> Callable[[], dict[str, int]]:
     """Read all of state that defer does not take. The result completes the digests."""
-    graph, leaves = _list_leaves(state, excluded_paths, may_pack=True)
+    graph, leaves, subtrees = _list_leaves(state, excluded_paths, version, may_pack=True)
     large = _hash_large_arrays(graph, set(leaves.values()), thread_count, defer)
-    digests: dict[int, int] = {}
-    small = {p: _compute_digest(graph, v, digests) for p, v in leaves.items() if v not in large}
+    compute_digest = functools.partial(_compute_digest, graph, {}, version)
+    compute_subtree_digest = functools.partial(_compute_subtree_digest, graph, {}, compute_digest)
+    small = {
+        path: compute_subtree_digest(value) if path in subtrees else compute_digest(value)
+        for path, value in leaves.items()
+        if value not in large
+    }
 
     def complete_digests() -> dict[str, int]:
         hashed = {v: _hash_fields(n.dtype, n.shape, *blocks) for v, (n, blocks) in large.items()}
@@ -66,28 +92,66 @@ def start_state_digests(
 
 
 def _list_leaves(
-    state: object, excluded_paths: Collection[str], *, may_pack: bool
-) -> tuple[Graph, dict[str, Value]]:
-    """The plain contents of a large container are one leaf, unless some of them are excluded."""
-    graph = Graph("digest", may_pack=may_pack)
+    state: object, excluded_paths: Collection[str], version: int, *, may_pack: bool
+) -> tuple[Graph, dict[str, Value], set[str]]:
+    """Return the graph, its leaves, and the paths of those that stand for too many key paths.
+
+    The plain contents of a large container are one leaf, unless some of them are excluded.
+    """
+    graph = Graph("digest", may_pack=may_pack, is_released=version == 1)
     prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
-    leaves, pending = {}, [("", graph.add_root("state", state))]
+    leaves, subtrees, pending = {}, set(), [("", graph.add_root("state", state))]
+    path_counts = _count_paths(graph) if version > 1 else {}
     while pending:
         path, value = pending.pop()
         if path in excluded_paths or path.startswith(prefixes):
             continue
         node = graph.nodes[value[0]] if type(value) is tuple else None
-        is_branch = type(node) is Composite and node.kind in _BRANCH_KINDS and node.items
         is_packed = type(node) is Composite and node.packed
-        if is_packed and any(
-            not path or excluded.startswith((f"{path}/", f"{path}[")) for excluded in excluded_paths
-        ):
-            return _list_leaves(state, excluded_paths, may_pack=False)
-        if is_packed or not is_branch:
+        is_too_large = path and path_counts.get(value, 0) > MAX_PATH_COUNT
+        has_exclusion = (is_packed or is_too_large) and any(
+            not path or is_subpath(excluded, path) for excluded in excluded_paths
+        )
+        if is_packed and has_exclusion:
+            return _list_leaves(state, excluded_paths, version, may_pack=False)
+        if is_too_large and not has_exclusion:
             leaves[path] = value
-        if node is not None and (is_branch or (type(node) is Array and node.grad)):
+            subtrees.add(path)
+            continue
+        if is_packed or not _is_branch(node):
+            leaves[path] = value
+        if node is not None and (_is_branch(node) or (type(node) is Array and node.grad)):
             pending += reversed(list(list_children(graph.nodes, node, path)))
-    return graph, leaves
+    return graph, leaves, subtrees
+
+
+def _is_branch(node: Node | None) -> bool:
+    return type(node) is Composite and node.kind in _BRANCH_KINDS and bool(node.items)
+
+
+def _count_paths(graph: Graph) -> dict[Value, int]:
+    """A count does not depend on which objects are shared, which `load_state_dict` may change."""
+    counts: dict[Value, int] = {}
+    for index, node in enumerate(graph.nodes):
+        if type(node) is Composite and _is_branch(node):
+            children = (child for child in (*node.keys, *node.items) if child in counts)
+            count = len(node.items) + sum(map(counts.__getitem__, children))
+            counts[index,] = min(count, MAX_PATH_COUNT + 1)
+    return counts
+
+
+def _compute_subtree_digest(
+    graph: Graph, digests: dict[int, int], compute_digest: Callable[[Value], int], value: Value
+) -> int:
+    """Unlike a leaf's digest, it covers gradients and the separate objects of packed contents."""
+    for index in sorted(
+        list_reachable(graph.nodes, [cast(Any, value)], lambda i: i not in digests)
+    ):
+        node = graph.nodes[index]
+        is_set = node.kind in SET_KINDS  # Its own digest is independent of its members' order.
+        children = [] if is_set else [digests[child] for child in list_child_indexes(node)]
+        digests[index] = _hash_fields(compute_digest((index,)), children)
+    return digests[get_node_index(value)]
 
 
 def _hash_large_arrays(
@@ -109,7 +173,7 @@ def _hash_large_arrays(
     return deferred | {value: (node, list(blocks)) for value, (node, blocks) in started.items()}
 
 
-def _compute_digest(graph: Graph, value: Value, digests: dict[int, int]) -> int:
+def _compute_digest(graph: Graph, digests: dict[int, int], version: int, value: Value) -> int:
     if type(value) is not tuple:
         return _hash_fields(value)
     if (index := value[0]) not in digests:
@@ -122,7 +186,9 @@ def _compute_digest(graph: Graph, value: Value, digests: dict[int, int]) -> int:
             children = [*node.keys, *node.items, detail]
             if node.packed:  # Only a set's separate items have no digests of their own.
                 children = [node.packed, *(children if node.kind in SET_KINDS else [node.detail])]
-            child_digests = [_compute_digest(graph, child, digests) for child in children]
+            child_digests = [_compute_digest(graph, digests, version, child) for child in children]
+            if node.kind in SET_KINDS and version > 1:
+                child_digests.sort()
             digests[index] = _hash_fields(node.kind.replace("unsaved", "reference"), child_digests)
         else:
             digests[index] = _hash_fields(node)

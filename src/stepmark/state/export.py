@@ -2,6 +2,7 @@
 
 import base64
 import collections
+import dataclasses
 import functools
 import json
 import math
@@ -18,6 +19,7 @@ from stepmark.state.codec.containers import compute_sort_key
 from stepmark.state.codec.dtypes import encode_dtype
 from stepmark.state.codec.instances import classify_value, list_arguments
 from stepmark.state.codec.reductions import split_object
+from stepmark.state.digests import MAX_PATH_COUNT
 from stepmark.state.snapshot.paths import join_path
 
 _SAFETENSORS_DTYPES = {
@@ -29,22 +31,53 @@ _SAFETENSORS_DTYPES = {
 _RESERVED_NAME = "__metadata__"
 
 
+@dataclasses.dataclass
+class Alias:
+    """Stands for a container whose leaves are below another key path."""
+
+    path: str
+
+
 def flatten_state(tree: object) -> dict[str, Any]:
-    """Return the leaves of `tree` by key path. Sets and empty containers are leaves."""
+    """Return the leaves of `tree` by key path. Sets and empty containers are leaves.
+
+    If shared containers would add over MAX_PATH_COUNT leaves, each is listed only once.
+    """
     leaves: dict[str, Any] = {}
+    first_paths: dict[int, str] = {}
+    counts: dict[int, tuple[int, int]] = {}
+    path_count = _count_paths(tree, counts)
+    has_aliases = path_count - sum(length for _, length in counts.values()) > MAX_PATH_COUNT
 
     def visit_value(path: str, value: Any) -> None:
-        if not isinstance(value, dict | list | tuple | collections.deque) or not value:
+        if not _is_branch(value):
             leaves[path] = value
             return
+        if has_aliases and first_paths.setdefault(id(value), path) != path:
+            leaves[path] = Alias(first_paths[id(value)])
+            return
         keys = value if isinstance(value, dict) else getattr(value, "_fields", range(len(value)))
-        for key, item in zip(
-            keys, value.values() if isinstance(value, dict) else value, strict=True
-        ):
-            visit_value(join_path(path, key), item)
+        items = value.values() if isinstance(value, dict) else value
+        paths = [join_path(path, key) for key in keys]
+        counts = collections.Counter(paths)  # Distinct keys may have one repr.
+        for index, (child, item) in enumerate(zip(paths, items, strict=True)):
+            visit_value(f"{child}<{index}>" if counts[child] > 1 else child, item)
 
     visit_value("", tree)
     return leaves
+
+
+def _is_branch(value: Any) -> bool:
+    return isinstance(value, dict | list | tuple | collections.deque) and len(value) > 0
+
+
+def _count_paths(value: Any, counts: dict[int, tuple[int, int]]) -> int:
+    """`counts` gets the number of key paths below each container, and its length, by id."""
+    if id(value) not in counts and _is_branch(value):
+        branches = filter(_is_branch, value.values() if isinstance(value, dict) else value)
+        count = len(value) + sum([_count_paths(branch, counts) for branch in branches])
+        counts[id(value)] = count, len(value)
+    return counts.get(id(value), (0, 0))[0]
 
 
 def encode_safetensors(tree: object, extra_metadata: dict[str, str] | None = None) -> bytes:
@@ -118,7 +151,9 @@ def _convert_to_json(value: Any, path: str) -> Any:
     if value_type is int:
         # Python refuses to convert longer integers to decimal.
         return value if value.bit_length() < 4096 else {"type": name, "value": hex(value)}
-    if value_type in (float, complex):
+    if value_type is Alias:
+        content = value.path
+    elif value_type in (float, complex):
         content = repr(value)
     elif value_type in (bytes, bytearray):
         content = base64.b64encode(value).decode()

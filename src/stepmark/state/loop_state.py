@@ -7,7 +7,12 @@ import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
-from stepmark.state.digests import DeferBlocks, compute_state_digests, start_state_digests
+from stepmark.state.digests import (
+    DIGEST_VERSION,
+    DeferBlocks,
+    compute_state_digests,
+    start_state_digests,
+)
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
@@ -113,6 +118,9 @@ class LoopState:
         """Called between two steps, and once inside Worker.steps for a new job."""
         graph, structure = describe_state(self._state, cursor, self._origins)
         structure.origins = self._origins.label_nodes(graph)
+        structure.function_digests = self._origins.select_function_digests(
+            structure.origins.values()
+        )
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)
         self._check.compare_variables(graph)
@@ -136,9 +144,11 @@ class LoopState:
             )
         return Capture(graph, structure)
 
-    def compute_digests(self, thread_count: int, excluded_paths: Collection[str]) -> dict[str, int]:
+    def compute_digests(
+        self, thread_count: int, excluded_paths: Collection[str], version: int = DIGEST_VERSION
+    ) -> dict[str, int]:
         """Return a 64-bit digest for each key path of the state, in the state's order."""
-        return compute_state_digests(self._state, thread_count, excluded_paths)
+        return compute_state_digests(self._state, thread_count, excluded_paths, version)
 
     def start_digests(
         self, thread_count: int, excluded_paths: Collection[str], defer: DeferBlocks

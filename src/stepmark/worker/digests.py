@@ -7,6 +7,8 @@ from collections.abc import Iterator
 import msgspec
 import xxhash
 
+from stepmark.state.digests import DIGEST_VERSION
+
 MANIFEST_KEY_GROUPS = 1 << 17
 """The ranks divide these among them, which bounds the digests in a manifest at 256 KiB."""
 _SIZE = struct.Struct("<I")
@@ -18,13 +20,17 @@ class StateDigest(msgspec.Struct, array_like=True, frozen=True):
     group_size: int
     groups: bytes
     """Two bytes for each group_size consecutive key paths."""
+    version: int = 1
+    """That of `compute_state_digests`."""
 
     @classmethod
-    def combine_digests(cls, digests: dict[str, int], group_size: int) -> "StateDigest":
+    def combine_digests(
+        cls, digests: dict[str, int], group_size: int, version: int = DIGEST_VERSION
+    ) -> "StateDigest":
         items, encode = list(digests.items()), msgspec.msgpack.encode
         groups = (items[start : start + group_size] for start in range(0, len(items), group_size))
         packed = b"".join(xxhash.xxh3_64_digest(encode(group))[:2] for group in groups)
-        return cls(xxhash.xxh3_64_intdigest(encode(items)), group_size, packed)
+        return cls(xxhash.xxh3_64_intdigest(encode(items)), group_size, packed, version)
 
     def find_first_difference(self, other: "StateDigest", paths: list[str]) -> list[str]:
         """Return the paths of the first group that differs. paths are those of self."""

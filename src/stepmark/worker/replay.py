@@ -12,6 +12,7 @@ from stepmark.data.digests import compute_batch_digest, compute_released_batch_d
 from stepmark.errors import ReplayError
 from stepmark.protocol.text import join_names
 from stepmark.protocol.worker import ReferenceDigests
+from stepmark.state.digests import DIGEST_VERSION
 from stepmark.state.loop_state import LoopState
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.digests import (
@@ -114,8 +115,9 @@ class ReplayCheck:
         elif stored and stored.batch != actual.batch:
             expected = msgspec.structs.replace(actual, batch=stored.batch)
         if expected and expected.state:
-            state_digests = self._digest_state()
-            actual.state = StateDigest.combine_digests(state_digests, expected.state.group_size)
+            size, version = expected.state.group_size, expected.state.version
+            state_digests = self._digest_state(version)
+            actual.state = StateDigest.combine_digests(state_digests, size, version)
         if expected:
             self._compare_step(expected, actual, list(state_digests))
         if machine.pending:
@@ -128,8 +130,9 @@ class ReplayCheck:
         if len(self._log.steps) >= LOG_CHECKPOINT_STEPS and not has_open_attempt:
             machine.is_requested = True
 
-    def _digest_state(self) -> dict[str, int]:
-        return self._state.compute_digests(self._session.config.copy_threads, self._unverified_keys)
+    def _digest_state(self, version: int = DIGEST_VERSION) -> dict[str, int]:
+        thread_count = self._session.config.copy_threads
+        return self._state.compute_digests(thread_count, self._unverified_keys, version)
 
     def _extend_reference(
         self, pending: TakeSnapshot, digests: StepDigests, copier: BackgroundCopier

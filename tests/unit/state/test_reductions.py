@@ -1,14 +1,25 @@
 """Values of pandas and scikit-learn in the state."""
 
+import contextlib
 import datetime
+import sys
 
+import msgspec
 import numpy as np
 import pytest
 
-from stepmark.errors import UsageError
+from stepmark.errors import CorruptionError, UsageError
 from stepmark.state import compute_state_digests, encode_safetensors, read_state
+from stepmark.state.codec.constructors import load_constructor
 from stepmark.state.codec.reductions import build_object
-from tests.unit.state.helpers import capture_state, check_job, restore_state, take_snapshot
+from stepmark.state.snapshot.format import decode_structure, encode_header
+from tests.unit.state.helpers import (
+    capture_state,
+    check_job,
+    restore_copy,
+    restore_state,
+    take_snapshot,
+)
 
 pd = pytest.importorskip("pandas")
 
@@ -52,10 +63,101 @@ def test_unsupported_cell_names_the_table():
         capture_state({"table": pd.Series([lambda: 0])})
 
 
-@pytest.mark.parametrize("name", ["pandas:read_pickle", "pandas:eval", "builtins:print"])
+@pytest.mark.parametrize(
+    "name",
+    ["pandas:read_pickle", "pandas:eval", "builtins:print", "pandas_extras:DataFrame"],
+)
 def test_snapshot_cannot_call_another_function(name):
     with pytest.raises(ValueError, match="not a supported constructor"):
-        build_object("reduced", ["", name, (), None], None)
+        build_object(["", name, (), None], None)
+
+
+@pytest.mark.parametrize("module_name", ["pandas_extras", "pandas.conftest"])
+def test_snapshot_cannot_import_a_module_that_it_names(tmp_path, monkeypatch, module_name):
+    (tmp_path / "pandas_extras.py").write_text("def DataFrame(): pass\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    snapshot = rename_constructor({"table": pd.DataFrame()}, "DataFrame", module_name)
+    with contextlib.suppress(CorruptionError):
+        read_state(snapshot)
+    assert module_name not in sys.modules
+
+
+def rename_constructor(state, name, module_name):
+    capture = capture_state(state)
+    structure = decode_structure(take_snapshot(state))
+    for node in structure.nodes:
+        if node.kind == "reduced" and node.items[0].endswith(f":{name}"):
+            node.items[0] = f"{module_name}:{name}"
+    encoded = msgspec.msgpack.encode(structure)
+    header = encode_header(capture.size_bytes, encoded)
+    return memoryview(header + bytes(take_snapshot(state))[len(header) :] + encoded)
+
+
+@pytest.mark.parametrize("name", ["interval:_new_IntervalIndex", "period:_new_PeriodIndex"])
+def test_helper_of_pandas_cannot_call_another_class(name):
+    class Probe:
+        from_arrays = staticmethod(pytest.fail)
+
+    with pytest.raises(ValueError, match="not a supported constructor"):
+        build_object(["", f"pandas.core.indexes.{name}", (Probe, {}), None], None)
+
+
+def test_every_public_data_class_of_pandas_is_a_constructor():
+    classes = [v for k, v in vars(pd).items() if k.endswith(("Index", "Dtype"))]
+    classes += [v for k, v in vars(pd.arrays).items() if k in pd.arrays.__all__]
+    classes += [v for k, v in vars(pd.offsets).items() if k in pd.offsets.__all__]
+    for cls in set(classes) - {pd.offsets.BaseOffset, pd.offsets.Tick}:
+        assert load_constructor(f"{cls.__module__}:{cls.__qualname__}") is cls
+
+
+@pytest.mark.parametrize("rows", [slice(10, None), slice(None, None, -1), slice(None, None, 2)])
+def test_slice_of_a_table_keeps_its_layout(rows):
+    values = np.random.default_rng(0).normal(size=(1000, 7))
+    view = pd.DataFrame(values).iloc[rows]
+    restored = restore_copy({"view": view})["view"]
+    assert restored.to_numpy().flags.f_contiguous == view.to_numpy().flags.f_contiguous
+    assert restored.mean(axis=None) == view.mean(axis=None)
+    assert restored.to_numpy().sum() == view.to_numpy().sum()
+
+
+def test_write_splits_a_block_that_a_column_in_the_state_shares():
+    def run_job(worker):
+        state = {"table": pd.DataFrame(np.random.default_rng(0).normal(size=(50, 12)))}
+        for step in worker.steps(state):
+            if step == 0:
+                state["column"] = state["table"][0]
+                state["index"] = pd.Index(state["table"][5])
+            if step > 2:
+                state["table"].loc[step, [0, 3, 5][step - 3]] += 1
+        block_count = len(state["table"]._mgr.blocks)
+        sums = state["table"].sum(axis=1).tolist()
+        return block_count, sums, state["column"].tolist(), state["index"].tolist()
+
+    check_job(run_job)
+
+
+def test_table_keeps_sharing_an_array_and_a_cell():
+    def run_job(worker):
+        state = {"array": np.zeros((3, 2)), "cell": []}
+        state["table"] = pd.DataFrame(state["array"], copy=False)
+        state["lists"] = pd.Series([state["cell"], []])
+        for step in worker.steps(state):
+            state["array"][0, 0] += step
+            state["cell"].append(step)
+        return state["table"].iloc[0, 0], state["lists"][0]
+
+    check_job(run_job)
+
+
+def test_alias_of_a_categorical_follows_it():
+    def run_job(worker):
+        labels = pd.Categorical(["a"] * 6, ["a", "b"])
+        state = {"labels": labels}
+        for step in worker.steps(state):
+            labels[step] = "ab"[step % 2]
+        return list(state["labels"]), state["labels"] is labels
+
+    check_job(run_job)
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stepmark.state.codec import jax_values, reductions
+from stepmark.state.codec import jax_values
 from stepmark.state.codec.containers import CONTAINERS, is_bound_method
 from stepmark.state.codec.generators import GENERATORS, build_generator, split_generator
 from stepmark.state.codec.instances import get_class_name
@@ -117,7 +117,7 @@ CODECS = {
         f"torch.{name}": Codec(_build_torch_value) for name in ("Size", "dtype", "device", "sparse")
     },
     "torch.Generator": Codec(_build_torch_value, "torch._C:Generator"),
-    "reduced": Codec(reductions.build_object),
+    "void": Codec(lambda _, parts, __: parts[0][()]),
     "DTensor": _DTENSOR_CODEC,
     "DeviceMesh": _DTENSOR_CODEC,
 }

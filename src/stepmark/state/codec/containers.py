@@ -36,11 +36,11 @@ def split_container(kind: str, container: Any) -> tuple[Any, Any, object]:
         return [], members, encode_layout(container, members)
     if kind in MAPPINGS:
         entries = dict(container)
-        return list(entries), list(entries.values()), _get_container_detail(container)
-    return [], list(container), _get_container_detail(container)
+        return list(entries), list(entries.values()), get_container_detail(container)
+    return [], list(container), get_container_detail(container)
 
 
-def _get_container_detail(container: Any) -> object:
+def get_container_detail(container: Any) -> object:
     """Return what a container holds apart from its keys and items."""
     if isinstance(container, collections.deque):
         return container.maxlen
@@ -50,6 +50,13 @@ def _get_container_detail(container: Any) -> object:
         return name if _FACTORIES.get(name) is factory else CUSTOM_FACTORY
     # Module.state_dict() keeps `_metadata` in an instance attribute.
     return getattr(container, "__dict__", None) or None
+
+
+def find_factory(detail: Any) -> Any:
+    """Return the `default_factory` for a built-in one's name, or for a function or None."""
+    if type(detail) is str:
+        return _FACTORIES[detail] if detail else None
+    return detail
 
 
 def is_bound_method(value: Any) -> bool:
@@ -80,7 +87,7 @@ def build_mapping(kind: str, keys: list[Any], items: list[Any], detail: Any, tar
         elif detail == NESTED_FACTORY:
             mapping.default_factory = mapping.default_factory or NESTED_FACTORY
         elif detail != CUSTOM_FACTORY:
-            mapping.default_factory = _FACTORIES[detail] if detail else None
+            mapping.default_factory = find_factory(detail)
         _set_nested_factories(mapping)
     elif kind != "dict":
         vars(mapping).clear()

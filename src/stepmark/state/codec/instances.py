@@ -30,7 +30,7 @@ from typing import Any
 
 import numpy as np
 
-from stepmark.state.codec.containers import CONTAINERS, find_class
+from stepmark.state.codec.containers import CONTAINERS, find_class, find_factory
 from stepmark.state.codec.jax_values import is_array_class, is_pytree_class
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.sources import is_installed_module
@@ -45,6 +45,7 @@ _INPUT_CLASSES = ("torch.utils.data:Dataset", "torch.utils.data:DataLoader")
 DELETED_FIELD = "<deleted>"
 """Lists the initial fields that a step has deleted."""
 MAX_LENGTH_FIELD = "<maxlen>"
+FACTORY_FIELD = "<default_factory>"
 _CONTENTS_FIELD = "<contents>"
 _IS_OWN_DICT_FIELD = "<is own __dict__>"
 _LIBRARY_INSTANCES = (
@@ -91,10 +92,10 @@ def classify_value(value: Any, packages: Collection[str]) -> tuple[str, str]:
     return "reference", name.replace("stepmark.data.formats.", "stepmark.data.")
 
 
-def list_arguments(kind: str, value: Any) -> list[Any]:
-    """Return the items of a node other than an instance."""
+def list_arguments(kind: str, value: Any, protocol: int = 4) -> list[Any]:
+    """Return the items of a node other than an instance. `protocol` 2 omits a datetime's fold."""
     if kind == "value":
-        return list(value.__reduce__()[1])
+        return list(value.__reduce_ex__(protocol)[1])
     return [value.name] if kind == "enum" else []
 
 
@@ -245,14 +246,22 @@ def is_python_class(cls: type) -> bool:
     return not cls.__itemsize__ and cls.__basicsize__ <= base.__basicsize__ + 8 * slot_count
 
 
-def get_fields(instance: Any) -> dict[str, Any]:
+def get_fields(instance: Any, *, uses_own_methods: bool = False) -> dict[str, Any]:
+    """A container's own `__iter__` or `__getitem__` may convert its items, or change it."""
     state: Any = object.__getstate__(instance)
     fields = {**(state[0] or {}), **state[1]} if isinstance(state, tuple) else dict(state or {})
     if base := _find_mutable_base(type(instance)):
-        fields[_CONTENTS_FIELD] = base(instance)
+        fields[_CONTENTS_FIELD] = base(instance) if uses_own_methods else _copy_contents(instance)
         if base is dict and type(instance).__dictoffset__ and vars(instance) is instance:
             fields[_IS_OWN_DICT_FIELD] = True
     return fields
+
+
+def _copy_contents(instance: Any) -> Any:
+    base, methods = _find_mutable_base(type(instance)), _find_builtin_base(type(instance))
+    if base is set:  # It copies the hash table, and calls no method.
+        return set(instance)
+    return base(methods.items(instance) if base is dict else methods.__iter__(instance))
 
 
 def set_fields(instance: Any, fields: dict[str, Any]) -> None:
@@ -261,6 +270,9 @@ def set_fields(instance: Any, fields: dict[str, Any]) -> None:
         object.__setattr__(instance, "__dict__", instance)
     if MAX_LENGTH_FIELD in fields:
         deque.__init__(instance, list(instance), fields.pop(MAX_LENGTH_FIELD))
+    if FACTORY_FIELD in fields:
+        factory = fields.pop(FACTORY_FIELD)
+        set_field(instance, "default_factory", find_factory(factory))
     if (contents := fields.pop(_CONTENTS_FIELD, None)) is not None:
         base = _find_mutable_base(type(instance))
         # A subclass may forbid these methods, and dict's would bypass an OrderedDict's order.

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
+from stepmark.state.codec.scalars import NANS
 from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.snapshot.paths import join_path
 
@@ -23,6 +24,7 @@ MIN_ITEM_COUNT = 1001
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _INLINE, _SEPARATE = 0, 1
 _CONTAINER_CODES: dict[Any, int] = {list: 2, tuple: 3, dict: 4}
+_NAN_CODES = dict(enumerate(NANS.values(), 5))
 _CODES = dict.fromkeys(SCALAR_TYPES, _INLINE) | _CONTAINER_CODES
 # The references from a parent, from a column and from the call. With 0, any value may be shared.
 _UNSHARED_COUNT = max(map(sys.getrefcount, [object()] * 2)) if IS_VERIFIED_INTERPRETER else 0
@@ -49,7 +51,7 @@ def pack_entries(
     """
     if len(items) < MIN_ITEM_COUNT:
         return None
-    packer = _Packer(len(items) // 2, mode == "digest")
+    packer = _Packer(len(items) // 2, mode)
     try:
         key_column = packer.pack_keys(keys)
         item_column, separate = packer.pack_column(items, kind == "tuple")
@@ -71,9 +73,10 @@ def unpack_entries(data: bytes, separate: list[Any]) -> tuple[list[Any], list[An
 
 
 class _Packer:
-    def __init__(self, max_separate_count: int, is_digest: bool) -> None:
+    def __init__(self, max_separate_count: int, mode: str) -> None:
         self._remaining_count = max_separate_count
-        self._visited_ids: set[int] | None = set() if is_digest else None
+        self._visited_ids: set[int] | None = set() if mode == "digest" else None
+        self._nan_codes = _NAN_CODES if mode == "snapshot" else {}
 
     def pack_keys(self, keys: list[Any]) -> Any:
         column, separate = self.pack_column(keys, False)
@@ -84,12 +87,15 @@ class _Packer:
     def pack_column(self, values: list[Any], has_shared_parent: Any) -> tuple[Any, list[Separate]]:
         """Return `values` itself, or a dict with a code for each value and a part for each code."""
         types = set(map(type, values))
-        if types <= SCALAR_TYPES:
+        nan_masks = self._locate_nans(values) if float in types else {}
+        if types <= SCALAR_TYPES and not nan_masks:
             return values, []
         if len(types) == 1:
             codes = np.full(len(values), _CODES.get(types.pop(), _SEPARATE), np.uint8)
         else:
             codes = np.fromiter(map(_CODES.get, map(type, values), repeat(_SEPARATE)), np.uint8)
+        for code, mask in nan_masks.items():
+            codes[mask] = code
         counts = np.fromiter(map(sys.getrefcount, values), np.int64, len(values))
         is_shared = (counts > _UNSHARED_COUNT) | has_shared_parent
         is_mutable = (codes == _CODES[list]) | (codes == _CODES[dict])
@@ -114,6 +120,13 @@ class _Packer:
             return values, []
         inline = _select_values(values, codes == _INLINE)
         return {"codes": codes.tobytes(), "inline": inline, "parts": parts}, separate
+
+    def _locate_nans(self, values: list[Any]) -> dict[int, Any]:
+        if not self._nan_codes:
+            return {}
+        ids = np.fromiter(map(id, values), np.int64, len(values))
+        masks = {code: ids == id(nan) for code, nan in self._nan_codes.items()}
+        return {code: mask for code, mask in masks.items() if mask.any()}
 
     def _pack_group(self, cls: Any, group: list[Any], is_shared: Any) -> tuple[Any, list[Separate]]:
         """Return `group` itself, or the containers' lengths and the columns of their contents."""
@@ -164,7 +177,7 @@ def _unpack_column(column: Any, separate: Iterator[Any]) -> list[Any]:
                 items = zip(map(sys.intern, keys) if is_text else keys, items, strict=True)
             part = map(islice, repeat(items), part["lengths"])
         parts[code] = map(cls, part)
-    sources = [iter(part) for part in parts.values()]
+    sources = [iter(part) for part in (*parts.values(), *map(repeat, _NAN_CODES.values()))]
     values = list(map(next, map(sources.__getitem__, codes)))
     if len(values) != len(codes):
         raise ValueError(f"a packed column has {len(values)} values, expected {len(codes)}")

@@ -1,32 +1,18 @@
 """Values of pandas and compiled parts of scikit-learn, saved as the result of `__reduce_ex__`.
 
-Unlike a pickle, a snapshot can call only the constructors of data that `_CONSTRUCTORS` matches.
+Unlike a pickle, a snapshot can call only the constructors of data that constructors.py lists.
 """
 
-import copy
 import copyreg
-import importlib
-import re
 import sys
 import zoneinfo
 from typing import Any
 
+from stepmark.state.codec.constructors import is_constructor, load_constructor
 from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.instances import get_class_name, get_package
 
-_CONSTRUCTORS = re.compile(
-    r"""
-    pandas[\w.]*:(DataFrame|Series|Categorical|Period|Interval|NA|DateOffset
-        |\w*(Index|Array|Dtype|BlockManager|_unpickle\w*))
-    |pandas\._libs\.tslibs\.offsets:[A-Z]\w+
-    |sklearn\.(_loss\._loss|tree\._tree|neighbors\._(kd|ball)_tree|metrics\._dist_metrics
-        |linear_model\._sgd_fast):([A-Z]\w+|newObj|__pyx_unpickle\w+)
-    |pyarrow\.lib:(array|chunked_array|type_for_alias)
-    |datetime:(date|datetime|time|timedelta|timezone)
-    |builtins:slice|numpy:dtype|zoneinfo:ZoneInfo|decimal:Decimal
-    """,
-    re.VERBOSE,
-)
+_BACKED_ARRAY = "pandas._libs.arrays:NDArrayBacked"
 
 
 def split_object(value: Any) -> list[Any] | None:
@@ -41,11 +27,11 @@ def split_object(value: Any) -> list[Any] | None:
         return None
     if type(reduction) is str:
         name = f"{value.__module__}:{reduction}"
-        return ["", name, None, None] if _CONSTRUCTORS.fullmatch(name) else None
+        return ["", name, None, None] if is_constructor(name) else None
     constructor, arguments, state, *iterators = list(reduction) + [None] * (3 - len(reduction))
     is_new = constructor is vars(copyreg)["__newobj__"]
     name = get_class_name(cls if is_new else constructor)
-    if any(iterators) or not _CONSTRUCTORS.fullmatch(name):
+    if any(iterators) or not is_constructor(name):
         return None
     return [get_class_name(cls), "" if is_new else name, arguments[is_new:], state]
 
@@ -65,7 +51,7 @@ def _reduce_object(value: Any) -> Any:
     if type(reduction) is str or len(reduction) < 3:
         return reduction
     state = reduction[2]
-    if find_class("pandas._libs.arrays:NDArrayBacked") in cls.__mro__:
+    if find_class(_BACKED_ARRAY) in cls.__mro__:
         state = *state[:2], _omit_caches(vars(value))
     elif type(state) is dict:
         state = _omit_caches(state) or None
@@ -77,18 +63,16 @@ def _omit_caches(fields: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if name not in ("_cache", "_readonly")}
 
 
-def build_object(_kind: str, parts: list[Any], target: Any) -> Any:
+def build_object(parts: list[Any], target: Any) -> Any:
     class_name, constructor_name, arguments, state = parts
-    if not _CONSTRUCTORS.fullmatch(name := constructor_name or class_name):
-        raise ValueError(f"{name!r} is not a supported constructor")
-    importlib.import_module(name.partition(":")[0])
-    constructor = find_class(name)
+    constructor = load_constructor(constructor_name or class_name, arguments)
     if arguments is None:
         return constructor
-    # Copy-on-write would not know that two restored tables share memory.
-    arguments, state = copy.deepcopy((arguments, state))
-    if constructor_name:
-        target = constructor(*arguments)
+    if target is not None and find_class(_BACKED_ARRAY) in type(target).__mro__:
+        vars(target).clear()  # Its state is all of its value.
+    elif constructor_name:
+        # The constructors of indexes change their dict, and a node may be built twice.
+        target = constructor(*(dict(item) if type(item) is dict else item for item in arguments))
     elif target is None:
         target = constructor.__new__(constructor, *arguments)
     if state is not None and hasattr(type(target), "__setstate__"):

@@ -1,5 +1,6 @@
 """Immutable values that MessagePack cannot hold inline."""
 
+import math
 import struct
 from typing import Any
 
@@ -8,6 +9,10 @@ import numpy as np
 from stepmark.encoding import decode_text, encode_text
 from stepmark.state.codec.dtypes import decode_dtype, encode_dtype, find_data_ranges
 from stepmark.state.snapshot.format import Scalar
+
+NANS = {"numpy.nan": np.nan, "math.nan": math.nan}
+"""A dict, a set and `in` find a NaN by its identity, so a restore keeps that of these."""
+NAN_NAMES = {id(value): name for name, value in NANS.items()}
 
 
 def encode_scalar(value: Any) -> Scalar | None:
@@ -19,6 +24,8 @@ def encode_scalar(value: Any) -> Scalar | None:
         return Scalar("str", encode_text(value))
     if value_type is bytes:
         return Scalar("bytes", value)
+    if id(value) in NAN_NAMES:
+        return Scalar(NAN_NAMES[id(value)], b"")
     if value_type is complex:
         return Scalar("complex", struct.pack("<dd", value.real, value.imag))
     # A round trip through an array would drop trailing null characters.
@@ -46,6 +53,8 @@ def decode_scalar(node: Scalar) -> object:
             return decode_text(node.data)
         case "bytes":
             return node.data
+        case kind if kind in NANS:
+            return NANS[kind]
         case "complex":
             return complex(*struct.unpack("<dd", node.data))
         case "numpy.str":

@@ -91,11 +91,12 @@ def _compute_layout(
     return MemoryLayout(low, high, dense)
 
 
-def reduce_strides(node: Array) -> tuple[int, ...]:
+def reduce_strides(node: Array, *, keeps_remainders: bool = True) -> tuple[int, ...]:
     """Shrink each gap between elements to one item.
 
     Axis order, directions and the set of contiguous axes stay the same, because they decide the
-    order in which NumPy and PyTorch sum floats. Overlapping axes keep their strides.
+    order in which NumPy and PyTorch sum floats. So does a stride's remainder by the item size,
+    which selects NumPy's kernel. Overlapping axes keep their strides.
     """
     strides = list(node.strides)
     extent = contiguous_stride = reduced_stride = node.itemsize
@@ -107,6 +108,7 @@ def reduce_strides(node: Array) -> tuple[int, ...]:
             return node.strides
         if stride != contiguous_stride:
             reduced_stride += node.itemsize
+            reduced_stride += (stride - reduced_stride) % node.itemsize * keeps_remainders
         strides[axis] = reduced_stride if node.strides[axis] > 0 else -reduced_stride
         extent += (length - 1) * stride
         contiguous_stride = length * stride

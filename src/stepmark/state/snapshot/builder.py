@@ -1,11 +1,13 @@
 """Builds the object of each node of a snapshot: refills an initial one, or creates a new one."""
 
+import copy
 import functools
+from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
 from stepmark.errors import MismatchError, UsageError
-from stepmark.state.codec import containers, instances
+from stepmark.state.codec import containers, copy_on_write, instances, reductions
 from stepmark.state.codec.codecs import CODECS
 from stepmark.state.codec.packing import unpack_entries
 from stepmark.state.codec.placeholders import UnsavedValue, create_placeholder
@@ -47,6 +49,14 @@ def _convert_to_hashable(keys: Any) -> Any:
     ]
 
 
+def _separate_keys(keys: list[Any], saved: list[Any], packed: object) -> list[Any]:
+    """Outside the job an enumeration member is its name, which another key may equal."""
+    if not (packed or tuple in map(type, saved)) or len(set(keys)) == len(keys):
+        return keys
+    counts = Counter(keys)
+    return [f"{key}<{index}>" if counts[key] > 1 else key for index, key in enumerate(keys)]
+
+
 def match_targets(
     nodes: list[Node], origins: dict[int, Any], objects: dict[Any, Any]
 ) -> dict[int, Any]:
@@ -83,6 +93,7 @@ class Builder:
         self._structure = structure
         self._classes = classes
         self._arrays: dict[int, Any] = {}
+        self._shared_references: dict[int, Any] = {}
         self.edits: dict[int, Edit] = {}
         self.kept_indexes: set[int] = set()
         """Nodes whose targets are not refilled, because they are part of a new value."""
@@ -169,7 +180,10 @@ class Builder:
             if kind == "instance" and keys[-1:] == [instances.DELETED_FIELD]:
                 return dict(zip(keys[:-1], items, strict=False))
             keys = _convert_to_hashable(keys)
-            items = _convert_to_hashable(items) if kind in containers.SET_KINDS else items
+            if kind in containers.SET_KINDS:
+                items = _separate_keys(_convert_to_hashable(items), node.items, node.packed)
+            else:
+                keys = _separate_keys(keys, node.keys, node.packed)
         elif not IS_VERIFIED_INTERPRETER and kind in containers.SET_KINDS:
             path = self._paths.get(index, "a set")
             raise UsageError(f"cannot restore {path}: {UNVERIFIED_ORDER_MESSAGE}")
@@ -180,6 +194,8 @@ class Builder:
                 return containers.build_collection(kind, items, detail, target)
         except UsageError:  # An UnsavedValue was hashed.
             return UnsavedValue(self._paths.get(index, ""), f"{kind} with an unsaved key")
+        if kind == "reduced":
+            return self._build_reduced(items, detail, target)
         if codec := CODECS.get(kind):
             build = codec.read if codec.read and self._classes is None else codec.build
             return build(kind, items, target)
@@ -199,6 +215,15 @@ class Builder:
                 return create_placeholder(self._paths.get(index, ""), detail)
             return target
         raise ValueError(f"unknown kind {kind!r}")
+
+    def _build_reduced(self, parts: list[Any], group: int | None, target: Any) -> Any:
+        """Before version 4, `group` is None: copy-on-write would not know who shares memory."""
+        value = reductions.build_object(copy.deepcopy(parts) if group is None else parts, target)
+        if group and (own := copy_on_write.get_shared_references(value)) is not None:
+            shared = self._shared_references.setdefault(group, own)
+            if shared is not own:
+                copy_on_write.set_shared_references(value, shared)
+        return value
 
     def _has_opaque_item(self, node: Composite) -> bool:
         kinds = {self._structure.nodes[item[0]].kind for item in node.items if type(item) is tuple}

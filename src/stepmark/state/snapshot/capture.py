@@ -76,6 +76,8 @@ class Capture:
             assert isinstance(node, Array)
             address = self._graph.addresses[index]
             node.region, node.offset = region_index, address - region.start
+            if node.kind == "ndarray" and not self._graph.objects[index].flags.aligned:
+                node.misalignment = address % self._graph.objects[index].dtype.alignment
             if not region.dense:
                 source_strides = node.strides
                 if len(region.members) == 1:
@@ -190,6 +192,7 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
     root = graph.add_root("state", state)
     saved_cursor = graph.add_root("cursor", cursor)
     generators = graph.add_root("global generators", get_global_states())
+    origins.match_replacements(graph, root)  # A replacement's attributes need its origin.
     origins.attributes.add_tables(graph)
     origins.match_replacements(graph, root)
     structure = Structure(graph.nodes, [], root, saved_cursor, generators, {}, origins.program, b"")

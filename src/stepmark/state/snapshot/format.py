@@ -14,7 +14,7 @@ import xxhash
 from stepmark.errors import CorruptionError
 
 MAGIC = b"STEPMARK"
-VERSION = 3
+VERSION = 4
 # Magic, version, structure offset, structure size, checksum of the structure.
 HEADER = struct.Struct("<8sQQQQ")
 STATE_DICT_KINDS = ("object", "module", "optimizer")
@@ -59,6 +59,8 @@ class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
     offset: Index = 0
     # Whether an initial object has left its initial memory, as after `parameter.data = tensor`.
     has_new_memory: bool = False
+    # The distance of an unaligned ndarray from the preceding aligned address.
+    misalignment: Index = 0
 
 
 Node = Scalar | Composite | Array
@@ -125,6 +127,8 @@ class Structure(_CommonFields):
     outlines: dict[str, bytes] = {}
     # The portable path of each origin that is none, as zlib of MessagePack.
     portable_paths: bytes = b""
+    # For each name of a function that the state refers to, a digest of each function with it.
+    function_digests: dict[str, list[int]] = {}
 
 
 class StructureV1(_CommonFields):
@@ -136,6 +140,7 @@ class StructureV1(_CommonFields):
 _STRUCTURE_TYPES: dict[int, type[Structure | StructureV1]] = {
     1: StructureV1,
     2: Structure,
+    3: Structure,
     VERSION: Structure,
 }
 

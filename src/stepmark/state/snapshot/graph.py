@@ -1,7 +1,7 @@
 """Converts live objects to the node table of the snapshot format."""
 
 import sys
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
@@ -9,10 +9,11 @@ import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.state.codec import codecs, containers, instances, jax_values, packing, reductions
+from stepmark.state.codec.copy_on_write import get_shared_references
 from stepmark.state.codec.dtypes import UnsupportedValueError
 from stepmark.state.codec.library_objects import PureDataFinder
 from stepmark.state.codec.placeholders import UnsavedValue
-from stepmark.state.codec.scalars import encode_scalar
+from stepmark.state.codec.scalars import NAN_NAMES, encode_scalar
 from stepmark.state.memory.ranges import (
     BUFFER_TYPES,
     describe_ndarray,
@@ -23,7 +24,7 @@ from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Nod
 from stepmark.state.snapshot.owners import Owner, ValueOwner, is_library_loader
 
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
-IMMUTABLE_KINDS |= {"torch.Size", "torch.dtype", "torch.device"}
+IMMUTABLE_KINDS |= {"void", "torch.Size", "torch.dtype", "torch.device"}
 _KINDS_WITH_ATTRIBUTES = {"tensor", "parameter", "torch.sparse", "DTensor", "Random"}
 _IN_PROGRESS = (-1,)
 Fields = dict[str, Any]
@@ -39,9 +40,12 @@ class Graph:
     Args:
         mode: "snapshot", "digest", or "target" for values that a restore is about to overwrite,
             of which unsupported ones are skipped. "initial" is "target" with packed contents.
+        is_released: Reads values as the digests of release 0.3.0 did.
     """
 
-    def __init__(self, mode: str = "snapshot", *, may_pack: bool = True) -> None:
+    def __init__(
+        self, mode: str = "snapshot", *, may_pack: bool = True, is_released: bool = False
+    ) -> None:
         self.nodes: list[Node] = []
         # Also keeps temporary objects alive, so that their ids stay unique.
         self.objects: list[Any] = []
@@ -63,7 +67,7 @@ class Graph:
         self.is_initial: Callable[[Any], bool] = lambda _: True
         self.list_deleted_names: Callable[[Any, Fields], list[str]] = lambda *_: []
         self.select_fields: Callable[[Any, Fields], Fields] | None = None
-        self._mode, self._may_pack = mode, may_pack
+        self._mode, self._may_pack, self._is_released = mode, may_pack, is_released
         self._is_target = mode in ("target", "initial")
         self._is_pure_data = PureDataFinder().is_pure_data
         # In the attributes of an object, its own state_dict is the only one that is called.
@@ -78,6 +82,7 @@ class Graph:
         # The functions inside the state's instances. A restore takes them from the new process.
         self.function_indexes: list[int] = []
         self._viewed_buffer_ids: set[int] = set()
+        self._copy_on_write_groups: dict[object, int] = {}
         self._tensors: Any = None
         self._modules: Any = None
         self._attributes: Any = None
@@ -180,7 +185,7 @@ class Graph:
         for value, key in zip(values, keys, strict=False):
             value_type = type(value)
             if (
-                value_type is float
+                (value_type is float and (value == value or not self._is_shared_nan(value)))
                 or (value_type is str and value.isascii())
                 or (value_type is int and -(2**63) <= value < 2**63)
                 or value_type is bool
@@ -204,6 +209,9 @@ class Graph:
                     raise
                 added.append(None)
         return added
+
+    def _is_shared_nan(self, value: float) -> bool:
+        return self._mode == "snapshot" and id(value) in NAN_NAMES
 
     def _add_value(self, value: object) -> Value:
         return None if value is None else self._add_values([value], [None])[0]
@@ -306,19 +314,24 @@ class Graph:
             fields = self._read_fields(value)
             node = self._describe_container(kind, fields, fields.values(), type_name)
         else:
-            node = self._describe_container(
-                kind, (), instances.list_arguments(kind, value), type_name
-            )
+            arguments = instances.list_arguments(kind, value, 2 if self._is_released else 4)
+            node = self._describe_container(kind, (), arguments, type_name)
         self._owner_ids, self._is_in_instance = outer_ids, was_in_instance
         return node
 
     def _read_fields(self, instance: object) -> Fields:
-        fields = instances.get_fields(instance)
+        fields = instances.get_fields(instance, uses_own_methods=self._is_released)
         deleted_names = self.list_deleted_names(instance, fields)
         if self.select_fields:
             fields = self.select_fields(instance, fields)
         if isinstance(instance, deque) and self._mode == "snapshot":
             fields[instances.MAX_LENGTH_FIELD] = instance.maxlen
+        if isinstance(instance, defaultdict) and self._mode == "snapshot":
+            factory = containers.get_container_detail(instance)
+            if factory != containers.CUSTOM_FACTORY:
+                fields[instances.FACTORY_FIELD] = factory
+            elif not self.is_initial(instance):
+                fields[instances.FACTORY_FIELD] = instance.default_factory
         return fields | {instances.DELETED_FIELD: deleted_names} if deleted_names else fields
 
     def _describe_array(self, array: Any) -> Node:
@@ -360,11 +373,14 @@ class Graph:
         # Digests of release 0.2.0 count it as a function.
         if containers.is_bound_method(value) and self._is_in_instance and self._mode != "digest":
             return self._describe_parts("method", [value.__self__, value.__name__])
+        if self._mode == "snapshot" and value_type is np.void and value.base is not None:
+            return self._describe_parts("void", [np.asarray(value)])  # A view of an array's row.
         if parts := codecs.split_value(value):
             return self._describe_parts(*parts)
         if scalar := encode_scalar(value):
             return scalar
-        if hasattr(value_type, "state_dict") or "state_dict" in getattr(value, "__dict__", ()):
+        fields = () if issubclass(value_type, type) else getattr(value, "__dict__", ())
+        if hasattr(value_type, "state_dict") or "state_dict" in fields:
             is_torch = self._attributes and issubclass(value_type, self._attributes.OWNER_CLASSES)
             if self._is_in_object and not (is_torch and self.is_initial(value)):
                 raise UnsupportedValueError("it is saved by its fields")
@@ -379,7 +395,7 @@ class Graph:
         is_data &= is_in_state or value_type.__hash__ not in (None, object.__hash__)
         may_reduce = self._is_reducing or package == "sklearn" or is_data
         if may_reduce and (reduction := reductions.split_object(value)):
-            return self._describe_reduction(reduction)
+            return self._describe_reduction(value, reduction)
         if is_in_state and (kind in ("instance", "enum", "value") or self._is_pure_data(value)):
             return self._describe_instance(kind.replace("reference", "instance"), type_name, value)
         if is_in_state and jax_values.is_tree_definition_class(value_type):
@@ -391,13 +407,17 @@ class Graph:
             "the value to a supported type, or give its class state_dict and load_state_dict"
         )
 
-    def _describe_reduction(self, parts: list[Any]) -> Composite:
+    def _describe_reduction(self, value: Any, parts: list[Any]) -> Composite:
         """The parts are temporary objects, so a target has none to refill."""
         was_reducing, self._is_reducing = self._is_reducing, True
         try:
-            return self._describe_parts("reduced", [] if self._is_target else parts)
+            node = self._describe_parts("reduced", [] if self._is_target else parts)
         finally:
             self._is_reducing = was_reducing
+        if self._mode == "snapshot":
+            shared, groups = get_shared_references(value), self._copy_on_write_groups
+            node.detail = 0 if shared is None else groups.setdefault(shared, len(groups) + 1)
+        return node
 
     def _describe_parts(self, kind: str, parts: list[Any]) -> Composite:
         return Composite(kind, self._add_values(parts, [None] * len(parts)))

@@ -8,6 +8,7 @@ import functools
 import sys
 import weakref
 from collections.abc import Iterable, Iterator
+from types import FunctionType
 from typing import Any
 
 import msgspec
@@ -15,7 +16,7 @@ import numpy as np
 from isal import isal_zlib
 
 from stepmark.errors import MismatchError, UsageError
-from stepmark.state.codec.containers import CUSTOM_FACTORY
+from stepmark.state.codec.containers import CUSTOM_FACTORY, find_class
 from stepmark.state.codec.instances import get_class_name
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_address
@@ -30,10 +31,11 @@ from stepmark.state.snapshot.format import (
     Structure,
     Value,
 )
+from stepmark.state.snapshot.functions import compute_function_digest
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.outlines import encode_outline
 from stepmark.state.snapshot.paths import ATTRIBUTES, SUBMODULES, index_paths, join_attribute_path
-from stepmark.state.snapshot.portable_paths import find_portable_paths
+from stepmark.state.snapshot.portable_paths import find_portable_paths, list_unordered_members
 from stepmark.state.torch.callables import list_hooks
 
 _WRAPPER_FLAG = "_wrapped_by_lr_sched"
@@ -103,6 +105,25 @@ class Origins:
         self.portable_paths = {origin: paths[origin] for origin in self.objects if origin in paths}
         encoded = isal_zlib.compress(msgspec.msgpack.encode(self.portable_paths), 1)
         self.encoded_portable_paths = encoded if self.portable_paths else b""
+        self._unordered_ids = set(map(id, list_unordered_members(graph) if paths else ()))
+        self._function_digests: dict[str, list[int]] = {}
+
+    def list_ambiguous_members(self) -> list[Any]:
+        """Return the initial objects that a restore may fill with another member's contents."""
+        ambiguous = [self.objects[o] for o, path in self.portable_paths.items() if not path]
+        return [value for value in ambiguous if id(value) in self._unordered_ids]
+
+    def select_moved_paths(self, saved_paths: dict[str, str]) -> dict[str, str]:
+        """Return those that an unchanged program needs, because a set has another order now."""
+        if not self._unordered_ids:
+            return {}
+        known_paths = {*self.objects, *self.portable_paths.values()} - {""}
+        return {
+            origin: path
+            for origin, path in saved_paths.items()
+            if path != self.portable_paths.get(origin)
+            if path in known_paths or id(self.objects.get(origin)) in self._unordered_ids
+        }
 
     def translate_origins(self, structure: Structure, saved_paths: dict[str, str]) -> list[Any]:
         """Let each origin in `saved_paths` lead to the initial object with that portable path.
@@ -161,12 +182,19 @@ class Origins:
         """Let the state come to refer to these classes and functions, which may be local ones."""
         for code in job_code:
             origin = f"<code>{get_class_name(code)}"
+            if type(code) is FunctionType:
+                self._function_digests.setdefault(origin, []).append(compute_function_digest(code))
             while origin in self.objects:
                 origin += "'"
             self.add_object(origin, code)
             if isinstance(code, type):
                 # The methods of a dataclass with slots refer to a discarded class of the same name.
                 self.classes.setdefault(get_class_name(code), code)
+
+    def select_function_digests(self, origins: Iterable[str]) -> dict[str, list[int]]:
+        """Return the digests of all functions with the name of one of `origins`."""
+        names = dict.fromkeys(origin.rstrip("'") for origin in origins if origin[:6] == "<code>")
+        return {name: digests for name in names if (digests := self._function_digests.get(name))}
 
     def release_objects(self) -> None:
         """Call after the restore, so that the loop frees the arrays that it rebinds."""
@@ -250,7 +278,20 @@ class Origins:
                     node.has_new_memory = graph.addresses[index] != self._entries[id(value)][1]
             elif node.kind == "reference" or requires_target(node):
                 node.kind = "unsaved"
+            elif node.kind in ("instance", "enum") and not self._can_find_class(type(value)):
+                if index < graph.attributes_start:
+                    raise UsageError(
+                        f"cannot save an instance of {get_class_name(type(value))} that a step has "
+                        "created: another class has the same module and __qualname__, so a restore "
+                        "would use that one; give each class its own __qualname__"
+                    )
+                node.kind = "unsaved"
         return paths
+
+    def _can_find_class(self, cls: type) -> bool:
+        name = get_class_name(cls)
+        found = self.classes.get(name) or find_class(name)
+        return found is cls or not isinstance(found, type)
 
     def forget_unreachable(self, graph: Graph) -> None:
         """Free the initial containers that the loop has dropped, and the arrays in them."""

@@ -9,7 +9,7 @@ from isal import isal_zlib
 
 from stepmark.state.codec.containers import CONTAINERS, MAPPINGS, SET_KINDS
 from stepmark.state.codec.packing import unpack_entries
-from stepmark.state.codec.scalars import encode_scalar
+from stepmark.state.codec.scalars import NANS, encode_scalar
 from stepmark.state.snapshot.format import STATE_DICT_KINDS, Composite, Node, Scalar, Value
 from stepmark.state.snapshot.graph import Graph
 
@@ -62,7 +62,7 @@ class Outliner:
         if index in self._outlines:
             return self._outlines[index] if repeats_aliases else _DATA
         if type(node := self._nodes[index]) is Scalar:
-            return hash_scalar(node)
+            return NANS.get(node.kind) or hash_scalar(node)
         if type(node) is not Composite or node.kind not in PARENT_KINDS | _VALUE_KINDS:
             return _DATA
 
@@ -119,12 +119,16 @@ def index_entries(outline: Outline) -> dict[Any, tuple[int, Any]]:
     return dict(zip(hashable_keys, enumerate(items), strict=True))
 
 
-def convert_to_hashable(value: Any) -> Any:
-    """The results are equal only for equal types and bits."""
-    if type(value := convert_plain(value)) is not Outline:
-        return value if type(value) is Digest else _encode(value)
-    entries = index_entries(value).items()
-    return value.kind, frozenset((key, convert_to_hashable(item)) for key, (_, item) in entries)
+def convert_to_hashable(value: Any, results: dict[int, Any] | None = None) -> Any:
+    """The results are equal only for equal types and bits. A shared outline is converted once."""
+    if type(outline := convert_plain(value)) is not Outline:
+        return outline if type(outline) is Digest else _encode(outline)
+    results = {} if results is None else results
+    if id(outline) not in results:
+        entries = index_entries(outline).items()
+        items = frozenset((key, convert_to_hashable(item, results)) for key, (_, item) in entries)
+        results[id(outline)] = (outline.kind, items), outline  # Its id must stay unique.
+    return results[id(outline)][0]
 
 
 def has_data(value: Any) -> bool:

@@ -8,7 +8,7 @@ See journal/object-keys.md.
 from collections import Counter
 from typing import Any
 
-from stepmark.state.codec.containers import MAPPINGS, SET_KINDS
+from stepmark.state.codec.containers import MAPPINGS, SET_KINDS, compute_sort_key
 from stepmark.state.snapshot.format import (
     Array,
     AttributeTable,
@@ -18,7 +18,7 @@ from stepmark.state.snapshot.format import (
     Value,
     list_reachable,
 )
-from stepmark.state.snapshot.graph import IMMUTABLE_KINDS
+from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
 from stepmark.state.snapshot.outlines import hash_scalar
 from stepmark.state.snapshot.paths import get_first_paths, index_paths
 
@@ -56,6 +56,19 @@ def find_portable_paths(
     first_paths = get_first_paths(portable) | own_paths
     paths = index_paths(nodes, root, tables).items()
     return {path: first_paths.get(index, "") for path, index in paths if path not in portable}
+
+
+def list_unordered_members(graph: Graph) -> list[Any]:
+    """Return the objects in the sets whose members may be sorted otherwise in another process."""
+    roots: list[Any] = []
+    for node, value in zip(graph.nodes, graph.objects, strict=True):
+        if type(node) is Composite and node.kind in SET_KINDS:
+            members = [item for item in node.items if _is_object(graph.nodes, item)]
+            keys = [compute_sort_key(graph.get_object(member)) for member in members]
+            if len(value) > 1 and (len(set(keys)) < len(keys) or " at 0x" in "".join(keys)):
+                roots += members
+    indexes = sorted(list_reachable(graph.nodes, roots))
+    return [graph.objects[i] for i in indexes if graph.nodes[i].kind not in _CONSTANT_KINDS]
 
 
 def _is_object(nodes: list[Node], key: Value) -> bool:

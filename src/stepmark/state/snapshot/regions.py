@@ -135,13 +135,14 @@ class ArrayRestorer:
 
     def _allocate_region(self, members: dict[int, Array], source: int, size: int) -> None:
         index, node = next(iter(members.items()))
-        if len(members) == 1 and get_layout(node) == (0, size, True):
+        if len(members) == 1 and get_layout(node) == (0, size, True) and not node.misalignment:
             # An array that owns its memory can be resized.
             self.arrays[index], address = _allocate_array(node)
         else:
             memory, address = _allocate_bytes(members, size + 2 * _ALIGNMENT)
             widest = max(members.values(), key=lambda member: member.itemsize)
             address += -address % _ALIGNMENT + -widest.offset % min(widest.itemsize or 1, 16)
+            address += widest.misalignment % 16
             for index, node in members.items():
                 self.arrays[index] = _create_view(node, memory, address + node.offset)
         if size:
@@ -167,7 +168,10 @@ def _is_compatible(saved: Array, live: Array, *, is_only_member: bool) -> bool:
         return False
     if saved.strides == live.strides or 0 in saved.shape:
         return True
-    strides = reduce_strides(live) if is_only_member else live.strides
+    # Before version 4, reduced strides are multiples of the item size.
+    has_remainders = any(stride % (saved.itemsize or 1) for stride in saved.strides)
+    reduced = reduce_strides(live, keeps_remainders=has_remainders)
+    strides = reduced if is_only_member else live.strides
     # PyTorch infers the memory format from the strides of axes of length 1 too.
     return all(
         saved_stride == stride or (length == 1 and saved.kind == "ndarray")

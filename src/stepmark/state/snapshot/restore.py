@@ -3,8 +3,9 @@
 import contextlib
 import itertools
 import struct
+from collections import deque
 from collections.abc import Iterable, Iterator
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 from isal import isal_zlib
@@ -18,6 +19,7 @@ from stepmark.state.snapshot.builder import Builder, match_targets
 from stepmark.state.snapshot.format import (
     Array,
     AttributeTable,
+    Composite,
     Scalar,
     Structure,
     Value,
@@ -26,6 +28,7 @@ from stepmark.state.snapshot.format import (
     list_child_indexes,
     list_reachable,
 )
+from stepmark.state.snapshot.functions import match_functions
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.migration import (
     apply_new_settings,
@@ -74,7 +77,10 @@ class StateRestore:
             self._builder = builder = Builder(structure, origins.classes)
             if decoded is structure and not structure.outlines:
                 self._prepare_version_2(saved_variables, is_state_confirmed)
-            self._unmatched_objects = origins.translate_origins(structure, self._read_paths())
+            self._unmatched_objects = origins.list_ambiguous_members()
+            self._unmatched_objects += origins.translate_origins(structure, self._read_paths())
+            if structure.program != origins.program:
+                match_functions(structure, origins.objects)
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
             if self._targets.get(root := get_node_index(structure.state)) is not state:
                 kind = structure.nodes[root].kind
@@ -131,13 +137,18 @@ class StateRestore:
         structure = self.structure
         if not structure.outlines:
             return infer_portable_paths(structure, self._origins)
-        if structure.program == self._origins.program or not structure.portable_paths:
+        if not structure.portable_paths:
             return {}
         encoded = isal_zlib.decompress(structure.portable_paths)
-        return msgspec.msgpack.decode(encoded, type=dict[str, str])
+        paths = msgspec.msgpack.decode(encoded, type=dict[str, str])
+        is_unchanged = structure.program == self._origins.program
+        return self._origins.select_moved_paths(paths) if is_unchanged else paths
 
     def _merge_settings(self) -> list[Conflict]:
         structure, target = self.structure, self._origins.target
+        for index, value in self._targets.items():
+            if type(value) is deque:  # No step can change the maxlen of an initial deque.
+                cast(Composite, structure.nodes[index]).detail = value.maxlen
         if not structure.outlines:
             return apply_new_settings(structure, target.graph, target.root)
         merge = Merge(target.graph, Outliner(structure.nodes, self._read_bytes))
