@@ -1,7 +1,9 @@
 """Entry point of the stepmark command."""
 
 import gc
+import io
 import sys
+from contextlib import suppress
 from typing import Annotated
 
 import typer
@@ -65,7 +67,15 @@ def parse_global_options(
     pass
 
 
+def _buffer_standard_output() -> None:
+    """With PYTHONUNBUFFERED, sys.stdout discards whatever a short write leaves over."""
+    if (stream := sys.stdout) and isinstance(stream.buffer, io.RawIOBase):
+        buffer = io.BufferedWriter(io.FileIO(stream.fileno(), "wb", closefd=False))
+        sys.stdout = io.TextIOWrapper(buffer, stream.encoding, stream.errors, line_buffering=True)
+
+
 def main() -> None:
+    _buffer_standard_output()
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.
     try:
         app(prog_name="stepmark")
@@ -74,4 +84,6 @@ def main() -> None:
             raise
         message = escape_controls(redact_credentials(str(error) or repr(error)))
         print(f"error: {message}{describe_limit(error)}", file=sys.stderr)
+        with suppress(OSError, AttributeError):  # A failed flush at exit would change the code.
+            sys.stdout.close()
         sys.exit(2 if isinstance(error, UsageError) else 1)
