@@ -91,8 +91,9 @@ BUGS = {
     ),
     "stale_writer_prunes": PlantedBug(
         "parts/archive_update.py",
-        "self._list_older_files(self._list_unless_fenced(), RECORD_NAME)",
-        "[n for n in self._directory.list_sizes() if 'rd.' in n and parse_copy_id(n) != self._id]",
+        "self._check_not_fenced(sizes)\n"
+        "        obsolete = self._list_older_files(sizes, RECORD_NAME)",
+        "obsolete = [n for n in sizes if 'rd.' in n and parse_copy_id(n) != self._id]",
         "archive_files_kept",
         replace(
             create_directed_scenario(["pause_writer_after_record"] * 3, is_local=False),

@@ -4,9 +4,9 @@ from collections.abc import Callable, Iterator
 
 from stepmark.agent.archive_tasks import create_error_result
 from stepmark.errors import CorruptionError, UsageError
-from stepmark.parts.archive import CopyId
+from stepmark.parts.archive import CopyId, get_object_name
 from stepmark.parts.archive_update import ArchiveUpdate
-from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy
+from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy, VerifyOutput
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import ControlRecord, StoredObject
 from tests.simulation import job
@@ -32,6 +32,8 @@ class ArchiveStore:
         self.get_delay: Callable[..., float] = lambda host, method, name: (
             0.02 * cluster.rng.random()
         )
+        self.damaged_files: dict[str, bytes] = {}
+        """What a read returns in place of the bytes that were written."""
         self._cluster = cluster
         settings = cluster.settings
         self._reference = job.compute_reference_run(settings.workers, settings.step_count)
@@ -48,7 +50,8 @@ class ArchiveStore:
             paths = ((path.rpartition("/"), len(content)) for path, content in files.items())
             return {base: size for (parent, _, base), size in paths if parent == name}
         if method == "read":
-            return files.get(name, FileNotFoundError(name))
+            is_damaged = name in files and name in self.damaged_files
+            return (self.damaged_files if is_damaged else files).get(name, FileNotFoundError(name))
         if method == "write":
             require(files.setdefault(name, data) == data, "archive", f"{name} was overwritten")
             self.writes.append((host.name, name, len(data)))
@@ -129,9 +132,13 @@ class _ReplayingDirectory:
     def list_sizes(self, subdirectory=""):
         return self._send_request("list", subdirectory)
 
-    def read_into(self, name, buffer):
-        buffer[:] = self._send_request("read", name)
-        return len(buffer)
+    def read_into(self, name, buffer, start=0):
+        data = self._send_request("read", name)[start : start + len(buffer)]
+        buffer[: len(data)] = data
+        return len(data)
+
+    def sync_entries(self, subdirectory):
+        pass
 
     def write(self, name, data):
         self._send_request("write", name, data)
@@ -149,6 +156,18 @@ class _ReplayingDirectory:
         return reply
 
 
+class _SimulatedUpdate(ArchiveUpdate):
+    def _verify_object(self, stored):
+        """The simulated job has a digest function of its own."""
+        buffer = bytearray(stored.size)
+        try:
+            self._directory.read_into(get_object_name(stored), memoryview(buffer))
+        except FileNotFoundError:
+            raise CorruptionError(f"{stored.key} is missing") from None
+        if job.compute_digest(buffer) != stored.digest:
+            raise CorruptionError(f"{stored.key} does not match its digest")
+
+
 def run_archive_task(agent, task) -> Iterator[float]:
     """A model of stepmark.agent.archive_tasks. A fault may strike between any two requests."""
     store, work = agent.cluster.archive_store, task.work
@@ -158,7 +177,7 @@ def run_archive_task(agent, task) -> Iterator[float]:
         replies = []
         while True:
             try:
-                return method(ArchiveUpdate(_ReplayingDirectory(replies), copy_id), *arguments)
+                return method(_SimulatedUpdate(_ReplayingDirectory(replies), copy_id), *arguments)
             except _PendingRequest as pending:
                 request = pending.args
             yield store.get_delay(agent.host, *request[:2])
@@ -168,10 +187,16 @@ def run_archive_task(agent, task) -> Iterator[float]:
         if isinstance(work, OpenCopy):
             inventory = yield from call_update(ArchiveUpdate.open_copy, work)
             return ArchiveResult(task.task_id, inventory)
+        if isinstance(work, VerifyOutput):
+            yield from call_update(ArchiveUpdate.check_writer_file)
+            size = yield from call_update(ArchiveUpdate.count_intact_bytes, work)
+            return ArchiveResult(task.task_id, intact_size=size)
         if not isinstance(work, CopyObject):
             yield from call_update(ArchiveUpdate.publish_copy, work)
             return ArchiveResult(task.task_id)
         yield from call_update(ArchiveUpdate.check_writer_file)
+        if work.existing and (yield from call_update(ArchiveUpdate.is_intact, work.existing)):
+            return ArchiveResult(task.task_id, stored=work.existing)
         data = (yield from agent.transfers.download_sources(work))[work.start :]
         stored = StoredObject(work.key, len(data), job.compute_digest(data), 1, ())
         arguments = (stored, task.task_id.number, lambda: [data])

@@ -2,9 +2,9 @@
 
 import pytest
 
+from stepmark.coordinator.archive import checkpoint_copy
 from stepmark.coordinator.archive.checkpoint_copy import PROGRESS_TIMEOUT_SECONDS
 from stepmark.coordinator.checkpoint import retention
-from stepmark.parts import archive_update
 from stepmark.parts.archive import get_object_name
 from stepmark.protocol.archive import ArchiveOwner
 from stepmark.protocol.control import FINAL_STATES, Command
@@ -13,9 +13,9 @@ from tests.simulation.cluster import Cluster, Settings
 from tests.simulation.scenario_steps import find_agent, list_holders
 
 
-def create_cluster(settings=None, **options):
+def create_cluster(settings=None, seed=0, **options):
     options = {"archive_destination": ARCHIVE_URL, "archive_seconds": 1.0, **options}
-    return Cluster(Settings(**{"step_count": 40, **(settings or {})}, options=options))
+    return Cluster(Settings(**{"step_count": 40, **(settings or {})}, options=options), seed)
 
 
 def get_status(cluster):
@@ -51,7 +51,7 @@ def wait_for_snapshot(cluster, agent, step):
 
 
 def test_archive_keeps_the_milestones_and_the_two_newest_copies(monkeypatch):
-    monkeypatch.setattr(archive_update, "OUTPUT_SEGMENT_BYTES", 1)
+    monkeypatch.setattr(checkpoint_copy, "OUTPUT_SEGMENT_BYTES", 1)
     cluster = create_cluster({"workers": 4, "has_deltas": False}, milestone_steps=11)
     cluster.run_to_end()
     store, copied = cluster.archive_store, [e["step"] for e in cluster.list_events("archive")]

@@ -12,7 +12,7 @@ from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockHasher, BlockView, 
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import ArchiveTask, Rewrite
-from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy
+from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy, VerifyOutput
 from stepmark.quorum.record import StoredObject
 
 MINIMUM_BYTES_PER_SECOND = 10e6
@@ -71,11 +71,16 @@ class ArchiveTaskRunner:
         task, work = self.task, self.task.work
         copy_id = CopyId(task.epoch, self.transfer.job_id, *task.task_id[:2])
         directory = open_external_directory(task.url, MAX_RETRIES)
-        update = ArchiveUpdate(directory, copy_id, self._report_progress)
+        update = ArchiveUpdate(
+            directory, copy_id, self._report_progress, self.transfer.check_cancelled
+        )
         if isinstance(work, OpenCopy):
             return ArchiveResult(task.task_id, inventory=update.open_copy(work))
         if isinstance(work, CopyObject):
             return ArchiveResult(task.task_id, stored=self._copy_object(update, work))
+        if isinstance(work, VerifyOutput):
+            update.check_writer_file()
+            return ArchiveResult(task.task_id, intact_size=update.count_intact_bytes(work))
         update.publish_copy(work)
         return ArchiveResult(task.task_id)
 
@@ -84,6 +89,8 @@ class ArchiveTaskRunner:
 
     def _copy_object(self, update: ArchiveUpdate, work: CopyObject) -> StoredObject:
         update.check_writer_file()
+        if work.existing and update.is_intact(work.existing):
+            return work.existing
         if self.local_part is not None:
             with suppress(CorruptionError):
                 view = BlockView(self.local_part)

@@ -13,6 +13,7 @@ from typer import Option
 from stepmark.cli.help_panels import ARCHIVE, FAILURES, RESUME, SECURITY, TUNING
 from stepmark.errors import UsageError
 from stepmark.parts.archive import open_archive
+from stepmark.parts.external_directory import check_destination_url
 from stepmark.protocol.config import JobConfig
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job
@@ -232,6 +233,7 @@ def create_job_config(
 
 def parse_archive_url(url: str) -> str:
     open_archive(url)  # Refuses credentials, and a protocol whose backend is not installed.
+    check_destination_url(url)
     return url.rstrip("/") if "://" in url else str(Path(url).expanduser().absolute())
 
 

@@ -7,10 +7,11 @@ from msgspec.structs import replace
 from stepmark.coordinator.checkpoint.placement import choose_parity_count
 from stepmark.coordinator.live_timeline import import_timeline
 from stepmark.coordinator.registry import Registry
+from stepmark.protocol.archive import create_origin_state
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import describe_disk_errors, join_names
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
-from stepmark.quorum.record import NO_VERSION, ArchiveState, ControlRecord, has_majority, has_quorum
+from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_wiped_members
 
 BARE_MAJORITY_ADVICE = (
@@ -180,7 +181,7 @@ class Campaign:
             input_fingerprint=archived.input_fingerprint,
             input_step=archived.input_step,
             archive_url=self._config.archive_url,
-            archive=ArchiveState(origin=(archived.job_id, archived.version, checkpoint.step)),
+            archive=create_origin_state(archived),
             outcome=outcome if outcome and outcome.blocking else None,
             lost_variables=archived.lost_variables,
             timeline=import_timeline(archived.timeline),

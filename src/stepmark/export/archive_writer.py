@@ -2,6 +2,7 @@
 
 import re
 import threading
+from contextlib import suppress
 from typing import Literal
 
 from msgspec.structs import replace
@@ -9,7 +10,15 @@ from msgspec.structs import replace
 from stepmark.errors import CorruptionError, UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
-from stepmark.parts.archive import OBJECT_DIRECTORY, RECORD_NAME, get_object_name, parse_copy_id
+from stepmark.parts.archive import (
+    COMMAND_COPY,
+    OBJECT_DIRECTORY,
+    RECORD_NAME,
+    Archive,
+    get_file_name,
+    get_object_name,
+    parse_copy_id,
+)
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView, combine_digests
 from stepmark.parts.download import matches_digest
 from stepmark.parts.extents import find_remainder, locate_shares
@@ -42,13 +51,35 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
         replace(reader.checkpoint, parts=parts, shared=shared),
         {rank: segments for rank, (_, segments) in enumerate(copies) if segments},
     )
+    archive, sizes = Archive(directory), directory.list_sizes(OBJECT_DIRECTORY)
+    archive.check_sizes(record.iterate_objects(), sizes)
+    obsolete = _list_obsolete_files(archive, record, sizes) if overwrite else []
     directory.write(RECORD_NAME, encode_envelope(record))
-    if overwrite:
-        digests = {stored.digest.hex() for stored in record.iterate_objects()}
-        for name in directory.list_sizes(OBJECT_DIRECTORY).keys() - digests:
-            if _DIGEST_PATTERN.fullmatch(name.removesuffix(PARTIAL_SUFFIX)):
-                directory.delete(f"{OBJECT_DIRECTORY}/{name}")
+    archive.read_newest_record()
+    for name in obsolete:
+        directory.delete(f"{OBJECT_DIRECTORY}/{name}")
     return record
+
+
+def _list_obsolete_files(
+    archive: Archive, record: ControlRecord, sizes: dict[str, int]
+) -> list[str]:
+    """A file is an archive's if the earlier record names it, or if its name is its digest."""
+    earlier_names: set[str] = set()
+    if RECORD_NAME in (entries := archive.directory.list_sizes()):
+        with suppress(CorruptionError):
+            earlier = archive.read_record(COMMAND_COPY, entries)
+            earlier_names.update(map(get_file_name, earlier.iterate_objects()))
+    obsolete = []
+    for name in sizes.keys() - set(map(get_file_name, record.iterate_objects())):
+        if not _DIGEST_PATTERN.fullmatch(name.removesuffix(PARTIAL_SUFFIX)):
+            continue
+        with suppress(CorruptionError):
+            if name not in earlier_names and not name.endswith(PARTIAL_SUFFIX):
+                key = ObjectKey(0, 0, 0, "part")
+                archive.verify_object(StoredObject(key, sizes[name], bytes.fromhex(name), 1, ()))
+            obsolete.append(name)
+    return obsolete
 
 
 def _flatten_share(share: Share) -> Share:
@@ -102,3 +133,4 @@ class _RankArchiver:
             data = view.read_range(0, view.size)
             self._directory.write(get_object_name(stored), data)
             _check_unchanged(data, stored.digest)
+            Archive(self._directory).verify_object(stored)

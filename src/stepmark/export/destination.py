@@ -1,11 +1,16 @@
 """Opens the directory that an export or an archive is written to."""
 
 from stepmark.errors import UsageError
-from stepmark.parts.external_directory import ExternalDirectory, open_external_directory
+from stepmark.parts.external_directory import (
+    ExternalDirectory,
+    check_destination_url,
+    open_external_directory,
+)
 from stepmark.protocol.text import join_names
 
 
 def open_destination(url: str, overwrite: bool) -> ExternalDirectory:
+    check_destination_url(url)
     directory = open_external_directory(url)
     if (names := directory.list_sizes()) and not overwrite:
         raise UsageError(

@@ -6,7 +6,7 @@ archives itself adds the CopyId to each name, and readers use the record with th
 """
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -29,6 +29,7 @@ _URL_CREDENTIALS = re.compile(r"://[^/@]*:[^@]*@|://.*\?")
 _NAME_PATTERN = re.compile(
     rf"({RECORD_NAME}|{WRITER_NAME}|[0-9a-f]{{16,}})\.(\d+)-(\d+)-(\d+)-(\d+)(-\d+)?", re.ASCII
 )
+_SUFFIX_PATTERN = re.compile(r"(\.\d+(-\d+){3,4})?", re.ASCII)
 
 
 class CopyId(NamedTuple):
@@ -87,7 +88,11 @@ class Archive:
         encoded = bytearray(sizes[name])
         self.directory.read_into(name, memoryview(encoded))
         try:
-            return decode_envelope(bytes(encoded), ControlRecord)
+            record = decode_envelope(bytes(encoded), ControlRecord)
+            for suffix in {stored.archive_suffix for stored in record.iterate_objects()}:
+                if not _SUFFIX_PATTERN.fullmatch(suffix):  # It becomes part of a path.
+                    raise CorruptionError(f"archive_suffix={suffix!r} is not the id of a copy")
+            return record
         except CorruptionError as error:
             message = f"the archive {self.directory.url} is damaged: {name}: {error}"
             raise CorruptionError(message) from error
@@ -111,11 +116,15 @@ class Archive:
         self._check_digests(stored, digests)
         return digests
 
-    def verify_object(self, stored: StoredObject) -> None:
+    def verify_object(
+        self, stored: StoredObject, report_progress: Callable[[], None] = lambda: None
+    ) -> None:
+        """Read the first stored.size bytes. Only check_sizes detects a longer file."""
         buffer, digests = allocate_buffer(min(stored.size, VERIFY_BUFFER_BYTES)), []
         for start in range(0, stored.size, VERIFY_BUFFER_BYTES):
             self._read_range(stored, start, chunk := buffer[: stored.size - start])
             digests += BlockView(chunk).compute_block_digests()
+            report_progress()
         self._check_digests(stored, digests)
 
     def _read_range(self, stored: StoredObject, start: int, buffer: memoryview) -> None:

@@ -7,11 +7,13 @@ record plus one checkpoint. Invariants, given that a listing shows every complet
   it had written its record. Every later copy therefore builds on that record or on a successor.
 - A copy names only files that the earlier record names, or that have a higher id than that record.
   So no record ever names a file that a paused copy is about to delete.
+- Each file that a copy writes, or reuses for its checkpoint, is read back before the record.
 """
 
 import logging
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -34,16 +36,17 @@ from stepmark.protocol.archive import (
     ArchiveOwner,
     OpenCopy,
     PublishCopy,
+    VerifyOutput,
+    compute_origin,
     describe_other_owner,
 )
-from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     NO_VERSION,
     ArchiveState,
+    Checkpoint,
     ControlRecord,
-    OutputSegment,
     StoredObject,
     Version,
     truncate_output,
@@ -56,7 +59,7 @@ logger = logging.getLogger(__name__)
 
 
 class OtherStoreError(OSError):
-    """The URL names different stores on two machines, as when one of them lacks a mount."""
+    """The URL names another store than it did for an earlier write, as when a mount is absent."""
 
 
 class ArchiveUpdate:
@@ -67,16 +70,20 @@ class ArchiveUpdate:
         directory: ExternalDirectory,
         copy_id: CopyId,
         report_progress: Callable[[], None] = lambda: None,
+        check_cancelled: Callable[[], None] = lambda: None,
     ) -> None:
         self._directory = directory
         self._archive = Archive(directory)
         self._id = copy_id
         self._report_progress = report_progress
+        self._check_cancelled = check_cancelled
 
     def open_copy(self, work: OpenCopy) -> ArchiveInventory:
         """This chooses the epoch of the copy's id."""
         sizes = self._directory.list_sizes()
-        self._id = self._id._replace(epoch=self._choose_epoch(sizes, work))
+        # A refused copy writes nothing, unless the archive changes between the two listings.
+        _, base = self._read_base(sizes, work.version, work.state)
+        self._id = self._id._replace(epoch=self._choose_epoch(sizes, base))
         self._directory.write(WRITER_NAME + self._id.format_suffix(), b"\n")
         sizes = self._list_unless_fenced()
         try:
@@ -93,8 +100,13 @@ class ArchiveUpdate:
                 digest = name.partition(".")[0]
                 with suppress(ValueError):  # Not the name of an object.
                     objects[bytes.fromhex(digest)] = (size, name.removeprefix(digest))
-        output_sizes = {rank: _count_kept_bytes(s, files) for rank, s in base.outputs.items()}
-        return ArchiveInventory(self._id.epoch, output_sizes, objects)
+        outputs = {
+            rank: tuple(
+                takewhile(lambda s: files.get(get_file_name(s.stored)) == s.stored.size, segments)
+            )
+            for rank, segments in base.outputs.items()
+        }
+        return ArchiveInventory(self._id.epoch, outputs, objects)
 
     def check_writer_file(self) -> None:
         """Call it before an object is read: it fails quickly if the write would be useless."""
@@ -109,37 +121,68 @@ class ArchiveUpdate:
     ) -> StoredObject:
         stored = replace(stored, archive_suffix=f"{self._id.format_suffix()}-{task_number}")
         self._directory.write_chunks(get_object_name(stored), iterate_chunks, stored.size)
+        self._verify_object(stored)
         return stored
+
+    def is_intact(self, stored: StoredObject) -> bool:
+        try:
+            self._verify_object(stored)
+        except CorruptionError as error:
+            logger.warning("%s; it is written again", error)
+            return False
+        return True
+
+    def count_intact_bytes(self, work: VerifyOutput) -> int:
+        return sum(s.size for s in takewhile(lambda s: self.is_intact(s.stored), work.segments))
 
     def publish_copy(self, work: PublishCopy) -> None:
         """Call it at most once for an id."""
         addition = work.addition
         _, base = self._read_base(self._list_unless_fenced(), addition.version, work.state)
-        record = _merge_records(base, addition)
+        intact = {stored.digest: stored.archive_suffix for stored in addition.iterate_objects()}
+        suffixes = {get_file_name(stored): intact[stored.digest] for stored in work.damaged_files}
+        repaired = (_replace_files(checkpoint, suffixes) for checkpoint in base.checkpoints)
+        record = _merge_records(replace(base, checkpoints=tuple(repaired)), addition)
         files = self._directory.list_sizes(OBJECT_DIRECTORY)
         self._report_progress()
         required = record.truncate_history(addition.checkpoints[0].step).iterate_output_objects()
         self._archive.check_sizes([*addition.iterate_objects(), *required], files)
+        self._directory.sync_entries(OBJECT_DIRECTORY)
         self._write_record(record)
-        obsolete = self._list_older_files(self._list_unless_fenced(), RECORD_NAME)
+        sizes = self._directory.list_sizes()
+        # Without a newer record, a newer copy may be about to build on this one.
+        if max(list_copy_ids(sizes, RECORD_NAME), default=self._id) > self._id:
+            self._delete_files([RECORD_NAME + self._id.format_suffix()])
+        self._check_not_fenced(sizes)
+        obsolete = self._list_older_files(sizes, RECORD_NAME)
         for name in sorted(files.keys() - set(map(get_file_name, record.iterate_objects()))):
             if COMMAND_COPY < parse_copy_id(name.removesuffix(PARTIAL_SUFFIX)) <= self._id:
                 obsolete.append(f"{OBJECT_DIRECTORY}/{name}")
         self._delete_files(obsolete)
 
-    def _choose_epoch(self, sizes: Mapping[str, int], work: OpenCopy) -> int:
+    def _verify_object(self, stored: StoredObject) -> None:
+        def handle_chunk() -> None:
+            self._check_cancelled()
+            self._report_progress()
+
+        self._archive.verify_object(stored, handle_chunk)
+
+    def _choose_epoch(self, sizes: Mapping[str, int], base: ControlRecord) -> int:
         ids = sorted(list_copy_ids(sizes, RECORD_NAME) + list_copy_ids(sizes, WRITER_NAME))
         if not ids:
             return 1
         if ids[-1].job_id == self._id.job_id:
             return ids[-1].epoch
         is_superseded = any(copy_id.job_id == self._id.job_id for copy_id in ids)
-        if is_superseded or not self._read_base(sizes, work.version, work.state)[1].checkpoints:
+        if is_superseded or not base.checkpoints:
             raise self._create_other_job_error()
         return ids[-1].epoch + 1
 
     def _list_unless_fenced(self) -> dict[str, int]:
-        sizes = self._directory.list_sizes()
+        self._check_not_fenced(sizes := self._directory.list_sizes())
+        return sizes
+
+    def _check_not_fenced(self, sizes: Mapping[str, int]) -> None:
         self._report_progress()
         ids = list_copy_ids(sizes, RECORD_NAME) + list_copy_ids(sizes, WRITER_NAME)
         if max(ids, default=self._id) > self._id:
@@ -148,17 +191,16 @@ class ArchiveUpdate:
             )
         if (name := WRITER_NAME + self._id.format_suffix()) not in sizes:
             raise self._create_missing_file_error(name)
-        return sizes
 
     def _read_base(
         self, sizes: Mapping[str, int], version: Version, state: ArchiveState
     ) -> tuple[CopyId, ControlRecord]:
         """Return the newest record, without what the job has rolled back since."""
-        if not (ids := list_copy_ids(sizes, RECORD_NAME)):
-            return COMMAND_COPY, _EMPTY_RECORD
-        base = self._archive.read_record(ids[-1], sizes)
-        if _get_origin(base) == state.origin:
-            return ids[-1], base
+        ids = list_copy_ids(sizes, RECORD_NAME)
+        base = self._archive.read_record(ids[-1], sizes) if ids else _EMPTY_RECORD
+        if not ids or compute_origin(base).is_origin_of(state):
+            self._check_published(0, state)
+            return max(ids, default=COMMAND_COPY), base
         if base.job_id != self._id.job_id:
             raise self._create_other_job_error()
         if not state.is_descendant_of(base.archive):
@@ -171,10 +213,19 @@ class ArchiveUpdate:
                 f"{self._directory.url} holds a newer state of this job than its storage nodes; "
                 f"{OTHER_ARCHIVE_ADVICE}"
             )
+        self._check_published(base.version.sequence, state)
         for sequence, step in state.rollbacks:
             if sequence >= base.version.sequence:
                 base = base.truncate_history(step)
         return ids[-1], base
+
+    def _check_published(self, sequence: int, state: ArchiveState) -> None:
+        """The cluster has released milestones on account of the last copy, so it must be there."""
+        if sequence < state.published_sequence:
+            raise OtherStoreError(
+                f"{self._directory.url} lacks the last copy that this job has written there; "
+                f"mount or restore that store, or, {OTHER_ARCHIVE_ADVICE}"
+            )
 
     def _write_record(self, record: ControlRecord) -> None:
         """Read it back, because the earlier record is about to be deleted."""
@@ -217,22 +268,22 @@ def read_archive_owner(directory: ExternalDirectory) -> ArchiveOwner | None:
     if not record_ids:
         return ArchiveOwner(writer_ids[-1].job_id, None) if writer_ids else None
     record = Archive(directory).read_record(record_ids[-1], sizes)
-    return ArchiveOwner(max(record_ids + writer_ids).job_id or record.job_id, _get_origin(record))
+    return ArchiveOwner(
+        max(record_ids + writer_ids).job_id or record.job_id, compute_origin(record)
+    )
 
 
-def _get_origin(record: ControlRecord) -> tuple[int, Version, int]:
-    return record.job_id, record.version, record.get_committed_step()
-
-
-def _count_kept_bytes(segments: tuple[OutputSegment, ...], files: Mapping[str, int]) -> int:
-    """A short last segment is written again, so that frequent copies do not grow the record."""
-    size = 0
-    for segment in segments:
-        is_short = segment is segments[-1] and segment.size < OUTPUT_SEGMENT_BYTES
-        if is_short or files.get(get_file_name(segment.stored)) != segment.stored.size:
-            break
-        size += segment.size
-    return size
+def _replace_files(checkpoint: Checkpoint, suffixes: Mapping[str, str]) -> Checkpoint:
+    """An object key is unique only within one checkpoint of an archive."""
+    replacements = {
+        stored.key: replace(stored, archive_suffix=suffix)
+        for stored in (checkpoint.list_objects() if suffixes else ())
+        if (suffix := suffixes.get(get_file_name(stored)))
+    }
+    if not replacements:
+        return checkpoint
+    record = replace(_EMPTY_RECORD, checkpoints=(checkpoint,))
+    return record.replace_objects(replacements).checkpoints[0]
 
 
 def _merge_records(base: ControlRecord, addition: ControlRecord) -> ControlRecord:

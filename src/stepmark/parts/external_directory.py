@@ -3,6 +3,8 @@
 import errno
 import math
 import os
+import posixpath
+import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +15,9 @@ from stepmark.files import create_directory, create_file, sync_directory
 from stepmark.retries import call_with_retries, is_permanent
 
 PARTIAL_SUFFIX = ".partial"
+_OBJECT_STORE_PROTOCOLS = ("s3", "s3a", "gs", "gcs", "abfs", "az")
+"""They show a file only once it is complete. Any other backend gets a write and a rename."""
+_LOCAL_PREFIX = re.compile(r"^(file|local)://")
 _REMOTE_READ_BYTES = 32 << 20
 _MINIMUM_UPLOAD_PART_BYTES = 8 << 20
 _UPLOAD_PART_COUNT = 5000
@@ -37,10 +42,10 @@ class ExternalDirectory(Protocol):
         """Replace a file atomically and durably."""
 
     def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
-        """Write a file of any size. If size is given, a remote store needs a smaller buffer.
+        """Like write, for a file of any size. With size, a remote store needs a smaller buffer."""
 
-        A failure leaves a prefix only in a remote store that is not an object store.
-        """
+    def sync_entries(self, subdirectory: str) -> None:
+        """Make each listed file durable, also one whose writer failed just after its rename."""
 
     def delete(self, name: str) -> None: ...
 
@@ -52,13 +57,29 @@ def open_external_directory(url: str, max_retries: float = math.inf) -> External
 
 
 def is_local_path(url: str) -> bool:
-    return "://" not in url or url.startswith("file://")
+    return "://" not in url or bool(_LOCAL_PREFIX.match(url))
+
+
+def check_destination_url(url: str) -> None:
+    """Some stores normalize the key of a write but not the prefix of a listing."""
+    protocol, _, path = url.rpartition("://")
+    normalized = posixpath.normpath(f"/{path}").lstrip("/")
+    if _is_object_store(url) and path.rstrip("/") != normalized:
+        raise UsageError(
+            f"the path of {url} has an empty, '.' or '..' component; use {protocol}://{normalized}"
+        )
+
+
+def _is_object_store(url: str) -> bool:
+    """In a chain such as `simplecache::s3://`, the last protocol is that of the store."""
+    return url.rpartition("://")[0].rpartition("::")[2] in _OBJECT_STORE_PROTOCOLS
 
 
 class _LocalDirectory:
     def __init__(self, url: str) -> None:
         self.url = url
-        self._root = Path(url.removeprefix("file://")).expanduser()
+        # Unresolved, `missing/../existing` would list as empty until a write creates `missing`.
+        self._root = Path(os.path.realpath(Path(_LOCAL_PREFIX.sub("", url)).expanduser()))
 
     def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
         try:
@@ -89,10 +110,16 @@ class _LocalDirectory:
                 file.writelines(iterate_chunks())
                 file.flush()
                 os.fsync(file.fileno())
+                # A read-back must come from the device, and not from the page cache.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             partial_path.replace(path)
         finally:
             partial_path.unlink(missing_ok=True)
         sync_directory(path.parent)
+
+    def sync_entries(self, subdirectory: str) -> None:
+        sync_directory(self._root / subdirectory)
+        sync_directory(self._root)
 
     def delete(self, name: str) -> None:
         (self._root / name).unlink(missing_ok=True)
@@ -140,17 +167,15 @@ class _RemoteDirectory:
         return offset
 
     def write(self, name: str, data: Chunk) -> None:
-        self._call_store(
-            "write", name, lambda: self._filesystem.pipe_file(self._prepare_path(name), bytes(data))
-        )
+        self._replace_file(name, lambda path: self._filesystem.pipe_file(path, bytes(data)))
 
     def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
         from fsspec.spec import AbstractBufferedFile
 
         block_size = max(_MINIMUM_UPLOAD_PART_BYTES, size // _UPLOAD_PART_COUNT) if size else None
 
-        def write_file() -> None:
-            with self._filesystem.open(self._prepare_path(name), "wb", block_size) as file:
+        def write_file(path: str) -> None:
+            with self._filesystem.open(path, "wb", block_size) as file:
                 try:
                     for chunk in iterate_chunks():
                         file.write(chunk)
@@ -162,7 +187,10 @@ class _RemoteDirectory:
                             file.discard()
                     raise
 
-        self._call_store("write", name, write_file)
+        self._replace_file(name, write_file)
+
+    def sync_entries(self, subdirectory: str) -> None:
+        """fsspec has no such call."""
 
     def delete(self, name: str) -> None:
         with suppress(FileNotFoundError):
@@ -170,12 +198,25 @@ class _RemoteDirectory:
                 "delete", name, lambda: self._filesystem.rm_file(f"{self._root}/{name}")
             )
 
-    def _prepare_path(self, name: str) -> str:
-        """The asynchronous backends are object stores, whose makedirs would create a bucket."""
+    def _replace_file(self, name: str, write_file: Callable[[str], object]) -> None:
         path = f"{self._root}/{name}"
-        if not self._filesystem.async_impl:
-            self._filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
-        return path
+
+        def write_and_rename() -> None:
+            # The asynchronous backends are object stores, whose makedirs would create a bucket.
+            if not self._filesystem.async_impl:
+                self._filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
+            if _is_object_store(self.url):
+                write_file(path)
+                return
+            try:
+                write_file(path + PARTIAL_SUFFIX)
+                self._filesystem.mv(path + PARTIAL_SUFFIX, path)
+            except BaseException:
+                with suppress(Exception):
+                    self._filesystem.rm_file(path + PARTIAL_SUFFIX)
+                raise
+
+        self._call_store("write", name, write_and_rename)
 
     def _call_store(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
         description = f"cannot {verb} {self.url}/{name}"

@@ -11,9 +11,7 @@ from msgspec import Struct
 from stepmark.protocol.archive import (
     ArchiveResult,
     ArchiveTaskId,
-    CopyObject,
-    OpenCopy,
-    PublishCopy,
+    ArchiveWork,
 )
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
 from stepmark.quorum.messages import NodeInfo
@@ -122,7 +120,7 @@ class ArchiveTask(Struct, frozen=True):
     task_id: ArchiveTaskId
     url: str
     epoch: int
-    work: OpenCopy | CopyObject | PublishCopy
+    work: ArchiveWork
     holders: tuple[Holder, ...]
 
 

@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from msgspec import Struct
+import xxhash
+from msgspec import Struct, msgpack
 
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.record import (
@@ -31,6 +32,14 @@ class CopyObject(Struct, frozen=True, tag=True):
     sources: tuple[StoredObject, ...]
     sizes: tuple[int, ...]
     start: int = 0
+    existing: StoredObject | None = None
+    """A file of the archive that should hold those bytes. If it does, nothing is written."""
+
+
+class VerifyOutput(Struct, frozen=True, tag=True):
+    """Read back a rank's archived output, up to the first damaged segment."""
+
+    segments: tuple[OutputSegment, ...]
 
 
 class PublishCopy(Struct, frozen=True, tag=True):
@@ -38,23 +47,55 @@ class PublishCopy(Struct, frozen=True, tag=True):
 
     addition: ControlRecord
     state: ArchiveState
+    damaged_files: tuple[StoredObject, ...] = ()
+    """The older checkpoints that name one get the file of `addition` with the same digest."""
+
+
+ArchiveWork = OpenCopy | CopyObject | VerifyOutput | PublishCopy
 
 
 class ArchiveInventory(Struct, frozen=True):
     epoch: int
-    output_sizes: dict[int, int]
-    """By rank, the bytes of output that need no copy."""
+    outputs: dict[int, tuple[OutputSegment, ...]]
+    """By rank, the archived segments up to the first whose file is missing or has another size."""
     objects: dict[bytes, tuple[int, str]]
     """By digest, the size and the suffix of each file that the new checkpoint may name."""
 
 
+class ArchiveOrigin(NamedTuple):
+    """Identifies the newest checkpoint of an archive, for a job that is created from it."""
+
+    position: tuple[int, Version, int]
+    """The job id, the version and the step. Copies of a run directory may agree in all three."""
+    digest: bytes
+
+    def is_origin_of(self, state: ArchiveState) -> bool:
+        """A job that release 0.3.0 created has no origin_digest."""
+        return state.origin == self.position and state.origin_digest in (b"", self.digest)
+
+
+def compute_origin(record: ControlRecord) -> ArchiveOrigin:
+    contents = [
+        (checkpoint.unix_time, [(part.digest, part.output_size) for part in checkpoint.parts])
+        for checkpoint in record.checkpoints[-1:]
+    ]
+    position = (record.job_id, record.version, record.get_committed_step())
+    return ArchiveOrigin(position, xxhash.xxh3_128_digest(msgpack.encode(contents)))
+
+
+def create_origin_state(archived: ControlRecord) -> ArchiveState:
+    """Return the state of a job that is created from the newest checkpoint of archived."""
+    origin = compute_origin(archived)
+    return ArchiveState(origin=origin.position, origin_digest=origin.digest)
+
+
 class ArchiveOwner(NamedTuple):
     job_id: int
-    origin: tuple[int, Version, int] | None
-    """The ArchiveState.origin with which another job may continue the archive."""
+    origin: ArchiveOrigin | None
+    """With this origin, another job may continue the archive."""
 
     def accepts_job(self, record: ControlRecord) -> bool:
-        is_successor = self.origin is not None and self.origin == record.archive.origin
+        is_successor = self.origin is not None and self.origin.is_origin_of(record.archive)
         return is_successor or self.job_id == record.job_id
 
 
@@ -72,7 +113,9 @@ class ArchiveResult(Struct, frozen=True):
     is_refusal: bool = False
     """Only an operator can remove the cause of the error."""
     is_other_store: bool = False
-    """The agent does not see the file that the opening of the copy has written."""
+    """The agent does not see a file that this job has written."""
+    intact_size: int = 0
+    """VerifyOutput: the bytes before the first damaged segment."""
 
 
 def describe_other_owner(url: str) -> str:
@@ -102,5 +145,7 @@ def create_archive_record(
         lost_variables=source.lost_variables,
         failure_log=source.failure_log,
         timeline=source.timeline,
-        archive=ArchiveState(version_vector=source.archive.version_vector),
+        archive=ArchiveState(
+            rollbacks=source.archive.rollbacks, version_vector=source.archive.version_vector
+        ),
     )

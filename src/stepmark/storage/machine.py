@@ -236,7 +236,7 @@ class StorageMachine:
             return []
         self._applied = durable.accepted
         record = decode_envelope(durable.encoded_record, ControlRecord)
-        live_keys: set[ObjectKey] = set()
+        live_keys = set(record.archive.source_keys)
         self._expected = set()
         for stored in record.iterate_objects():
             live_keys.add(stored.key)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 import stepmark
 from stepmark.parts.archive import get_object_name, read_archive_record
+from stepmark.parts.external_directory import _LocalDirectory
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import Outcome
 from tests.cluster.harness import (
@@ -153,3 +154,23 @@ def test_replay_mismatch_still_blocks_after_an_import(archive, cluster, tmp_path
     (blocked / "record").write_bytes(encode_envelope(record))
     cluster.run(TARGET, *ARGUMENTS, **OPTIONS, from_archive=blocked, exit_code=1)
     assert outcome.message in cluster.read_log() and not cluster.read_events("running")
+
+
+def test_overwrite_keeps_a_file_of_the_user_that_is_named_like_an_object(
+    finished_run_dir, tmp_path
+):
+    path = tmp_path / "objects" / ("ab" * 16)
+    path.parent.mkdir()
+    path.write_text("not an object")
+    run_command("archive", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    assert path.exists()
+
+
+def test_object_that_the_store_damages_fails_the_command(finished_run_dir, tmp_path, monkeypatch):
+    write_file = _LocalDirectory.write
+    monkeypatch.setattr(
+        _LocalDirectory, "write", lambda self, name, data: write_file(self, name, bytes(len(data)))
+    )
+    with pytest.raises(stepmark.CorruptionError, match="does not match its digest"):
+        read_command_output("archive", tmp_path, "--dir", finished_run_dir)
+    assert not (tmp_path / "record").exists()

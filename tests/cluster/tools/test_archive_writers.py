@@ -13,7 +13,14 @@ from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.parts.transfer import Gating, Transfer
 from stepmark.protocol.agent import ArchiveTask
-from stepmark.protocol.archive import ArchiveTaskId, CopyObject, OpenCopy, PublishCopy
+from stepmark.protocol.archive import (
+    ArchiveTaskId,
+    CopyObject,
+    OpenCopy,
+    PublishCopy,
+    create_origin_state,
+)
+from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     ArchiveState,
     Checkpoint,
@@ -43,12 +50,12 @@ def describe_bytes(data):
     return StoredObject(KEY, len(data), digest, 1, ())
 
 
-def start_copy(directory, job_id, step, origin=None, reused_step=None):
+def start_copy(directory, job_id, step, state=None, reused_step=None):
     """Write the objects of a checkpoint, and return the function that publishes it."""
     update = ArchiveUpdate(directory, CopyId(0, job_id, 1, step))
     version, state, data = (
         Version(1, step),
-        ArchiveState(origin=origin),
+        state or ArchiveState(),
         b"step %d" % (reused_step or step),
     )
     inventory, stored = update.open_copy(OpenCopy(version, state)), describe_bytes(data)
@@ -103,18 +110,67 @@ def test_only_a_job_created_from_the_newest_checkpoint_continues_an_archive(dire
     for step in (1, 2):
         start_copy(directory, 7, step)()
     files = list_files(directory)
-    for job_id, origin in [(6, None), (8, None), (8, (7, Version(1, 2), 1))]:
+    record = Archive(directory).read_newest_record()
+    other_part = Part((stored := describe_bytes(b"another history")).size, stored.digest, stored)
+    sibling = replace(record, checkpoints=(replace(record.checkpoints[-1], parts=(other_part,)),))
+    older_state, sibling_state = map(create_origin_state, (record.truncate_history(1), sibling))
+    for job_id, state in [(6, None), (8, None), (8, older_state), (8, sibling_state)]:
         with pytest.raises(UsageError, match="archive of another job"):
-            start_copy(directory, job_id, 3, origin)
+            start_copy(directory, job_id, 3, state)
     assert list_files(directory) == files
     publish_old = start_copy(directory, 7, 4)
-    publish_new = start_copy(directory, 6, 3, (7, Version(1, 2), 2))
+    publish_new = start_copy(directory, 6, 3, create_origin_state(record))
     with pytest.raises(UsageError, match="newer writer"):
         publish_old()
     publish_new()
     with pytest.raises(UsageError, match="archive of another job"):
         start_copy(directory, 7, 5)
     assert list_steps(directory) == [2, 3]
+
+
+def test_job_of_format_3_without_an_origin_digest_continues_its_origin(directory):
+    start_copy(directory, 7, 1)()
+    start_copy(directory, 6, 2, ArchiveState(origin=(7, Version(1, 1), 1)))()
+    assert list_steps(directory) == [1, 2]
+
+
+def test_refused_copy_leaves_no_writer_file_if_deletion_is_forbidden(directory):
+    start_copy(directory, 7, 2)()
+    files, directory.delete = list_files(directory), lambda name: None
+    with pytest.raises(UsageError, match="newer state of this job"):
+        ArchiveUpdate(directory, CopyId(0, 7, 9, 1)).open_copy(
+            OpenCopy(Version(9, 1), ArchiveState())
+        )
+    assert list_files(directory) == files
+
+
+def test_record_is_not_published_until_the_object_directory_is_synced(tmp_path, monkeypatch):
+    def sync_directory(path):
+        if path.name == "objects":
+            raise OSError("cannot sync")
+
+    directory = open_external_directory(str(tmp_path))
+    publish = start_copy(directory, 7, 1)
+    monkeypatch.setattr("stepmark.parts.external_directory.sync_directory", sync_directory)
+    with pytest.raises(OSError, match="cannot sync"):
+        publish()
+    assert not list(tmp_path.glob("record*"))
+
+
+def test_written_object_is_read_back(directory):
+    update = ArchiveUpdate(directory, CopyId(1, 7, 1, 1))
+    with pytest.raises(CorruptionError, match="does not match its digest"):
+        update.write_object(describe_bytes(b"intact"), 1, lambda: [b"damage"])
+
+
+@pytest.mark.parametrize("suffix", ["/../../secret", ".1-7-1-1-1/x", ".1-7-1-1-1\n"])
+def test_record_cannot_name_a_file_outside_the_archive(tmp_path, suffix):
+    stored = replace(describe_bytes(b"data"), archive_suffix=suffix)
+    checkpoint = Checkpoint(1, 1, 1, 0.0, (Part(stored.size, stored.digest, stored),))
+    record = ControlRecord(7, Version(1, 1), 1, (), checkpoints=(checkpoint,))
+    (tmp_path / "record").write_bytes(encode_envelope(record))
+    with pytest.raises(CorruptionError, match="is not the id of a copy"):
+        Archive(open_external_directory(str(tmp_path))).read_newest_record()
 
 
 def test_damaged_record_stops_the_copies_instead_of_their_pruning_its_objects(directory):

@@ -16,11 +16,14 @@ from stepmark.protocol.archive import (
     ArchiveInventory,
     ArchiveResult,
     ArchiveTaskId,
+    ArchiveWork,
     CopyObject,
     OpenCopy,
     PublishCopy,
+    VerifyOutput,
     create_archive_record,
 )
+from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
 from stepmark.quorum.record import Checkpoint, ControlRecord, ObjectKey, OutputSegment, StoredObject
 
 TASK_FAILURE_LIMIT = 3
@@ -36,8 +39,11 @@ class OutputRange(NamedTuple):
     end: int
 
 
-Item = Literal["open", "publish"] | bytes | OutputRange
-"""What one task does. Bytes are the digest of an object of the checkpoint."""
+Item = Literal["open", "publish"] | bytes | OutputRange | int
+"""What one task does. Bytes are the digest of an object of the checkpoint.
+
+An integer is a rank whose archived output is read back.
+"""
 
 
 @dataclass
@@ -60,6 +66,8 @@ class CheckpointCopy:
         self.published: ControlRecord | None = None
         self.written_bytes = 0
         self.inventory: ArchiveInventory | None = None
+        self.verifies_output = False
+        """Whether the attempt reads back the output that earlier copies have written."""
         self._context = context
         self._ranking = ranking
         self._opener_id, self._opener_machine = 0, ""
@@ -68,11 +76,20 @@ class CheckpointCopy:
         """The earliest start time of each item."""
         self._running: dict[int, _RunningTask] = {}
         self._files: dict[Item, StoredObject] = {}
+        """Each has been read back, perhaps in an earlier attempt."""
+        self._planned: dict[Item, StoredObject | None] = {}
+        """The files that the attempt needs, and those of them that it has."""
+        self._kept_segments: dict[int, tuple[OutputSegment, ...]] = {}
+        self._missing_output: dict[int, OutputRange] = {}
+        self._damaged_files: list[StoredObject] = []
         self._failure_counts: Counter[Item] = Counter()
-        self._task_limit = self._file_count = 0
+        self._task_limit = 0
         self._agent_time = 0.0
 
-    def start_attempt(self, now: float, generation: int, copy_number: int) -> None:
+    def start_attempt(
+        self, now: float, generation: int, copy_number: int, verifies_output: bool
+    ) -> None:
+        self.verifies_output, self._planned = verifies_output, {}
         self._task_id = ArchiveTaskId(generation, copy_number, 0)
         self.failure = self.inventory = None
         self._queue, self._running, self._failure_counts = {"open": now}, {}, Counter()
@@ -81,11 +98,17 @@ class CheckpointCopy:
     def get_tasks(self) -> dict[int, ArchiveTask]:
         return {process_id: running.task for process_id, running in self._running.items()}
 
+    def list_output_sources(self, record: ControlRecord) -> list[StoredObject]:
+        """Return the cluster's objects with the output that the archive is known to lack."""
+        ranges = self._missing_output.values()
+        return [segment.stored for output in ranges for segment in list_segments(record, output)]
+
     def describe_progress(self) -> str:
-        fraction = f", files {len(self._files)}/{self._file_count}" if self.inventory else ""
+        count = sum(stored is not None for stored in self._planned.values())
+        fraction = f", files {count}/{len(self._planned)}" if self.inventory else ""
         return f"archiving step {self.checkpoint.step}{fraction}"
 
-    def collect_results(self, now: float, record: ControlRecord) -> None:
+    def collect_results(self, now: float, record: ControlRecord, storage: StorageMap) -> None:
         for process_id, running in list(self._running.items()):
             if (result := self._find_result(now, process_id, running)) is None:
                 continue
@@ -94,7 +117,7 @@ class CheckpointCopy:
             if result.error:
                 self._handle_failure(now, running.item, result)
             else:
-                self._handle_success(now, record, running, result)
+                self._handle_success(now, record, storage, running, result)
 
     def start_tasks(
         self, now: float, record: ControlRecord, storage: StorageMap, agents: list[int]
@@ -162,38 +185,87 @@ class CheckpointCopy:
             self._queue[item] = now + count * self._context.config.retry_seconds
 
     def _handle_success(
-        self, now: float, record: ControlRecord, running: _RunningTask, result: ArchiveResult
+        self,
+        now: float,
+        record: ControlRecord,
+        storage: StorageMap,
+        running: _RunningTask,
+        result: ArchiveResult,
     ) -> None:
         self._task_limit += 1
-        if isinstance(running.task.work, PublishCopy):
-            self.published = running.task.work.addition
+        item, work = running.item, running.task.work
+        if isinstance(work, PublishCopy):
+            self.published = work.addition
             return
         if result.inventory:
-            self._plan_files(now, record, result.inventory)
-        elif result.stored:
-            self._files[running.item] = result.stored
-            self.written_bytes += result.stored.size
-        if len(self._files) == self._file_count:
+            self._plan_files(now, record, storage, result.inventory)
+        elif isinstance(item, int):
+            self._plan_output(now, record, storage, item, result.intact_size)
+        elif isinstance(work, CopyObject) and (stored := result.stored):
+            self._files[item] = self._planned[item] = stored
+            if stored != work.existing:
+                self.written_bytes += stored.size
+                if work.existing:
+                    self._damaged_files.append(work.existing)
+        if not (self._queue or self._running or self.failure):
             self._queue["publish"] = now
 
-    def _plan_files(self, now: float, record: ControlRecord, inventory: ArchiveInventory) -> None:
-        """Queue what the archive lacks."""
-        expected: dict[Item, StoredObject | None] = {
-            stored.digest: stored for stored in self.checkpoint.list_objects()
-        }
-        for rank, part in enumerate(self.checkpoint.parts):
-            missing = OutputRange(rank, inventory.output_sizes.get(rank, 0), part.output_size)
-            expected.update((item, self._files.get(item)) for item in _split_range(record, missing))
-        self.inventory, self._files, self._file_count = inventory, {}, len(expected)
-        for item, stored in expected.items():
-            size, suffix = inventory.objects.get(stored.digest if stored else b"", (-1, ""))
-            if stored and stored.size == size:
-                self._files[item] = StoredObject(stored.key, size, stored.digest, 1, (), suffix)
+    def _plan_files(
+        self, now: float, record: ControlRecord, storage: StorageMap, inventory: ArchiveInventory
+    ) -> None:
+        self.inventory = inventory
+        for stored in self.checkpoint.list_objects():
+            self._plan_file(now, stored.digest)
+        for rank in range(len(self.checkpoint.parts)):
+            kept = self._kept_segments[rank] = self._list_kept_segments(record, storage, rank)
+            if kept and self.verifies_output:
+                self._queue[rank] = now
             else:
-                self._queue[item] = now
+                self._plan_output(now, record, storage, rank, sum(s.size for s in kept))
+
+    def _list_kept_segments(
+        self, record: ControlRecord, storage: StorageMap, rank: int
+    ) -> tuple[OutputSegment, ...]:
+        """A short last segment is written again, so that frequent copies do not grow the record."""
+        assert self.inventory
+        segments = self.inventory.outputs.get(rank, ())
+        if segments and (last := segments[-1]).size < OUTPUT_SEGMENT_BYTES:
+            output = OutputRange(rank, last.offset, last.offset + last.size)
+            if _is_output_readable(record, storage, output):
+                return segments[:-1]
+        return segments
+
+    def _plan_output(
+        self, now: float, record: ControlRecord, storage: StorageMap, rank: int, start: int
+    ) -> None:
+        missing = OutputRange(rank, start, self.checkpoint.parts[rank].output_size)
+        self._missing_output[rank] = missing
+        if not _is_output_readable(record, storage, missing):
+            self.last_error = (
+                f"the storage nodes cannot serve the output of rank {rank} from offset {start} on, "
+                "which the archive lacks"
+            )
+            self.failure = ArchiveResult(self._task_id, error=self.last_error)
+        for item in _split_range(record, missing):
+            self._plan_file(now, item)
+
+    def _plan_file(self, now: float, item: bytes | OutputRange) -> None:
+        """Queue item, unless an earlier attempt has read back a file that is still there."""
+        stored = self._files.get(item)
+        if stored and self._find_existing_file(stored) == stored:
+            self._planned[item] = stored
+        else:
+            self._planned[item], self._queue[item] = None, now
+
+    def _find_existing_file(self, stored: StoredObject) -> StoredObject | None:
+        assert self.inventory
+        size, suffix = self.inventory.objects.get(stored.digest, (-1, ""))
+        if size != stored.size:
+            return None
+        return StoredObject(stored.key, size, stored.digest, 1, (), suffix)
 
     def _create_task(
-        self, record: ControlRecord, storage: StorageMap, work: OpenCopy | CopyObject | PublishCopy
+        self, record: ControlRecord, storage: StorageMap, work: ArchiveWork
     ) -> ArchiveTask:
         sources = work.sources if isinstance(work, CopyObject) else ()
         self._task_id = self._task_id._replace(number=self._task_id.number + 1)
@@ -207,9 +279,13 @@ class CheckpointCopy:
 
     def _create_work(
         self, record: ControlRecord, item: Item, sources: dict[bytes, StoredObject]
-    ) -> OpenCopy | CopyObject | PublishCopy:
+    ) -> ArchiveWork:
         if isinstance(item, bytes):
-            return CopyObject(sources[item].key, (sources[item],), (sources[item].size,))
+            source = sources[item]
+            existing = self._find_existing_file(source)
+            return CopyObject(source.key, (source,), (source.size,), existing=existing)
+        if isinstance(item, int):
+            return VerifyOutput(self._kept_segments[item])
         if isinstance(item, OutputRange):
             segments = list_segments(record, item)
             return CopyObject(
@@ -220,13 +296,15 @@ class CheckpointCopy:
             )
         if item == "open":
             return OpenCopy(record.version, record.archive)
-        return PublishCopy(self._create_addition(record), record.archive)
+        return PublishCopy(
+            self._create_addition(record), record.archive, tuple(self._damaged_files)
+        )
 
     def _create_addition(self, record: ControlRecord) -> ControlRecord:
         files = {o.key: self._files[o.digest] for o in self.checkpoint.list_objects()}
         files = {key: replace(stored, key=key) for key, stored in files.items()}
         outputs: dict[int, tuple[OutputSegment, ...]] = {}
-        for item in sorted(item for item in self._files if isinstance(item, OutputRange)):
+        for item in sorted(item for item in self._planned if isinstance(item, OutputRange)):
             segment = OutputSegment(item.start, item.end - item.start, self._files[item])
             outputs[item.rank] = (*outputs.get(item.rank, ()), segment)
         addition = create_archive_record(record, self.checkpoint, {}).replace_objects(files)
@@ -240,6 +318,10 @@ def list_segments(record: ControlRecord, output: OutputRange) -> list[OutputSegm
         for segment in record.outputs.get(output.rank, ())
         if max(output.start, segment.offset) < min(output.end, segment.offset + segment.size)
     ]
+
+
+def _is_output_readable(record: ControlRecord, storage: StorageMap, output: OutputRange) -> bool:
+    return all(storage.may_be_readable(record, s.stored) for s in list_segments(record, output))
 
 
 def _split_range(record: ControlRecord, output: OutputRange) -> Iterator[OutputRange]:

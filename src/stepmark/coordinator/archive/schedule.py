@@ -6,16 +6,18 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from stepmark.coordinator.archive.agent_ranking import AgentRanking
-from stepmark.coordinator.archive.checkpoint_copy import CheckpointCopy, OutputRange, list_segments
+from stepmark.coordinator.archive.checkpoint_copy import CheckpointCopy
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import retire_checkpoints
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import UsageError
 from stepmark.protocol.agent import ArchiveTask
-from stepmark.protocol.archive import describe_other_owner
-from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, StoredObject
+from stepmark.protocol.archive import CopyObject, describe_other_owner
+from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, ObjectKey
 
 MAX_RETRY_DOUBLINGS = 5
+NONCE_BITS = 32
+"""Of a copy's number. Copies of a run directory share a job id and generations, but no process."""
 
 
 class ArchiveSchedule:
@@ -29,6 +31,9 @@ class ArchiveSchedule:
         self._url = context.config.archive_destination if context.config.target else None
         self._copy_count = self._failure_count = 0
         self._start_seconds = 0.0
+        self._verification_seconds = -math.inf
+        """The start of the last complete copy that read back all archived output."""
+        self._committed: ControlRecord | None = None
         self._early_step = -1
         """The newest that was committed before the interval had passed."""
         self._retry_time = 0.0
@@ -50,7 +55,8 @@ class ArchiveSchedule:
     def is_pending(self, record: ControlRecord) -> bool:
         """Whether the nodes must stay up, even if the job has ended."""
         has_checkpoint = record.checkpoints and not self._is_importing()
-        return bool(self._url and has_checkpoint and not record.archive.is_final)
+        is_needed = self._url and has_checkpoint and not self._is_deferred(record)
+        return bool(is_needed and not record.archive.is_final)
 
     def check_owner(self, record: ControlRecord) -> None:
         """Raise UsageError if a launch starts with a URL that only another job has written."""
@@ -74,23 +80,27 @@ class ArchiveSchedule:
         must_stop: bool,
     ) -> None:
         """elapsed_seconds is the failure log's clock. The caller then starts the copy's tasks."""
+        self._committed = record
         if record.outcome is None:
             self._end_time, self._has_failed_since_end = None, False
         elif self._end_time is None:
             self._end_time, self._failure_count = now, 0
             self._retry_time = now if self._retry_time < math.inf else math.inf
-        if not self.is_pending(record) or record.version == self._outdated_version:
+        is_current = record.version != self._outdated_version and record.archive.url == self._url
+        if not (self.is_pending(record) and is_current):
             return
         if copy := self.copy:
-            self._advance_copy(now, record, copy)
+            self._advance_copy(now, record, storage, copy)
         if now >= self._retry_time:
             self._start_attempt(now, record, storage, elapsed_seconds)
         if record.outcome and self._end_time is not None and self._has_failed_since_end:
-            is_stopped = must_stop or record.outcome.state == "stopped"
+            is_stopped = must_stop or _is_stopped(record)
             is_refused = self.copy and self.copy.failure and self.copy.failure.is_refusal
             is_late = now - self._end_time >= self._context.config.archive_timeout
+            output = self.copy.list_output_sources(record) if self.copy else []
             is_lost = all(
-                any(map(storage.is_lost, _list_sources(record, c))) for c in _list_required(record)
+                any(map(storage.is_lost, (*c.list_objects(), *output)))
+                for c in _list_required(record)
             )
             if self._retry_time < math.inf and (is_stopped or is_refused or is_late or is_lost):
                 self._final_error = self._error
@@ -98,10 +108,13 @@ class ArchiveSchedule:
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
         """Note a copy that has ended. The caller must propose the result."""
         state, final_error, self._final_error = record.archive, self._final_error, ""
-        if record.outcome is None:
-            state = replace(state, is_final=False, final_error="")
+        if record.outcome is None and state.is_final:
+            # The archive shows the previous launch's outcome until the next copy.
+            state = replace(state, is_final=False, final_error="", elapsed_seconds=-math.inf)
         if self._url and state.url != self._url:
-            state = replace(state, url=self._url, step=None)
+            state = replace(state, url=self._url, step=None, published_sequence=0)
+        if record is not self._committed or not self.copy:
+            state = replace(state, source_keys=self._list_source_keys(record))
         if self.copy and self.copy.published:
             return self._complete_copy(replace(record, archive=state), self.copy, elapsed_seconds)
         if final_error and record.outcome:
@@ -116,6 +129,30 @@ class ArchiveSchedule:
         state = replace(record.archive, version_vector=record.archive.version_vector | entry)
         return replace(record, archive=state)
 
+    def _is_deferred(self, record: ControlRecord) -> bool:
+        """The copy after a rollback deletes the later milestones, so it waits for a new commit."""
+        state = record.archive
+        is_rolled_back = state.url == self._url and state.published_sequence and state.step is None
+        has_finished = record.outcome and record.outcome.state == "finished"
+        return bool(
+            is_rolled_back
+            and not has_finished
+            and record.get_committed_step() == state.rollbacks[-1][1]
+        )
+
+    def _list_source_keys(self, record: ControlRecord) -> tuple[ObjectKey, ...]:
+        """Return the objects that record retires although the copy reads them, or is about to.
+
+        A task that starts before record commits takes its sources from the committed record.
+        """
+        if not (self.copy and self._committed):
+            return ()
+        sources = [*self._committed.iterate_output_objects(), *self.copy.checkpoint.list_objects()]
+        for task in self.copy.get_tasks().values():
+            sources += task.work.sources if isinstance(task.work, CopyObject) else ()
+        live_keys = {stored.key for stored in record.iterate_objects()}
+        return tuple(sorted({stored.key for stored in sources} - live_keys))
+
     def _complete_copy(
         self, record: ControlRecord, copy: CheckpointCopy, elapsed_seconds: float
     ) -> ControlRecord:
@@ -129,23 +166,34 @@ class ArchiveSchedule:
         checkpoints = tuple(
             replace(c, is_milestone=False) if c.step == step else c for c in record.checkpoints
         )
-        state = replace(record.archive, elapsed_seconds=self._start_seconds)
+        assert copy.published
+        state = replace(
+            record.archive,
+            elapsed_seconds=self._start_seconds,
+            published_sequence=copy.published.version.sequence,
+            source_keys=(),
+        )
+        if copy.verifies_output:
+            self._verification_seconds = self._start_seconds
         if step >= (state.step or 0):
             state = replace(state, step=step, unix_time=copy.checkpoint.unix_time)
-        has_outcome = record.outcome and copy.published and copy.published.outcome
-        if has_outcome and step == record.get_committed_step():
+        is_verified = copy.verifies_output or _is_stopped(record)
+        has_outcome = record.outcome and copy.published.outcome
+        if has_outcome and is_verified and step == record.get_committed_step():
             errors = (_describe_unreadable(c) for c in checkpoints if c.is_milestone)
             state = replace(state, is_final=True, final_error=next(errors, ""))
         record = replace(record, checkpoints=checkpoints, archive=state)
         return retire_checkpoints(self._context, record)
 
-    def _advance_copy(self, now: float, record: ControlRecord, copy: CheckpointCopy) -> None:
+    def _advance_copy(
+        self, now: float, record: ControlRecord, storage: StorageMap, copy: CheckpointCopy
+    ) -> None:
         current = next((c for c in record.checkpoints if c.step == copy.checkpoint.step), None)
         if current is None or (record.outcome and current not in _list_required(record)):
             self._set_copy(None)
             return
         copy.checkpoint = current
-        copy.collect_results(now, record)
+        copy.collect_results(now, record, storage)
         if copy.failure and not copy.get_tasks() and self._retry_time == math.inf:
             self._handle_failure(now, current.step, copy.failure.error)
 
@@ -166,15 +214,33 @@ class ArchiveSchedule:
             self._set_copy(copy := CheckpointCopy(self._context, checkpoint, self._ranking))
             self._start_seconds = elapsed_seconds
         self._copy_count, self._retry_time = self._copy_count + 1, math.inf
-        copy.start_attempt(now, self._generation, self._copy_count)
+        nonce = self._context.info.process_id % (1 << NONCE_BITS)
+        verifies_output = self._is_verification_due(record, checkpoint, elapsed_seconds)
+        copy.start_attempt(
+            now, self._generation, self._copy_count << NONCE_BITS | nonce, verifies_output
+        )
+
+    def _is_verification_due(
+        self, record: ControlRecord, checkpoint: Checkpoint, elapsed_seconds: float
+    ) -> bool:
+        """The cluster keeps all output, so a later copy can still replace a damaged segment.
+
+        A read of all of it for each milestone would take quadratic time, and a stop has a deadline.
+        """
+        if record.outcome:
+            return not _is_stopped(record) and checkpoint.step == record.get_committed_step()
+        return elapsed_seconds - self._verification_seconds >= self._context.config.archive_seconds
 
     def _is_newest_due(self, record: ControlRecord, elapsed_seconds: float) -> bool:
         """A scheduled copy starts just after a commit, while the parts stay longest in memory."""
         state, step = record.archive, record.get_committed_step()
         if elapsed_seconds - state.elapsed_seconds < self._context.config.archive_seconds:
             self._early_step = step
-        is_first = state.step is None or state.url != self._url
-        return is_first or record.outcome is not None or step not in (state.step, self._early_step)
+        return (
+            state.step is None
+            or record.outcome is not None
+            or step not in (state.step, self._early_step)
+        )
 
     def _handle_failure(self, now: float, step: int, error: str) -> None:
         doublings = min(self._failure_count, MAX_RETRY_DOUBLINGS)
@@ -195,15 +261,13 @@ def _list_required(record: ControlRecord) -> list[Checkpoint]:
     return [*(c for c in record.checkpoints[:-1] if c.is_milestone), record.checkpoints[-1]]
 
 
-def _list_sources(record: ControlRecord, checkpoint: Checkpoint) -> list[StoredObject]:
-    objects = checkpoint.list_objects()
-    for rank, part in enumerate(checkpoint.parts):
-        objects += (s.stored for s in list_segments(record, OutputRange(rank, 0, part.output_size)))
-    return objects
+def _is_stopped(record: ControlRecord) -> bool:
+    return record.outcome is not None and record.outcome.state == "stopped"
 
 
 def _is_readable(record: ControlRecord, storage: StorageMap, checkpoint: Checkpoint) -> bool:
-    return all(storage.may_be_readable(record, o) for o in _list_sources(record, checkpoint))
+    """The copy checks the output, of which it needs only what the archive lacks."""
+    return all(storage.may_be_readable(record, stored) for stored in checkpoint.list_objects())
 
 
 def _describe_unreadable(checkpoint: Checkpoint) -> str:

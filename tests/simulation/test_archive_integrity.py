@@ -1,0 +1,115 @@
+"""Copies to an archive whose store damages files, loses them or answers slowly."""
+
+import pytest
+
+from stepmark.coordinator.archive import checkpoint_copy
+from stepmark.parts.archive import get_object_name, parse_copy_id
+from tests.simulation.scenario_steps import list_holders
+from tests.simulation.test_archive_scenarios import (
+    create_cluster,
+    delay_next_request,
+    get_status,
+    wait_for_final_status,
+)
+
+
+def damage_file(store, name):
+    store.damaged_files[name] = bytes(byte ^ 1 for byte in store.files[name])
+
+
+def list_damaged_objects(store):
+    return store.damaged_files.keys() & map(get_object_name, store.record.iterate_objects())
+
+
+def test_file_that_is_stored_with_damage_is_written_again_before_its_milestone_is_released():
+    cluster = create_cluster(milestone_steps=2, archive_seconds=1000.0)
+    store = cluster.archive_store
+    cluster.run_until(lambda: any(name.startswith("objects/") for name in store.files))
+    damage_file(store, next(name for name in store.files if name.startswith("objects/")))
+    cluster.run_until(lambda: cluster.checker.newest.archive.step)
+    assert store.list_steps(only_milestones=True) == [2] and not list_damaged_objects(store)
+
+
+def test_damaged_object_is_not_reused_and_is_replaced_in_older_checkpoints_too():
+    cluster = create_cluster(archive_seconds=1000.0, milestone_steps=4, checkpoint_steps=4)
+    store = cluster.archive_store
+    cluster.run_until(lambda: cluster.checker.newest and cluster.checker.newest.archive.step == 12)
+    damaged = store.record.checkpoints[-1].parts[0].base
+    damage_file(store, get_object_name(damaged))
+    cluster.run_to_end()
+    digests = [checkpoint.parts[0].base.digest for checkpoint in store.record.checkpoints]
+    assert digests.count(damaged.digest) > 1 and not list_damaged_objects(store)
+
+
+@pytest.mark.parametrize("archive_seconds", [1.0, 1000.0])
+def test_damaged_output_is_written_again(archive_seconds, monkeypatch):
+    monkeypatch.setattr(checkpoint_copy, "OUTPUT_SEGMENT_BYTES", 1)
+    cluster = create_cluster(archive_seconds=archive_seconds, milestone_steps=5)
+    store = cluster.archive_store
+    cluster.run_until(lambda: store.record and len(store.record.outputs[0]) > 2)
+    damage_file(store, get_object_name(store.record.outputs[0][1].stored))
+    cluster.run_until(lambda: not list_damaged_objects(store))
+    assert store.record.finished == (archive_seconds == 1000.0)
+
+
+def test_commits_do_not_delete_the_output_that_a_slow_copy_reads():
+    cluster = create_cluster({"step_count": 200}, checkpoint_steps=1)
+    cluster.archive_store.get_delay = lambda *_: 1.0
+    cluster.run_until(lambda: cluster.archive_store.record or cluster.list_events("archive_failed"))
+    assert not get_status(cluster).archive.error and not cluster.checker.newest.finished
+    cluster.run_to_end()
+    assert not cluster.checker.newest.archive.source_keys
+
+
+@pytest.mark.parametrize("content", ["empty", "older"])
+def test_store_without_the_last_copy_releases_no_milestone(content):
+    cluster = create_cluster(milestone_steps=11)
+    store = cluster.archive_store
+    cluster.run_until(lambda: cluster.list_events("archive"))
+    files = dict(store.files) if content == "older" else {}
+    cluster.run_until(lambda: len(cluster.list_events("archive")) == 2)
+    expected_files = dict(files)
+    store.private_files = dict.fromkeys(cluster.hosts, files)
+    cluster.run_until(lambda: cluster.checker.newest.finished)
+    assert "lacks the last copy" in get_status(cluster).archive.error
+    assert files == expected_files
+    store.private_files = {}
+    assert not wait_for_final_status(cluster).archive.error
+    assert store.list_steps(only_milestones=True) == [11, 22, 33]
+
+
+def test_copies_of_one_record_in_two_clusters_have_different_ids():
+    def get_first_id(seed):
+        cluster = create_cluster(seed=seed)
+        cluster.run_until(lambda: cluster.archive_store.files)
+        return parse_copy_id(next(iter(cluster.archive_store.files)))._replace(job_id=0)
+
+    assert get_first_id(0) != get_first_id(1)
+
+
+def test_paused_writer_deletes_its_superseded_record():
+    cluster = create_cluster()
+    delay_next_request(cluster, "write", "record", 30.0)
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_to_end()
+    cluster.run_for(40)
+    assert sum(name.startswith("record") for name in cluster.archive_store.files) == 1
+
+
+@pytest.mark.parametrize("is_archived", [True, False])
+def test_accepted_loss_of_output_stops_the_copies_only_if_the_archive_lacks_it(is_archived):
+    cluster = create_cluster({"segment_bytes": 1}, archive_seconds=1000.0)
+    cluster.run_until_step(10)
+    segment = cluster.checker.newest.outputs[0][0 if is_archived else -2]
+    assert (segment.offset == 0) == is_archived and cluster.archive_store.list_steps() == [2]
+    for fragment, host in list_holders(cluster, segment.stored):
+        cluster.delete_fragments(host.disk, [fragment])
+    assert wait_for_final_status(cluster).state == "failed"
+    cluster.checker.accepts_lost_output = True
+    cluster.relaunch_job(accept_lost_output=True)
+    cluster.run_until(lambda: cluster.checker.newest.finished)
+    archive = wait_for_final_status(cluster).archive
+    if is_archived:
+        assert not archive.error and cluster.archive_store.record.finished
+    else:
+        assert archive.is_abandoned and "which the archive lacks" in archive.error

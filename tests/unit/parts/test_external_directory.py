@@ -1,0 +1,72 @@
+import os
+
+import fsspec
+import pytest
+from fsspec.implementations.local import LocalFileSystem
+
+from stepmark.errors import UsageError
+from stepmark.export.destination import open_destination
+from stepmark.parts.external_directory import open_external_directory
+
+
+class LimitedFileSystem(LocalFileSystem):
+    """Writes in place, as sftp:// does, and is full after 4 bytes of a file."""
+
+    protocol = "limited"
+
+    @classmethod
+    def _strip_protocol(cls, path):
+        return path.removeprefix("limited://")
+
+    def _open(self, path, mode="rb", **_options):
+        return LimitedFile(path, mode)
+
+
+class LimitedFile:
+    def __init__(self, path, mode):
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        os.close(self._descriptor)
+
+    def write(self, data):
+        if os.write(self._descriptor, data[:4]) < len(data):
+            raise OSError("the store is full")
+
+    def close(self):
+        pass
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_failed_write_to_a_file_like_backend_changes_no_file(tmp_path, is_chunked):
+    fsspec.register_implementation("limited", LimitedFileSystem, clobber=True)
+    directory = open_external_directory(f"limited://{tmp_path}", max_retries=0)
+
+    def write_file(name, data):
+        directory.write_chunks(name, lambda: [data]) if is_chunked else directory.write(name, data)
+
+    write_file("record", b"old")
+    for name in ("record", "record.2"):
+        with pytest.raises(OSError, match="the store is full"):
+            write_file(name, b"too long")
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"record": b"old"}
+    write_file("record", b"new")
+    assert (tmp_path / "record").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("prefix", ["", "file://", "local://"])
+def test_missing_parent_does_not_hide_the_files_of_a_destination(tmp_path, prefix):
+    (tmp_path / "existing").mkdir()
+    (tmp_path / "existing" / "record").touch()
+    with pytest.raises(UsageError, match="is not empty"):
+        open_destination(f"{prefix}{tmp_path}/missing/../existing", overwrite=False)
+
+
+@pytest.mark.parametrize("path", ["bucket//run", "/bucket/run", "bucket/./run", "bucket/a/../run"])
+@pytest.mark.parametrize("protocol", ["s3", "simplecache::s3"])
+def test_destination_that_a_store_may_normalize_is_refused(path, protocol):
+    with pytest.raises(UsageError, match=f"use {protocol}://bucket/run$"):
+        open_destination(f"{protocol}://{path}", overwrite=False)
