@@ -10,6 +10,7 @@ from rich.console import Console
 from rich.progress import track
 
 from stepmark.errors import StepmarkError, UsageError
+from stepmark.reader.history import History
 from stepmark.reader.job import Job
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.view import CommittedView
@@ -27,6 +28,7 @@ class CheckpointReader:
         self.record = view.record
         self.checkpoint = view.find_checkpoint(step)
         self._job = job
+        self._history = History(view.record, self.checkpoint.step)
         if view.record.archive_url and not all(
             stored.holders for stored in view.record.iterate_objects()
         ):
@@ -46,7 +48,8 @@ class CheckpointReader:
         return self._job.read(read)
 
     def iterate_output(self, rank: int) -> Iterator[memoryview]:
-        return self._job.iterate_output(rank, self.checkpoint.parts[rank].output_size)
+        size = self.checkpoint.parts[rank].output_size
+        return self._job.iterate_output(rank, size, history=self._history)
 
     def map_ranks(self, copy_rank: Callable[[int], ResultT], ranks: Sequence[int]) -> list[ResultT]:
         """Call copy_rank in as many threads as fit in memory."""
@@ -59,8 +62,6 @@ class CheckpointReader:
                     pending, "ranks", len(ranks), console=console, transient=True, disable=is_hidden
                 )
             )
-        # After a rollback, the output that was read could be that of another history.
-        self._check_retained(self._job.get_view())
         return results
 
     def hold_lease(self) -> AbstractContextManager[None]:
@@ -72,8 +73,9 @@ class CheckpointReader:
         return max(1, min(MAX_THREADS, min(MAX_MEMORY_BYTES, machine_bytes // 4) // rank_bytes))
 
     def _check_retained(self, view: CommittedView) -> None:
-        step, generation = self.checkpoint.step, self.checkpoint.generation
-        if not any((c.step, c.generation) == (step, generation) for c in view.record.checkpoints):
+        self._history.check_record(view.record)
+        step, unix_time = self.checkpoint.step, self.checkpoint.unix_time
+        if not any((c.step, c.unix_time) == (step, unix_time) for c in view.record.checkpoints):
             raise StepmarkError(
                 f"the job retired the checkpoint of step {step} while it was being read; "
                 "run the command again, or first retain a checkpoint with `stepmark pin`"

@@ -1,11 +1,11 @@
 """Finds the files that `from_pretrained` needs in the saved attributes of a module."""
 
 import json
-from pathlib import PurePosixPath
 from typing import Any
 
 import msgspec
 
+from stepmark.export.earlier_files import is_inside_destination
 from stepmark.reader.modules import ModuleWeights
 from stepmark.state.torch.pretrained import PretrainedFiles, format_configs
 
@@ -15,9 +15,9 @@ def read_pretrained_files(weights: ModuleWeights) -> PretrainedFiles:
     attributes = weights.attributes
     if "<export>.files" in attributes:
         files = msgspec.json.decode(attributes["<export>.files"], type=PretrainedFiles)
-        for path in map(PurePosixPath, (*files.texts, *files.adapters)):
-            if path.is_absolute() or ".." in path.parts:
-                return PretrainedFiles(refusal=f"{str(path)!r} is outside the destination")
+        for name in (*files.texts, *files.adapters):
+            if not is_inside_destination(name):
+                return PretrainedFiles(refusal=f"{name!r} is outside the destination")
         return files
     if "<export>.config" in attributes:
         return _migrate_config(weights)

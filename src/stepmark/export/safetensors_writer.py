@@ -1,6 +1,5 @@
 """Writes a checkpoint as one safetensors file and one output file for each rank."""
 
-import re
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
@@ -11,12 +10,10 @@ import xxhash
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.conversion import StateConverter
 from stepmark.export.destination import open_destination
-from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
+from stepmark.export.earlier_files import MANIFEST_NAME, list_earlier_files
+from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.layout import split_part
 from stepmark.quorum.record import LostVariable
-
-MANIFEST_NAME = "manifest.json"
-_RANK_FILE_PATTERN = re.compile(r"rank-\d+\.(safetensors|output)")
 
 
 class ExportedFile(msgspec.Struct):
@@ -46,8 +43,9 @@ def export_checkpoint(
     ranks = reader.list_ranks(rank)
     with reader.hold_lease(), closing(StateConverter(len(ranks))) as converter:
         directory = open_destination(url, overwrite)
-        if overwrite:
-            _delete_earlier_export(directory)
+        earlier_names = list_earlier_files(directory)
+        if MANIFEST_NAME in earlier_names:  # It must never name the files of two steps.
+            directory.delete(MANIFEST_NAME)
         exported = reader.map_ranks(_RankExporter(reader, converter, directory).copy_rank, ranks)
     checkpoint = reader.checkpoint
     manifest = Manifest(
@@ -58,15 +56,11 @@ def export_checkpoint(
         lost_variables=reader.record.lost_variables,
     )
     directory.write(MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
-    return manifest
-
-
-def _delete_earlier_export(directory: ExternalDirectory) -> None:
-    """The directory must never hold the files of two steps."""
-    directory.delete(MANIFEST_NAME)
-    for name in directory.list_sizes():
-        if _RANK_FILE_PATTERN.fullmatch(name.removesuffix(PARTIAL_SUFFIX)):
+    names = {MANIFEST_NAME, *(f.name for e in exported for f in (e.state, e.output) if f)}
+    for name in earlier_names:
+        if name not in names:
             directory.delete(name)
+    return manifest
 
 
 @dataclass(frozen=True)

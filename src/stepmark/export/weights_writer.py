@@ -1,10 +1,12 @@
 """Writes one module of a checkpoint as the files that PyTorch, transformers and PEFT load."""
 
+import json
 from typing import Any
 
 from stepmark.errors import UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
+from stepmark.export.earlier_files import FILE_LIST_KEY, WEIGHTS_NAME, list_earlier_files
 from stepmark.export.pretrained_files import read_pretrained_files
 from stepmark.parts.layout import split_part
 from stepmark.reader.modules import ModuleWeights, UnwrappingBuilder
@@ -12,13 +14,6 @@ from stepmark.reader.shards import merge_shards
 from stepmark.state import encode_safetensors, read_state
 from stepmark.state.snapshot.paths import join_path
 from stepmark.state.torch import pretrained
-
-WEIGHTS_NAME = "model.safetensors"
-_REPLACED_NAMES = (
-    *(WEIGHTS_NAME, pretrained.ADAPTER_WEIGHTS_NAME),
-    *(pretrained.CONFIG_NAME, pretrained.GENERATION_CONFIG_NAME, pretrained.ADAPTER_CONFIG_NAME),
-)
-"""`from_pretrained` would combine these files of an earlier export with the new ones."""
 
 
 def export_weights(
@@ -50,12 +45,21 @@ def export_weights(
         for name, keys in files.adapters.items()
     } or {WEIGHTS_NAME: weights}
     contents = {name: text.encode() for name, text in files.texts.items()}
+    metadata = {"format": "pt", FILE_LIST_KEY: json.dumps([*contents, *tensor_files])}
     for name, tensors in tensor_files.items():
-        contents[name] = encode_safetensors(tensors, {"format": "pt"})
-    for name in _REPLACED_NAMES:
-        directory.delete(name)
+        contents[name] = encode_safetensors(tensors, metadata)
+    earlier_names = list_earlier_files(directory)
+    other_names = directory.list_sizes().keys() - {*earlier_names, *contents}
+    if pretrained.CONFIG_NAME in contents and pretrained.ADAPTER_CONFIG_NAME in other_names:
+        raise UsageError(
+            f"{url} has {pretrained.ADAPTER_CONFIG_NAME}, whose adapter from_pretrained would add "
+            "to the exported model; delete that file, or choose another destination"
+        )
     for name, content in contents.items():
         directory.write(name, content)
+    for name in earlier_names:
+        if name not in contents:
+            directory.delete(name)
 
 
 def _find_modules(path: str, value: Any) -> dict[str, ModuleWeights]:

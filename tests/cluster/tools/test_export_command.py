@@ -1,3 +1,4 @@
+import json
 from contextlib import closing
 
 import numpy as np
@@ -114,3 +115,12 @@ def test_export_of_a_running_job_holds_one_step(cluster, tmp_path):
         with pytest.raises(stepmark.StepmarkError, match="retired the checkpoint of step"):
             export_checkpoint(late_reader, str(tmp_path / "late"), None, overwrite=False)
         assert not (tmp_path / "late" / "manifest.json").exists()
+
+
+def test_overwrite_deletes_an_earlier_weights_export(finished_run_dir, tmp_path):
+    names = ["config.json", "model.safetensors"]
+    (tmp_path / names[0]).touch()
+    metadata = {"stepmark.files": json.dumps(names)}
+    (tmp_path / names[1]).write_bytes(encode_safetensors({"weight": np.ones(1)}, metadata))
+    run_command("export", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    assert assert_expected_export(tmp_path) == STEP_COUNT

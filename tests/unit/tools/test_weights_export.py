@@ -8,6 +8,7 @@ import pytest
 
 from stepmark.errors import UsageError
 from stepmark.export.weights_writer import export_weights
+from stepmark.parts.external_directory import _LocalDirectory
 from stepmark.parts.layout import PartFooter, encode_footer
 from tests.cluster.harness import read_command_output
 from tests.fixtures.test_stored_runs import extract_fixture
@@ -171,3 +172,39 @@ def test_models_of_release_0_2_0_are_exported_or_refused(tmp_path):
     model = load_model(tmp_path / "export")
     assert model.dtype == torch.float32 and model.generation_config.eos_token_id == [2, 36]
     assert all((parameter == 1 / 3).all() for parameter in model.parameters())
+
+
+def test_overwrite_keeps_the_files_that_no_export_wrote(tmp_path):
+    model = peft.get_peft_model(create_model(tmp_path), peft.LoraConfig())
+    base_files = list_files(tmp_path / "base")
+    export_model(model, tmp_path / "base")
+    adapter_files = {"adapter_config.json", "adapter_model.safetensors"}
+    assert list_files(tmp_path / "base") == base_files | adapter_files
+    export_model(torch.nn.Linear(2, 2), tmp_path / "base")
+    assert list_files(tmp_path / "base") == base_files
+
+
+def test_overwrite_deletes_named_adapters_and_a_state_export(tmp_path):
+    directory = export_model(add_second_adapter(create_model(tmp_path)), tmp_path / "export")
+    manifest = {"format_version": 1, "step": 2, "workers": 1, "ranks": []}
+    (directory / "manifest.json").write_text(json.dumps(manifest))
+    (directory / "rank-00000.safetensors").touch()
+    assert list_files(export_model(torch.nn.Linear(2, 2), directory)) == {"model.safetensors"}
+    (directory / "manifest.json").write_text('{"owner": "the user"}')
+    export_model(torch.nn.Linear(2, 2), directory)
+    assert list_files(directory) == {"model.safetensors", "manifest.json"}
+
+
+def test_export_never_deletes_a_file_that_it_writes(tmp_path, monkeypatch):
+    """A store may apply a DELETE after a later PUT."""
+    model, deleted_names = create_model(tmp_path), []
+    monkeypatch.setattr(_LocalDirectory, "delete", lambda _, name: deleted_names.append(name))
+    for _ in range(2):
+        export_model(model, tmp_path / "export")
+    assert not deleted_names
+
+
+def test_model_is_not_exported_beside_an_adapter_of_unknown_origin(tmp_path):
+    peft.get_peft_model(create_model(tmp_path), peft.LoraConfig()).save_pretrained(tmp_path / "out")
+    with pytest.raises(UsageError, match=r"has adapter_config\.json"):
+        export_model(create_model(tmp_path), tmp_path / "out")
