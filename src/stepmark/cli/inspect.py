@@ -24,6 +24,7 @@ from stepmark.cli.options import open_job_or_archive, use_options
 from stepmark.protocol.control import ArchiveStatus
 from stepmark.protocol.text import describe_disk_errors, format_count, join_names
 from stepmark.reader.archive import ArchiveJob
+from stepmark.reader.history import get_newest_history
 from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
@@ -105,20 +106,30 @@ def write_output(
 ) -> None:
     """Write the committed output, in rank order and then step order."""
     views = follow_views(job) if follow else [job.get_view()]
-    written = None
+    written = history = None
     with keep_readable(job):
         for view in views:
+            view.check_newest()
+            if history:
+                history.check_record(view.record)
             if rank is not None and view.record.world_size:
                 view.check_rank(rank)
             ranks = range(view.record.world_size) if rank is None else (rank,)
             sys.stdout.buffer.writelines(iterate_job_output(job, view.record, ranks, written))
             sys.stdout.buffer.flush()
             written = view.record.get_newest_checkpoint()
+            history = get_newest_history(view.record)
+
+
+def _warn_of_unproven_step(job: Job) -> None:
+    if problem := job.get_view().describe_unproven_step():
+        print(f"warning: {problem}", file=sys.stderr)
 
 
 @use_options(job=open_job_or_archive)
 def list_checkpoints(job: Job, as_json: JsonFlag = False) -> None:
     """List the retained checkpoints, oldest first."""
+    _warn_of_unproven_step(job)
     rows = [
         {
             "step": checkpoint.step,
@@ -156,6 +167,7 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
     except UnreachableError as error:
         print(escape_controls(f"not verified: {error}"), file=sys.stderr)
         raise typer.Exit(os.EX_TEMPFAIL) from None
+    _warn_of_unproven_step(job)
     nodes_per_disk = count_nodes_per_disk(job.local_dir) if job.local_dir else None
     problems = [problem for health in results for problem in health.problems]
     redundancy = min((health.redundancy for health in results), default=None)

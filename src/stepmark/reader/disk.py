@@ -1,24 +1,71 @@
 """Reads the directories of a local cluster's storage nodes, whether or not they are running."""
 
+import logging
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
+from typing import NamedTuple
 
-from stepmark.errors import CorruptionError
+from stepmark.errors import CorruptionError, StepmarkError
 from stepmark.parts.fragment_source import OpenFragment
 from stepmark.parts.messages import Refusal, RefusedError
+from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import ControlRecord, FragmentId, has_quorum
+from stepmark.quorum.record import ControlRecord, FragmentId, has_majority, has_quorum
 from stepmark.reader.run_directory import list_storage_directories, list_witness_directories
 from stepmark.storage.control_files import read_committed_record, read_state
 from stepmark.storage.fragment_store import open_fragment
 
+logger = logging.getLogger(__name__)
+
+
+class _NodeFiles(NamedTuple):
+    states: dict[Path, AcceptorState]
+    committed_records: list[ControlRecord]
+
+
+def _read_node_files(run_dir: Path) -> _NodeFiles:
+    """Leave out the directories of another job, and of a copy of this job that has continued."""
+    directories = _list_acceptor_directories(run_dir)
+    # In this order, no state of a running job is older than a commit.
+    records = {path: record for path in directories if (record := read_committed_record(path))}
+    states = {path: state for path in directories if (state := read_state(path)) and state.job_id}
+    job_ids = {path: record.job_id for path, record in records.items()}
+    job_ids |= {path: state.job_id for path, state in states.items()}
+    counts = Counter(job_ids.values()).most_common(2)
+    if len(counts) == 2 and counts[0][1] == counts[1][1]:
+        raise StepmarkError(f"the storage nodes in {run_dir} belong to different jobs")
+    for path, job_id in job_ids.items():
+        if job_id != counts[0][0]:
+            _warn_once(f"ignoring {path}, which belongs to another job")
+            states.pop(path, None)
+    records = {path: record for path, record in records.items() if record.job_id == counts[0][0]}
+    for path, record in list(records.items()):
+        acceptors = _list_possible_acceptors(record, states.values())
+        # One disk may have been restored from an old image.
+        if not any(has_majority(record, {node, *acceptors}) for node in record.get_members()):
+            _warn_once(f"ignoring {path}, which has a commit that the other storage nodes lack")
+            del records[path]
+            states.pop(path, None)
+    return _NodeFiles(states, list(records.values()))
+
+
+@cache
+def _warn_once(message: str) -> None:
+    logger.warning("%s", message)
+
+
+def _list_possible_acceptors(record: ControlRecord, states: Iterable[AcceptorState]) -> set[int]:
+    return record.get_members() - {s.node_id for s in states if s.accepted < record.version}
+
 
 def find_committed_record(run_dir: Path) -> ControlRecord | None:
     """Return the newest record that the files prove to be committed."""
-    directories = _list_acceptor_directories(run_dir)
-    states = [state for path in directories if (state := read_state(path)) and state.job_id]
+    files = _read_node_files(run_dir)
+    states = files.states.values()
     encoded = {state.accepted: state.encoded_record for state in states}
     proven = []
     for version in sorted(encoded, reverse=True):
@@ -33,15 +80,27 @@ def find_committed_record(run_dir: Path) -> ControlRecord | None:
                 return record
             proven.append(record)
             break
-    proven += filter(None, map(read_committed_record, directories))
+    proven += files.committed_records
     return max(proven, key=lambda record: record.version, default=None)
+
+
+def find_unproven_step(run_dir: Path, proven: ControlRecord) -> int | None:
+    """Return the step of a later record that has a majority if the missing nodes accepted it."""
+    states = _read_node_files(run_dir).states.values()
+    for state in sorted(states, key=lambda state: state.accepted, reverse=True):
+        if state.accepted > proven.version:
+            record = decode_envelope(state.encoded_record, ControlRecord)
+            is_possible = has_majority(record, _list_possible_acceptors(record, states))
+            if is_possible and record.get_committed_step() != proven.get_committed_step():
+                return record.get_committed_step()
+    return None
 
 
 def wait_for_committed_record(run_dir: Path, timeout_seconds: float) -> ControlRecord | None:
     """During a write-back the nodes are split between two versions, and neither is proven."""
     deadline = time.monotonic() + timeout_seconds
     while (record := find_committed_record(run_dir)) and time.monotonic() < deadline:
-        states = filter(None, map(read_state, _list_acceptor_directories(run_dir)))
+        states = _read_node_files(run_dir).states.values()
         if all(state.accepted.generation <= record.version.generation for state in states):
             break
         time.sleep(0.02)
@@ -58,7 +117,7 @@ def find_highest_record(data_dirs: Iterable[Path]) -> ControlRecord | None:
 
 
 def find_accepted_step(run_dir: Path) -> int:
-    record = find_highest_record(_list_acceptor_directories(run_dir))
+    record = find_highest_record(_read_node_files(run_dir).states)
     return record.get_committed_step() if record else 0
 
 
@@ -68,8 +127,12 @@ def _list_acceptor_directories(run_dir: Path) -> list[Path]:
 
 class DiskFragmentSource:
     def __init__(self, run_dir: Path, record: ControlRecord) -> None:
-        self._run_dir = run_dir
         self._names = record.node_names
+        self._directories = {node: run_dir / name for node, name in self._names.items()}
+        # The directories may have been exchanged. One without a state still has its fragments.
+        self._directories |= {
+            s.node_id: path for path, s in _read_node_files(run_dir).states.items()
+        }
 
     @contextmanager
     def open(self, fragment: FragmentId, node_id: int) -> Iterator[OpenFragment]:
@@ -78,7 +141,7 @@ class DiskFragmentSource:
                 raise CorruptionError(f"{file.name} is truncated")
 
         try:
-            with open_fragment(self._run_dir / self._names[node_id], fragment) as (file, header):
+            with open_fragment(self._directories[node_id], fragment) as (file, header):
                 yield header, read_into
         except (FileNotFoundError, CorruptionError) as error:
             raise RefusedError(Refusal("lost", str(error))) from error

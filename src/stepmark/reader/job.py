@@ -3,7 +3,6 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -19,7 +18,13 @@ from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
-from stepmark.reader.disk import DiskFragmentSource, find_accepted_step, wait_for_committed_record
+from stepmark.reader.disk import (
+    DiskFragmentSource,
+    find_accepted_step,
+    find_unproven_step,
+    wait_for_committed_record,
+)
+from stepmark.reader.history import History, get_newest_history
 from stepmark.reader.lease import find_remote_holder
 from stepmark.reader.run_directory import (
     CREATED_NAME,
@@ -64,11 +69,11 @@ def merge_status(live: JobStatus | None, stored: JobStatus) -> JobStatus:
 def create_stored_status(record: ControlRecord) -> JobStatus:
     """Return the status of a job that is not running."""
     checkpoint, outcome = record.get_newest_checkpoint(), record.outcome
-    state: JobState = "finished" if record.finished else outcome.state if outcome else "interrupted"
+    state: JobState = outcome.state if outcome else "finished" if record.finished else "interrupted"
     status = (
         JobStatus(
             state=state,
-            message=outcome.message if outcome and state == outcome.state else "",
+            message=outcome.message if outcome else "",
             generation=record.version.generation,
             step=record.get_committed_step(),
             committed_step=record.get_committed_step(),
@@ -189,10 +194,18 @@ class Job:
                     raise StepmarkError(str(error)) from error
                 time.sleep(0.5)
 
-    def iterate_output(self, rank: int, size: int, offset: int = 0) -> Iterator[memoryview]:
-        """Yield bytes offset to size of rank's output, which later commits never change."""
+    def iterate_output(
+        self, rank: int, size: int, offset: int = 0, history: History | None = None
+    ) -> Iterator[memoryview]:
+        """Yield bytes offset to size of rank's output in history; by default the current view's."""
+        history = history or get_newest_history(self.get_view().record)
+
+        def read_segment(view: CommittedView) -> memoryview:
+            history.check_record(view.record)
+            return view.read_output(rank, offset)
+
         while offset < size:
-            data = self.read(partial(CommittedView.read_output, rank=rank, offset=offset))
+            data = self.read(read_segment)
             data = data[: size - offset]
             offset += len(data)
             yield data
@@ -215,13 +228,16 @@ class Job:
         return status
 
     def _read_local_view(self, run_dir: Path) -> CommittedView:
-        timeout_seconds = WRITE_BACK_TIMEOUT_SECONDS if self.is_running() else 0.0
+        is_running = self.is_running()
+        timeout_seconds = WRITE_BACK_TIMEOUT_SECONDS if is_running else 0.0
         record = wait_for_committed_record(run_dir, timeout_seconds)
         if record is None:
             if (run_dir / CREATED_NAME).exists():
                 raise CorruptionError(f"no storage node in {run_dir} holds the job any more")
             record = ControlRecord(job_id=0, version=NO_VERSION, world_size=0, voters=())
-        return CommittedView(record, DiskFragmentSource(run_dir, record))
+        is_changing = is_running or find_remote_holder(run_dir)
+        unproven_step = None if is_changing else find_unproven_step(run_dir, record)
+        return CommittedView(record, DiskFragmentSource(run_dir, record), b"", unproven_step)
 
     def _fetch_view(self) -> CommittedView:
         deadline = 0.0

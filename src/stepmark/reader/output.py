@@ -10,6 +10,7 @@ from typing import NamedTuple
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import FINAL_STATES
 from stepmark.quorum.record import Checkpoint, ControlRecord
+from stepmark.reader.history import History, get_newest_history
 from stepmark.reader.job import Job
 from stepmark.reader.view import CommittedView
 
@@ -41,16 +42,16 @@ def iterate_job_output(
     job: Job, record: ControlRecord, ranks: Collection[int], after: Checkpoint | None = None
 ) -> Iterator[memoryview]:
     """Yield the output of ranks between `after` and record's newest checkpoint, in rank order."""
-    ranges = _list_ranges(record, ranks, after)
+    ranges, history = _list_ranges(record, ranks, after), get_newest_history(record)
     if job.local_dir is None:
-        yield from _read_concurrently(job, deque(ranges))
+        yield from _read_concurrently(job, history, deque(ranges))
         return
     # Local files have no round trips to overlap, and threads would only contend for the GIL.
     for rank, start, end in ranges:
-        yield from job.iterate_output(rank, end, start)
+        yield from job.iterate_output(rank, end, start, history)
 
 
-def _read_concurrently(job: Job, waiting: deque[_Range]) -> Iterator[memoryview]:
+def _read_concurrently(job: Job, history: History, waiting: deque[_Range]) -> Iterator[memoryview]:
     pending: deque[tuple[_Range, Iterator[memoryview], Future[memoryview]]] = deque()
     pending_bytes = 0
     executor = ThreadPoolExecutor(READ_THREAD_COUNT, "stepmark-output")
@@ -60,7 +61,7 @@ def _read_concurrently(job: Job, waiting: deque[_Range]) -> Iterator[memoryview]
                 rank, start, end = waiting[0]
                 if pending and pending_bytes + end - start > MAX_PENDING_BYTES:
                     break
-                chunks = job.iterate_output(rank, end, start)
+                chunks = job.iterate_output(rank, end, start, history)
                 pending.append((waiting.popleft(), chunks, executor.submit(chunks.__next__)))
                 pending_bytes += end - start
             (_, start, end), chunks, first_chunk = pending.popleft()

@@ -1,5 +1,6 @@
 """Reads every retained byte, and counts the intact fragments of each object."""
 
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
@@ -7,18 +8,19 @@ from functools import partial
 from pathlib import Path
 
 from stepmark.errors import CorruptionError
-from stepmark.parts.archive import Archive
+from stepmark.parts.archive import OBJECT_DIRECTORY, Archive
 from stepmark.parts.download import describe_object, is_lost
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.object_check import check_object
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
-from stepmark.quorum.record import StoredObject
-from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job
+from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job, UnreachableError
 from stepmark.reader.run_directory import read_launch_info
 from stepmark.reader.view import CommittedView
 
 PARALLEL_OBJECTS = 4
+MAX_ROUNDS = 20
 
 
 @dataclass(frozen=True)
@@ -36,18 +38,68 @@ class ObjectHealth:
 
 
 def verify_job(job: Job) -> list[ObjectHealth]:
-    """Objects that a running job retires during the check are left out."""
-    view = job.get_view()
-    objects = dict.fromkeys(view.record.iterate_objects())
-    with ThreadPoolExecutor(PARALLEL_OBJECTS) as executor:
-        results = list(executor.map(partial(_verify_object, view), objects))
-    if any(health.problems for health in results):
-        retained = set(job.get_view(refresh=True).record.iterate_objects())
-        results = [h for h in results if not h.problems or h.stored in retained]
-    damaged = [health.stored for health in results if health.problems]
+    """If the job retires an object before it is read, what replaces the object is read instead."""
+    view, results = job.get_view(), dict[StoredObject, ObjectHealth]()
+    objects = list(view.record.iterate_objects())
+    for _ in range(MAX_ROUNDS):
+        results |= _verify_objects(view, [stored for stored in objects if stored not in results])
+        if not (failed := {stored for stored, health in results.items() if health.problems}):
+            break
+        record, view = view.record, job.get_view(refresh=True)
+        if not (retired := failed.difference(view.record.iterate_objects())):
+            break
+        results = {stored: health for stored, health in results.items() if stored not in retired}
+        objects = list(_iterate_replacements(record, view.record, retired))
+    else:
+        raise UnreachableError(
+            f"the job replaced its objects {MAX_ROUNDS} times before they could be read"
+        )
+    damaged = [stored for stored, health in results.items() if health.problems]
     if damaged and job.local_dir and job.is_running():
         _request_scrub(job, job.local_dir, view, damaged)
-    return results
+    return list(results.values())
+
+
+def _iterate_replacements(
+    old: ControlRecord, new: ControlRecord, retired: set[StoredObject]
+) -> Iterator[StoredObject]:
+    """Yield the objects of new with the content of retired; all, if old's newest step is gone."""
+    checkpoints = {checkpoint.step: checkpoint for checkpoint in new.checkpoints}
+    for checkpoint in old.checkpoints:
+        if retired.isdisjoint(checkpoint.list_objects()):
+            continue
+        if checkpoint.step in checkpoints:
+            yield from checkpoints[checkpoint.step].list_objects()
+        elif checkpoint is old.checkpoints[-1]:
+            yield from new.iterate_objects()
+    for rank, segments in old.outputs.items():
+        for segment in (segment for segment in segments if segment.stored in retired):
+            for other in new.outputs.get(rank, ()):
+                if -other.size < other.offset - segment.offset < segment.size:
+                    yield other.stored
+
+
+def _verify_objects(
+    view: CommittedView, objects: list[StoredObject]
+) -> dict[StoredObject, ObjectHealth]:
+    verify_object = partial(_verify_object, view)
+    if isinstance(archive := view.source, Archive):
+        try:
+            sizes = archive.directory.list_sizes(OBJECT_DIRECTORY)
+        except OSError as error:
+            raise UnreachableError(f"cannot read the archive: {error}") from error
+        verify_object = partial(_verify_file, archive, sizes)
+    with ThreadPoolExecutor(PARALLEL_OBJECTS) as executor:
+        return {h.stored: h for h in executor.map(verify_object, dict.fromkeys(objects))}
+
+
+def _verify_file(archive: Archive, sizes: Mapping[str, int], stored: StoredObject) -> ObjectHealth:
+    try:
+        archive.check_sizes([stored], sizes)
+        archive.verify_object(stored)
+    except (CorruptionError, OSError) as error:
+        return ObjectHealth(stored, -1, [str(error)], isinstance(error, OSError))
+    return ObjectHealth(stored, 0, [])
 
 
 def _request_scrub(
@@ -65,12 +117,7 @@ def _request_scrub(
 
 
 def _verify_object(view: CommittedView, stored: StoredObject) -> ObjectHealth:
-    if isinstance(view.source, Archive):
-        try:
-            view.source.verify_object(stored)
-        except (CorruptionError, OSError) as error:
-            return ObjectHealth(stored, -1, [str(error)], isinstance(error, OSError))
-        return ObjectHealth(stored, 0, [])
+    assert not isinstance(view.source, Archive)
     if not stored.holders:
         problem = f"{describe_object(stored)} is not yet imported"
         return ObjectHealth(stored, -1, [problem], unreachable_count=1)

@@ -19,8 +19,26 @@ class CommittedView:
     source: FragmentSource | Archive
     live_timeline: bytes = b""
     """The leader's, which is newer than the record's."""
+    unproven_step: int | None = None
+    """The newest step of a later record that a missing disk may have helped to commit."""
+
+    def describe_unproven_step(self) -> str:
+        if self.unproven_step is None:
+            return ""
+        return (
+            f"step {self.unproven_step} may be the newest commit, but the remaining storage nodes "
+            f"prove only step {self.record.get_committed_step()}; put the missing disks back, "
+            "or resume the job"
+        )
+
+    def check_newest(self) -> None:
+        """Raise StepmarkError unless the record's newest checkpoint is known to be the job's."""
+        if problem := self.describe_unproven_step():
+            raise StepmarkError(f"{problem}. `export` and `archive` also accept --step")
 
     def find_checkpoint(self, step: int | None = None) -> Checkpoint:
+        if step is None:
+            self.check_newest()
         return find_checkpoint(self.record, step)
 
     def check_rank(self, rank: int) -> None:

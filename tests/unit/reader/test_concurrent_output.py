@@ -18,6 +18,7 @@ def create_record():
     parts = [SimpleNamespace(output_size=len(data)) for data in OUTPUTS]
     return SimpleNamespace(
         get_newest_checkpoint=lambda: SimpleNamespace(step=4, parts=parts),
+        get_committed_step=lambda: 4,
         outputs={
             rank: [SimpleNamespace(offset=offset) for offset in range(0, len(data), SEGMENT_BYTES)]
             for rank, data in enumerate(OUTPUTS)
@@ -34,7 +35,7 @@ class RecordingJob:
         self.requested_bytes = 0
         self._before_read = before_read
 
-    def iterate_output(self, rank, size, offset):
+    def iterate_output(self, rank, size, offset, history):
         self.requested_bytes += size - offset
         return self._read_chunks(rank, size, offset)
 
