@@ -1,12 +1,13 @@
 """The commands that change a job."""
 
-import math
+import secrets
 import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import Annotated
 
+from msgspec.structs import replace
 from typer import Argument, Option
 
 from stepmark.cli.display import escape_controls, format_status_line
@@ -18,12 +19,9 @@ from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.protocol.text import join_names
-from stepmark.quorum.record import ControlRecord
 from stepmark.reader.job import Job
 
 POLL_SECONDS = 0.1
-LAUNCHER_POLL_SECONDS = 5.0
-"""A launcher sees a new status within this time, even if a coordinator is silent."""
 FAILOVER_SECONDS = 30.0
 Timeout = Annotated[float, create_positive_option("Seconds to wait for the result.")]
 Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
@@ -40,8 +38,14 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
             reached_step = status.step
         return _has_ended(status)
 
+    deadline = time.monotonic() + timeout
     status = _repeat_until(job, Command("stop"), timeout, has_ended)
     while job.local_dir and job.is_running():  # The directory is free for a resume on return.
+        if time.monotonic() > deadline:
+            raise StepmarkError(
+                f"the job has ended, but its run command still holds {job.local_dir} after "
+                f"{timeout:g} s: {format_status_line(status)}"
+            )
         time.sleep(POLL_SECONDS)
     # The step after a held snapshot counts in status.step, and is never committed.
     if status.state in ("failed", "interrupted") or status.committed_step + 1 < (reached_step or 0):
@@ -84,31 +88,22 @@ def drain_machine(
             f"{machine!r} must name one live machine of: {join_names(matches or machines)}"
         )
     command = Command("drain", machine=matches[0])
-    storage_names = {n.name for n in status.nodes if (n.role, n.machine) == ("storage", matches[0])}
-    is_acknowledged, drained_time, drained_pids = False, math.inf, set[int]()
+    launchers: set[tuple[str, int]] = set()
 
     def is_drained(status: JobStatus) -> bool:
-        """A coordinator that missed the request may take over, so wait for the launcher to act."""
-        nonlocal is_acknowledged, drained_time, drained_pids
-        pids = {node.pid for node in status.nodes if node.machine == command.machine}
-        is_relaunched = bool(drained_pids) and drained_pids.isdisjoint(pids)
-        if _has_ended(status):
-            return True
-        if status.is_leader and (is_relaunched or (is_acknowledged and not pids)):
-            # The machine may have failed instead. Repairs then replace its fragments.
-            return bool(drained_pids) or not _holds_fragments(job, storage_names)
-        is_acknowledged = is_acknowledged or command.machine in (*status.draining, *status.drained)
-        if command.machine not in status.drained:
-            drained_time = math.inf
-            return False
-        drained_time, drained_pids = min(drained_time, time.monotonic()), pids
-        # The nodes stay in a local run, and with --keep-serving.
-        return bool(job.local_dir) or time.monotonic() - drained_time >= LAUNCHER_POLL_SECONDS
+        """A launcher that replaces the machine's during the drain is drained in its turn."""
+        launchers.update(
+            (n.machine, n.launch_id) for n in status.nodes if n.machine == command.machine
+        )
+        return any(
+            drain.is_complete and not drain.is_forced and drain.launcher in launchers
+            for drain in status.drains
+        )
 
-    check_can_drain(status, command.machine)
-    status = _repeat_until(job, command, timeout, is_drained)
-    is_complete = bool(drained_pids) or command.machine in status.drained
-    if status.state in ("failed", "interrupted") or (_has_ended(status) and not is_complete):
+    if not is_drained(status):
+        check_can_drain(status, command.machine)
+        status = _repeat_until(job, command, timeout, lambda s: is_drained(s) or _has_ended(s))
+    if not is_drained(status):
         raise StepmarkError(f"the job ended before drain took effect: {format_status_line(status)}")
     print(f"{command.machine} is drained")
 
@@ -122,12 +117,7 @@ def pin_checkpoint(
 ) -> None:
     """Retain a checkpoint until it is unpinned."""
     job.get_view().find_checkpoint(step)
-
-    def is_applied(_: ControlRecord) -> bool:
-        checkpoint = job.get_view().find_checkpoint(step)
-        return not (checkpoint.pinned or checkpoint.is_milestone) if remove else checkpoint.pinned
-
-    _edit_record(job, Command("unpin" if remove else "pin", step), timeout, is_applied)
+    _edit_record(job, Command("unpin" if remove else "pin", step), timeout)
     print(f"{'unpinned' if remove else 'pinned'} the checkpoint of step {step}")
 
 
@@ -139,15 +129,15 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     if not _has_ended(job.get_leader_status()):
         raise UsageError("the job is running; end it with `stepmark stop` first")
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
-    _edit_record(job, command, timeout, lambda record: record.checkpoints[-1].step == step)
+    _edit_record(job, command, timeout)
     print(f"the job resumes from step {step}")
 
 
 def check_can_drain(status: JobStatus, machine: str) -> None:
     """Refuse a drain that the coordinator could only answer by stopping the job."""
-    departing = {machine, *status.draining, *status.drained}
+    departing = {machine, *status.draining, *status.drained, *status.needed_machines}
     remaining = [(n.role, n.failure_domain) for n in status.nodes if n.machine not in departing]
-    shortages = find_shortages(remaining, status.workers, status.parity_count)
+    shortages = find_shortages(remaining, status.workers, status.parity_count, MINIMUM_VOTERS)
     for node in status.nodes:
         if node.machine == machine and (shortage := shortages.get(node.role)):
             raise UsageError(
@@ -159,18 +149,16 @@ def _has_ended(status: JobStatus) -> bool:
     return status.state in (*FINAL_STATES, "interrupted")
 
 
-def _holds_fragments(job: Job, node_names: set[str]) -> bool:
-    record = job.get_view(refresh=True).record
-    holders = {node_id for stored in record.iterate_objects() for node_id in stored.holders}
-    return any(record.node_names[node_id] in node_names for node_id in holders)
-
-
 def _repeat_until(
-    job: Job, command: Command, timeout: float, is_done: Callable[[JobStatus], bool]
+    job: Job,
+    command: Command,
+    timeout: float,
+    is_done: Callable[[JobStatus], bool],
+    update_command: Callable[[Command], Command] = lambda command: command,
 ) -> JobStatus:
     """Once a coordinator has answered, silence of up to FAILOVER_SECONDS is waited out."""
     deadline = time.monotonic() + timeout
-    status, reply_time = job.get_status([command]), time.monotonic()
+    status, reply_time = job.get_status([update_command(command)]), time.monotonic()
     while not is_done(status):
         if time.monotonic() > deadline:
             raise StepmarkError(
@@ -178,7 +166,7 @@ def _repeat_until(
             )
         time.sleep(POLL_SECONDS)
         try:
-            status, reply_time = job.get_status([command]), time.monotonic()
+            status, reply_time = job.get_status([update_command(command)]), time.monotonic()
         except StepmarkError as error:
             if time.monotonic() - reply_time > FAILOVER_SECONDS:
                 message = f"{command.action} was delivered and may have taken effect, but {error}"
@@ -186,13 +174,25 @@ def _repeat_until(
     return status
 
 
-def _edit_record(
-    job: Job, command: Command, timeout: float, is_applied: Callable[[ControlRecord], bool]
-) -> None:
-    """An edit needs a quorum, so the storage nodes of a local job that has ended are started."""
+def _edit_record(job: Job, command: Command, timeout: float) -> None:
+    """An edit needs a quorum, so the storage nodes of a local job that has ended are started.
+
+    It is done once a committed record has its id. An older record may show the same effect.
+    """
+    command = replace(command, edit_id=1 + secrets.randbits(62))
+
+    def is_committed(_: JobStatus) -> bool:
+        view = job.get_view(refresh=True)
+        if command.edit_id in view.record.edit_ids:
+            return True
+        view.find_checkpoint(command.step)  # Raises if the job has meanwhile deleted it.
+        return False
+
+    def add_previous_edit(edit: Command) -> Command:
+        return replace(edit, previous_edit_id=job.get_view().record.get_last_edit_id())
 
     def apply_command(running: Job) -> None:
-        _repeat_until(running, command, timeout, lambda _: is_applied(job.get_view(True).record))
+        _repeat_until(running, command, timeout, is_committed, add_previous_edit)
 
     if job.local_dir is None or job.is_running():
         apply_command(job)

@@ -12,6 +12,7 @@ from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.rewrites import Rewrites
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.directives import DirectiveInputs, Directives
+from stepmark.coordinator.drains import Drains
 from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.live_timeline import EventFields
 from stepmark.coordinator.membership import Membership
@@ -72,6 +73,7 @@ class Leader:
             context, self.generation, lambda: self.rewrites.import_count > 0
         )
         self.moves = Moves(context, history, self.record)
+        self.drains = Drains(context)
         self.draining: set[int] = set()
         self.storage = StorageMap({}, (), 1, 1)
         self._context = context
@@ -155,8 +157,8 @@ class Leader:
     def _observe_storage(self, now: float) -> None:
         record, registry = self.record, self._context.registry
         self._operations.discard_ended_requests(record)
-        draining = self._operations.choose_draining_processes(record)
-        self._must_stop, self.draining = draining is None, draining or set()
+        plan = self.drains.update_plan(now, record, self._operations, self._next_attempt)
+        self._must_stop, self.draining = plan.must_stop, set(plan.process_ids)
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
         self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent)
@@ -287,7 +289,9 @@ class Leader:
         proposer, nodes, group = self._proposer, self._context.registry.get_acceptors(), self.group
         if proposer.pending:
             return
-        record = self._membership.update_record(self.record, nodes, self.draining)
+        is_stopping = bool(self._must_stop or self._outcome or self.record.outcome)
+        record = self._membership.update_record(self.record, nodes, self.drains.plan, is_stopping)
+        self._get_committer().abort_if_stored_on(now, self.drains.drained_nodes)
         outcome = self.get_outcome() or self._outcome
         if outcome != record.outcome:
             finished = record.finished or (outcome is not None and outcome.state == "finished")
@@ -314,6 +318,13 @@ class Leader:
         record = self.archive.update_record(record, self.recorder.log.elapsed_seconds)
         record = self._operations.update_record(record)
         committer = self._get_committer()
+        record = self.drains.update_record(
+            record,
+            self.storage,
+            group.assignments if group else (),
+            self.rewrites.list_open_attempts() + committer.list_uploading_attempts(),
+            self._membership.candidates is not None,
+        )
         has_garbage = self.rewrites.has_garbage or committer.has_garbage
         is_changed = record is not self.record or self.recorder.needs_write(record)
         if not (is_changed or has_garbage or proposer.needs_confirming_write(nodes)):

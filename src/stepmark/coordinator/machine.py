@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.campaign import Campaign
 from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
+from stepmark.coordinator.drains import should_yield_leadership
 from stepmark.coordinator.leader import Leader, LeaderDecision
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
@@ -59,7 +60,7 @@ class CoordinatorMachine:
         self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
-        self._start_time = self._announcement_time = self._reader_deadline = 0.0
+        self._announcement_time = self._reader_deadline = 0.0
         self._report_count = 0
         self._minority_start_time: float | None = None
 
@@ -103,6 +104,7 @@ class CoordinatorMachine:
             self._advance_leader(now)
         if proposer.phase is not ProposerPhase.LEADING:
             self.leader = None
+            self._operations.discard_edit()
             self._announce_coordinators(now)
         proposer.send_messages(now, registry.get_acceptors())
         actions, context.actions = context.actions, []
@@ -168,6 +170,7 @@ class CoordinatorMachine:
             is_leader=self.proposer.is_proven(),
             has_quorum=self._has_quorum(now),
             has_readers=now < self._reader_deadline,
+            drains=record.drains if record else (),
             coordinators=self.proposer.coordinators,
             counters=counters | context.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
@@ -201,7 +204,7 @@ class CoordinatorMachine:
     def _observe_clock(self, now: float) -> None:
         tolerance = 2 * self.context.config.heartbeat_seconds
         if self._clock is None:
-            self._start_time = now
+            self.registry.start_time = now
         elif now - self._clock > tolerance:
             self.registry.extend_deadlines(now - self._clock)
             if now - self._clock > self.context.config.failure_timeout / 2:
@@ -219,9 +222,10 @@ class CoordinatorMachine:
 
     def _is_draining(self) -> bool:
         """Whether it is draining and another coordinator can take over. No other creates a job."""
-        registry, draining = self.registry, self._operations.list_draining_processes()
-        has_successor = bool(registry.job_id and registry.coordinators.keys() - draining)
-        return self.context.info.process_id in draining and has_successor
+        known = self.proposer.known
+        complete = [drain for drain in known.drains if drain.is_complete] if known else []
+        drains = complete + self._operations.list_drains()
+        return bool(self.registry.job_id) and should_yield_leadership(self.context, drains)
 
     def _is_in_minority(self, now: float) -> bool:
         """Whether another coordinator has long reached enough agents while this one has not."""
@@ -244,7 +248,7 @@ class CoordinatorMachine:
                 "generation",
                 leader=context.info.name,
                 launch_id=context.info.launch_id,
-                uptime_seconds=now - self._start_time,
+                uptime_seconds=now - self.registry.start_time,
             )
         decision = self.leader.advance_generation(now)
         if decision is LeaderDecision.START_GENERATION:

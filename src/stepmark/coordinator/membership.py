@@ -1,18 +1,17 @@
 """Admits live nodes as voters or witnesses and removes dead ones, through a joint membership."""
 
-from collections.abc import Collection
-
 from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.placement import choose_parity_count
+from stepmark.coordinator.drains import DrainPlan
 from stepmark.coordinator.registry import MAX_WITNESSES
-from stepmark.protocol.config import MINIMUM_VOTERS
+from stepmark.coordinator.voters import VoterSelection
+from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.quorum.electorate import Electorate
+from stepmark.quorum.identities import find_successors
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority
 
-ABSENCE_TIMEOUTS = 3
-"""A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
 MAX_VOTERS_WITH_WITNESSES = 5
 """More voters restart without two of their disks anyway, and the code tolerates no more."""
 
@@ -25,28 +24,37 @@ class Membership:
         self._candidate_version = NO_VERSION
         self._grace_seconds = ABSENCE_TIMEOUTS * failure_timeout
         self._absence_times: dict[int, float] = {}
+        """Since when each node is silent or cannot write to its disk."""
+        self._recently_unavailable: set[int] = set()
 
     def observe_nodes(self, now: float, record: ControlRecord, nodes: LiveNodes) -> None:
         """An absence counts only while a majority is live: a partition heals node by node."""
         if not has_majority(record, nodes):
             self._absence_times = {}
-        absent = record.node_names.keys() - nodes.keys()
-        self._absence_times = {node: self._absence_times.get(node, now) for node in absent}
-        live_names = {report.info.name for report in nodes.values()} if absent else set()
-        self.recently_absent = frozenset(
+        unavailable = [
+            node
+            for node in record.node_names
+            if node not in nodes or not nodes[node].disk_is_healthy
+        ]
+        self._absence_times = {node: self._absence_times.get(node, now) for node in unavailable}
+        wiped = find_successors(record, nodes) if unavailable else {}
+        self._recently_unavailable = {
             node
             for node, time in self._absence_times.items()
-            if now - time < self._grace_seconds and record.node_names[node] not in live_names
-        )
+            if now - time < self._grace_seconds and node not in wiped
+        }
+        self.recently_absent = frozenset(self._recently_unavailable - nodes.keys())
 
     def update_record(
-        self, record: ControlRecord, nodes: LiveNodes, draining: Collection[int]
+        self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan, is_ending: bool
     ) -> ControlRecord:
         """Apply the next step of a membership change. record must be committed.
 
         Once one node has accepted a joint record, every election may need a quorum of the new
         set. A node that died within the failure timeout still looks live, so an unchanged record
         is written first, and only the nodes that acknowledge it count towards that quorum.
+
+        is_ending: the job stops or has ended, so nodes exit one by one, and keep their votes.
         """
         if record.next_voters:
             return replace(
@@ -56,19 +64,20 @@ class Membership:
                 next_voters=(),
                 next_witnesses=(),
             )
-        previous, self.candidates = self.candidates, self._choose_members(record, nodes, draining)
+        eligible = self._list_eligible_nodes(record, nodes, drains)
+        parity_count = choose_parity_count(r for r in eligible.values() if not r.is_witness)
+        if parity_count > record.parity_count and not is_ending:
+            record = replace(record, parity_count=parity_count)
+        previous = self.candidates
+        self.candidates = self._choose_members(record, nodes, eligible, drains, is_ending)
         if self.candidates is None:
             return record
         is_stale = self._candidate_version.generation != record.version.generation
         if self.candidates != previous or is_stale:
             self._candidate_version = record.version
             return replace(record)
-        storage = (report for report in nodes.values() if not report.is_witness)
         joint = replace(
-            record,
-            next_voters=self.candidates.voters,
-            next_witnesses=self.candidates.witnesses,
-            parity_count=max(record.parity_count, choose_parity_count(storage)),
+            record, next_voters=self.candidates.voters, next_witnesses=self.candidates.witnesses
         )
         votes = {
             node: report.confirmed
@@ -77,46 +86,62 @@ class Membership:
         }
         return joint if self.candidates.has_quorum(votes) else record
 
-    def _choose_members(
-        self, record: ControlRecord, nodes: LiveNodes, draining: Collection[int]
-    ) -> Electorate | None:
-        """Return the members to change to, or None if record's may stay."""
+    def _list_eligible_nodes(
+        self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan
+    ) -> LiveNodes:
         members = record.get_members()
-        eligible_nodes = {
-            node
+        return {
+            node: report
             for node, report in nodes.items()
             if report.disk_is_healthy
-            and report.info.process_id not in draining
+            and report.info.process_id not in drains.process_ids
             and (report.confirmed or node in members)
         }
-        eligible_witnesses = {node for node in eligible_nodes if nodes[node].is_witness}
-        voters = self._choose_voters(set(record.voters), eligible_nodes - eligible_witnesses, nodes)
-        witnesses = [
-            node for node in record.witnesses if node in eligible_nodes | self.recently_absent
-        ]
-        witnesses += sorted(eligible_witnesses - members)
+
+    def _choose_members(
+        self,
+        record: ControlRecord,
+        nodes: LiveNodes,
+        eligible: LiveNodes,
+        drains: DrainPlan,
+        is_ending: bool,
+    ) -> Electorate | None:
+        """Return the members to change to, or None if record's may stay."""
+        voters = self._choose_voters(record, nodes, eligible, drains, is_ending)
+        expected = eligible.keys() | (self.recently_absent - drains.removed_nodes)
+        witnesses = [node for node in record.witnesses if node in expected]
+        members = record.get_members()
+        witnesses += sorted(n for n, r in eligible.items() if r.is_witness and n not in members)
         witness_count = MAX_WITNESSES if len(voters) <= MAX_VOTERS_WITH_WITNESSES else 0
-        chosen = Electorate(tuple(sorted(voters)), tuple(witnesses[:witness_count]))
+        chosen = Electorate(voters, tuple(witnesses[:witness_count]))
         return None if [chosen] == record.list_electorates() else chosen
 
-    def _choose_voters(self, voters: set[int], target: set[int], nodes: LiveNodes) -> set[int]:
-        # An absent node starts no change, but is left out of one: it would enlarge the quorum.
-        if target | (voters & self.recently_absent) == voters:
-            return voters
-        departing = sorted(
-            voters - target,
-            key=lambda node: (node not in nodes, node not in self.recently_absent, node),
+    def _choose_voters(
+        self,
+        record: ControlRecord,
+        nodes: LiveNodes,
+        eligible: LiveNodes,
+        drains: DrainPlan,
+        is_ending: bool,
+    ) -> tuple[int, ...]:
+        voters = set(record.voters)
+        storage = {node for node, report in eligible.items() if not report.is_witness}
+        domains = {
+            node: (nodes[node].info if node in nodes else record.get_location(node)).failure_domain
+            for node in voters | storage
+        }
+        if voters == storage and len(set(domains.values())) == len(voters):
+            return record.voters
+        wiped = set(find_successors(record, nodes))
+        draining = {n for n, r in nodes.items() if r.info.process_id in drains.process_ids}
+        unavailable = voters - storage - wiped - draining - drains.removed_nodes
+        selection = VoterSelection(
+            voters,
+            domains,
+            storage,
+            unavailable if is_ending else unavailable & self._recently_unavailable,
+            draining - drains.removed_nodes,
+            drains.removed_nodes,
+            wiped,
         )
-        return target.union(departing[: max(0, MINIMUM_VOTERS - len(target))])
-
-
-def update_node_names(record: ControlRecord, nodes: LiveNodes) -> ControlRecord:
-    """Keep the name of every member and holder, and no other."""
-    node_ids = record.get_members()
-    for stored in record.iterate_objects():
-        node_ids.update(stored.holders)
-    names = {
-        node: nodes[node].info.name if node in nodes else record.node_names[node]
-        for node in sorted(node_ids)
-    }
-    return replace(record, node_names=names)
+        return tuple(sorted(selection.choose_voters()))

@@ -1,6 +1,7 @@
 """Operator requests. Every coordinator keeps them, so that they survive a failover.
 
-A request ends with its launch, also in a coordinator that outlives the launch.
+A request ends with its launch, also in a coordinator that outlives the launch. Only the leader
+keeps an edit of the checkpoints, and only during its term.
 """
 
 from typing import NamedTuple
@@ -8,13 +9,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from stepmark.coordinator.registry import Registry
-from stepmark.protocol.config import Role
 from stepmark.protocol.control import Command
-from stepmark.protocol.drains import find_shortages
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord, Outcome
+from stepmark.quorum.record import ControlRecord, Drain, Outcome
 
 EDIT_ACTIONS = ("pin", "unpin", "rollback")
+MAX_RECORDED_EDITS = 32
+"""A command finds its edit in the record unless this many follow within one of its polls."""
 
 
 class _Request(NamedTuple):
@@ -30,6 +31,7 @@ class Operations:
         self._registry = registry
         self._requests: dict[_Request, int] = {}
         """The last generation in which each was sent."""
+        self._edit: Command | None = None
 
     @property
     def stop_requested(self) -> bool:
@@ -41,7 +43,8 @@ class Operations:
         return max((command.step for command, _ in self._list_requests("checkpoint")), default=0)
 
     def handle_command(self, command: Command, is_leader: bool) -> None:
-        if not is_leader and command.action in EDIT_ACTIONS:
+        if command.action in EDIT_ACTIONS:
+            self._edit = command if is_leader else None
             return
         accepted = (report.accepted.generation for report in self._registry.storage.values())
         # A client's first message precedes its first reply, so it has no generation.
@@ -60,58 +63,41 @@ class Operations:
             request: last for request, last in self._requests.items() if last >= first
         }
 
-    def list_draining_processes(self, only_forced: bool = False) -> set[int]:
-        keys = {
-            (launch_id, command.machine)
+    def discard_edit(self) -> None:
+        self._edit = None
+
+    def list_drains(self) -> list[Drain]:
+        return [
+            Drain(command.machine, launch_id, command.is_forced)
             for command, launch_id in self._list_requests("drain")
-            if command.is_forced or not only_forced
-        }
-        processes = self._list_processes() if keys else ()
-        return {info.process_id for info in processes if (info.launch_id, info.machine) in keys}
-
-    def choose_draining_processes(self, record: ControlRecord) -> set[int] | None:
-        """Return the processes to move the job away from, or None if the job must stop.
-
-        A drain that the job cannot afford is suspended, unless its machine leaves regardless.
-        """
-        for only_forced in () if self.stop_requested else (False, True):
-            process_ids = self.list_draining_processes(only_forced)
-            if not process_ids or self._can_continue_without(process_ids, record):
-                return process_ids
-        return None
-
-    def _can_continue_without(self, process_ids: set[int], record: ControlRecord) -> bool:
-        registry = self._registry
-        nodes: list[tuple[Role, NodeInfo]] = [("coordinator", self._info)]
-        nodes += [("coordinator", report.info) for report in registry.coordinators.values()]
-        nodes += [("storage", report.info) for report in registry.storage.values()]
-        nodes += [("agent", report.info) for report in registry.agents.values()]
-        remaining = [
-            (role, i.failure_domain) for role, i in nodes if i.process_id not in process_ids
         ]
-        workers = 0 if process_ids.isdisjoint(registry.agents) else record.world_size
-        return not find_shortages(remaining, workers, record.parity_count)
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
-        """Apply the queued edits of checkpoints. The caller must propose the result."""
-        for request in self._list_requests(*EDIT_ACTIONS):
-            del self._requests[request]
-            edit = request.command
-            steps = [checkpoint.step for checkpoint in record.checkpoints]
-            if edit.step not in steps:
-                continue
-            index = steps.index(edit.step)
-            if edit.action != "rollback":
-                checkpoints = list(record.checkpoints)
-                pinned = edit.action == "pin"
-                is_milestone = pinned and checkpoints[index].is_milestone
-                checkpoints[index] = replace(
-                    checkpoints[index], pinned=pinned, is_milestone=is_milestone
-                )
-                record = replace(record, checkpoints=tuple(checkpoints))
-            elif record.outcome and steps[-1] == edit.newest_step:
-                record = _roll_back(record, index, record.outcome)
-        return record
+        """Apply the queued edit of the checkpoints. The caller must propose the result.
+
+        An edit applies only directly after the one that its sender saw last. So a delayed or
+        repeated message cannot undo an edit that another command has reported as committed.
+        """
+        edit, self._edit = self._edit, None
+        if edit is None or edit.previous_edit_id != record.get_last_edit_id():
+            return record
+        steps = [checkpoint.step for checkpoint in record.checkpoints]
+        if edit.step not in steps or edit.edit_id in record.edit_ids:
+            return record
+        index = steps.index(edit.step)
+        if edit.action != "rollback":
+            checkpoints = list(record.checkpoints)
+            pinned = edit.action == "pin"
+            is_milestone = pinned and checkpoints[index].is_milestone
+            checkpoints[index] = replace(
+                checkpoints[index], pinned=pinned, is_milestone=is_milestone
+            )
+            record = replace(record, checkpoints=tuple(checkpoints))
+        elif record.outcome and steps[-1] == edit.newest_step:
+            record = _roll_back(record, index, record.outcome)
+        else:
+            return record
+        return replace(record, edit_ids=(*record.edit_ids, edit.edit_id)[-MAX_RECORDED_EDITS:])
 
     def _list_requests(self, *actions: str) -> list[_Request]:
         return [request for request in self._requests if request.command.action in actions]

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
 from stepmark.protocol.control import CoordinatorReport
 from stepmark.quorum.messages import NodeInfo, StorageReport
 
@@ -34,6 +35,10 @@ class Registry:
         """The time of the last report of the agents that are gone."""
         self.unreliable_nodes: dict[int, float] = {}
         """Until when fragments avoid each node that has failed consecutive verifications."""
+        self.start_time = 0.0
+        """Of this coordinator."""
+        self._removed: dict[str, tuple[float, Role, NodeInfo]] = {}
+        """By name: the processes that have recently ended or timed out, with their last report."""
         self._verification_failures: Counter[int] = Counter()
         self._stage_counts: Counter[tuple[object, ...] | None] = Counter()
         self._failure_timeout = failure_timeout
@@ -59,6 +64,8 @@ class Registry:
     def remove_process(self, process_id: int) -> None:
         report = self._reports.pop(process_id, None)
         report_time = self._report_times.pop(process_id, 0.0)
+        if report and (role := self._find_role(report)):
+            self._removed[report.info.name] = (report_time, role, report.info)
         if agent := self.agents.pop(process_id, None):
             self._remove_from_stage(agent)
             self.agent_exit_time = max(self.agent_exit_time, report_time)
@@ -86,6 +93,16 @@ class Registry:
         }
         for process_id in self.timed_out:
             self.remove_process(process_id)
+        deadline = now - ABSENCE_TIMEOUTS * self._failure_timeout
+        self._removed = {name: e for name, e in self._removed.items() if e[0] > deadline}
+
+    def list_expected_nodes(self) -> list[tuple[Role, NodeInfo]]:
+        """Return the live nodes, and those whose launcher may be restarting them."""
+        nodes = {name: (role, info) for name, (_, role, info) in self._removed.items()}
+        for report in self._reports.values():
+            if role := self._find_role(report):
+                nodes[report.info.name] = (role, report.info)
+        return list(nodes.values())
 
     def record_verification(self, now: float, node_id: int, has_passed: bool) -> None:
         """A disk that accepts writes and cannot read them back would abort every attempt."""
@@ -123,6 +140,14 @@ class Registry:
             self.job_id = counts.most_common(1)[0][0]
             self.storage = {r.node_id: r for r in reports if r.job_id in (0, self.job_id)}
             self.storage_revision += 1
+
+    def _find_role(self, report: Report) -> Role | None:
+        """Return None for a witness, and for a node that does not count for this job."""
+        if isinstance(report, StorageReport):
+            return "storage" if self.storage.get(report.node_id) is report else None
+        if report.info.process_id in self.agents:
+            return "agent"
+        return "coordinator" if report.info.process_id in self.coordinators else None
 
     def _add_agent_report(self, report: AgentReport) -> bool:
         """An attempt waits for all ranks, so only the last one to leave a stage is urgent."""

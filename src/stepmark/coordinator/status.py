@@ -10,6 +10,7 @@ from stepmark.protocol.config import Role
 from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfile
 from stepmark.protocol.text import format_count, get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.redundancy import compute_voter_redundancy
 
 REPORTED_FAILURE_COUNT = 3
 
@@ -20,11 +21,7 @@ def add_leader_status(
     """status.message names the missing storage nodes if there is no quorum."""
     group = leader.group
     state, message = _get_state(leader, status.message)
-    processes = [context.info, *context.registry.list_processes()] if leader.draining else []
-    draining = [info for info in processes if info.process_id in leader.draining]
-    busy = _list_busy_processes(context, leader) if draining else set()
-    machines = {info.machine for info in draining}
-    busy_machines = {info.machine for info in draining if info.process_id in busy}
+    status = leader.drains.add_status(status, leader.record)
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
     quarantines = leader.recorder.create_attribution(leader.record).list_quarantines()
     for report in group.reports if group else ():  # Without a spare, it may have kept a rank.
@@ -40,12 +37,10 @@ def add_leader_status(
         seconds_left=group.get_remaining_seconds(now) if group else None,
         checkpoint_interval_seconds=intervals.checkpoint_seconds if intervals else None,
         snapshot_interval_seconds=intervals.snapshot_seconds if intervals else None,
-        redundancy=None if leader.rewrites.import_count else leader.rewrites.redundancy,
+        redundancy=_compute_redundancy(context, leader),
         parity_count=leader.record.parity_count,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
-        draining=tuple(sorted(busy_machines)),
-        drained=tuple(sorted(machines - busy_machines)),
     )
 
 
@@ -91,6 +86,7 @@ def _describe_node(
         voter,
         info.failure_domain,
         disk_error,
+        launch_id=info.launch_id,
     )
 
 
@@ -153,17 +149,15 @@ def _describe_repeated_failures(leader: Leader) -> str:
     return f"{count} failures since the last checkpoint" if count >= REPORTED_FAILURE_COUNT else ""
 
 
-def _list_busy_processes(context: CoordinatorContext, leader: Leader) -> set[int]:
-    """Return the processes that the job still depends on."""
-    record, nodes = leader.record, context.registry.get_acceptors()
-    needed = {node for stored in record.iterate_objects() for node in stored.holders}
-    needed.update(record.witnesses, record.next_witnesses)
-    storage = context.registry.storage.values()
-    remaining = [r for r in storage if r.info.process_id not in leader.draining]
-    if len(remaining) > 2:  # Otherwise the node keeps its vote, as a voter that is down.
-        needed.update(record.voters, record.next_voters)
-    return {
-        context.info.process_id,
-        *(leader.group.assignments if leader.group else ()),
-        *(nodes[node].info.process_id for node in needed if node in nodes),
+def _compute_redundancy(context: CoordinatorContext, leader: Leader) -> int | None:
+    """Return how many domains can be lost with every object and a majority of the voters left."""
+    if leader.rewrites.import_count or leader.rewrites.redundancy is None:
+        return None
+    domains = {
+        node: report.info.failure_domain
+        for node, report in context.registry.storage.items()
+        if report.disk_is_healthy and report.info.process_id not in leader.draining
     }
+    electorates = leader.record.list_electorates()
+    voter_redundancy = min(compute_voter_redundancy(e.voters, domains) for e in electorates)
+    return min(leader.rewrites.redundancy, max(0, voter_redundancy))  # Negative means unreadable.

@@ -113,7 +113,7 @@ def run_launch(
                 observer.show_status(status)
             while keep_serving and not is_terminating.is_set():
                 supervisor.poll_nodes(POLL_SECONDS)
-            if plan.machine and plan.machine not in status.drained and not keep_serving:
+            if plan.machine and not _has_left(plan, status) and not keep_serving:
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
                     time.sleep(max(MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS, plan.job.failure_timeout))
@@ -172,14 +172,28 @@ def _wait_for_end(
             replace_file(plan.run_dir / CREATED_NAME, b"")
             supervisor.forbid_creation()
             is_created = True
-        if plan.machine in status.drained:
-            return replace(status, state="stopped", message=f"machine {plan.machine} is drained")
+        if _has_left(plan, status):
+            message = f"machine {plan.machine} is drained"
+            if plan.machine in status.needed_machines:
+                message = (
+                    f"machine {plan.machine} has left the job, which still needs its vote: keep "
+                    f"{plan.run_dir} until the machine rejoins, or another one has replaced it"
+                )
+            return replace(status, state="stopped", message=message)
         if status.state in FINAL_STATES:
             return status
         if (error := poller.client.authentication_error) and not is_created:
             # This machine's own coordinator answers, but only knows that nodes are missing.
             status = replace(status, message=f"{status.message}; {error}")
         observer.show_status(status)
+
+
+def _has_left(plan: LaunchPlan, status: JobStatus) -> bool:
+    """Whether this launcher's drain is complete. That of an earlier launcher does not count."""
+    return plan.machine in (*status.drained, *status.needed_machines) and any(
+        drain.is_complete and drain.launcher == (plan.machine, plan.launch_id)
+        for drain in status.drains
+    )
 
 
 def _read_boot_time() -> float:

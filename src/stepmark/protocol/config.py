@@ -13,6 +13,8 @@ from stepmark.transport.sockets import Address
 Role = Literal["storage", "coordinator", "agent"]
 EVENT_LOG_NAME = "events.jsonl"
 MINIMUM_VOTERS = 3
+ABSENCE_TIMEOUTS = 3
+"""A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
 SPEED_SAMPLE_SECONDS = 1.5
 OUTPUT_SEGMENT_BYTES = 1 << 20
 """A rank's last output segment is rewritten with each checkpoint until it has this size."""

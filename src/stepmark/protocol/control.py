@@ -9,7 +9,7 @@ from stepmark.protocol.agent import Holder
 from stepmark.protocol.config import Role
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.messages import NodeInfo
-from stepmark.quorum.record import ControlRecord, LostVariable
+from stepmark.quorum.record import ControlRecord, Drain, LostVariable
 from stepmark.transport.sockets import Address
 
 JobState = Literal[
@@ -40,6 +40,7 @@ class NodeStatus(Struct, frozen=True):
     voter: bool = False
     failure_domain: str = ""
     disk_error: str = ""
+    launch_id: int = 0
 
 
 class RankTimes(Struct, frozen=True):
@@ -130,6 +131,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     has_readers: bool = False
     draining: tuple[str, ...] = ()
     drained: tuple[str, ...] = ()
+    needed_machines: tuple[str, ...] = ()
+    drains: tuple[Drain, ...] = ()
     coordinators: tuple[Address, ...] = ()
     counters: dict[str, float] = field(default_factory=dict)
     nodes: tuple[NodeStatus, ...] = ()
@@ -185,6 +188,10 @@ class Command(Struct, frozen=True, tag=True):
     """drain: the machine is being terminated, so the job stops if it cannot go on without it."""
     generation: int = 0
     """The newest that the sender knows. The request ends with the launch of that generation."""
+    edit_id: int = 0
+    """pin, unpin, rollback: random. The record lists it once the edit is committed."""
+    previous_edit_id: int = 0
+    """The edit applies only while this is the record's last one."""
 
 
 class RecordRequest(Struct, frozen=True, tag=True):

@@ -7,18 +7,19 @@ from stepmark.protocol.config import Role
 
 
 def find_shortages(
-    remaining: Sequence[tuple[Role, str]], workers: int, parity_count: int
+    remaining: Sequence[tuple[Role, str]], workers: int, parity_count: int, storage_nodes: int
 ) -> dict[Role, str]:
     """remaining has the role and the failure domain of each node that stays."""
     counts = Counter(role for role, _ in remaining)
     domain_count = len({domain for role, domain in remaining if role == "storage"})
-    requirements: dict[Role, tuple[str, int, int]] = {
-        "agent": ("agent nodes", counts["agent"], workers),
-        "coordinator": ("coordinator nodes", counts["coordinator"], 1),
-        "storage": ("storage failure domains", domain_count, parity_count + 1),
-    }
+    requirements: list[tuple[Role, str, int, int]] = [
+        ("agent", "agent nodes", counts["agent"], workers),
+        ("coordinator", "coordinator nodes", counts["coordinator"], 1),
+        ("storage", "storage nodes", counts["storage"], storage_nodes),
+        ("storage", "storage failure domains", domain_count, parity_count + 1),
+    ]
     return {
         role: f"{count} {label} remain and the job needs {required_count}"
-        for role, (label, count, required_count) in requirements.items()
+        for role, label, count, required_count in requirements
         if count < required_count
     }

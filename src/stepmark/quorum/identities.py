@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from stepmark.quorum.messages import StorageReport
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.record import ControlRecord, Location
 
 FORMER_NAME_PREFIX = "formerly "
 """No live node has such a name, so none is taken for the successor of the absent node."""
@@ -21,7 +21,7 @@ def find_successors(
 
 
 def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:
-    """Keep the name of every member and holder, and no other."""
+    """Keep the name and the location of every member and holder, and no other."""
     node_ids = record.get_members()
     for stored in record.iterate_objects():
         node_ids.update(stored.holders)
@@ -30,7 +30,13 @@ def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport])
         node: nodes[node].info.name if node in nodes else absent_names[node]
         for node in sorted(node_ids)
     }
-    return replace(record, node_names=names)
+    locations = {
+        node: Location(nodes[node].info.machine, nodes[node].info.failure_domain)
+        if node in nodes
+        else record.get_location(node)
+        for node in names
+    }
+    return replace(record, node_names=names, node_locations=locations)
 
 
 def _get_absent_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> dict[int, str]:

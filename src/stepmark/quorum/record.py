@@ -163,6 +163,27 @@ class LostVariable(Struct, frozen=True):
     """The job's newest code lists it in process_local."""
 
 
+class Location(NamedTuple):
+    machine: str
+    failure_domain: str
+
+
+class Drain(Struct, frozen=True, array_like=True):
+    """The nodes of one launcher on one machine leave the job."""
+
+    machine: str
+    launch_id: int
+    is_forced: bool
+    """The launcher got SIGTERM. Its storage node may leave with a vote."""
+    is_complete: bool = False
+    generation: int = 0
+    """In which it was recorded or completed."""
+
+    @property
+    def launcher(self) -> tuple[str, int]:
+        return self.machine, self.launch_id
+
+
 class ArchiveState(Struct, frozen=True, omit_defaults=True):
     """What a job knows of the archive that it writes."""
 
@@ -200,7 +221,7 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
         return all(vector.get(key, -1) >= value for key, value in other.version_vector.items())
 
 
-class ControlRecord(Struct, frozen=True):
+class ControlRecord(Struct, frozen=True, omit_defaults=True):
     job_id: int
     version: Version
     world_size: int
@@ -244,6 +265,11 @@ class ControlRecord(Struct, frozen=True):
     archive: ArchiveState = field(default_factory=ArchiveState)
     skipped_milestone_count: int = 0
     """The milestones that were not retained, because the storage nodes had no room."""
+    node_locations: dict[int, Location] = field(default_factory=dict)
+    """Where each node of node_names has last reported from."""
+    drains: tuple[Drain, ...] = ()
+    edit_ids: tuple[int, ...] = ()
+    """Of the newest pins, unpins and rollbacks, in their order."""
 
     def __post_init__(self) -> None:
         """Convert a record of format version 1 or 2."""
@@ -264,6 +290,16 @@ class ControlRecord(Struct, frozen=True):
 
     def get_members(self) -> set[int]:
         return {*self.voters, *self.next_voters, *self.witnesses, *self.next_witnesses}
+
+    def get_location(self, node_id: int) -> Location:
+        """Before format 4, only the node's name tells its machine."""
+        if location := self.node_locations.get(node_id):
+            return location
+        machine = self.node_names[node_id].partition("/")[0]
+        return Location(machine, machine)
+
+    def get_last_edit_id(self) -> int:
+        return self.edit_ids[-1] if self.edit_ids else 0
 
     def get_newest_checkpoint(self) -> Checkpoint | None:
         return self.checkpoints[-1] if self.checkpoints else None

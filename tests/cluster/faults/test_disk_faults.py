@@ -27,14 +27,14 @@ def test_fragments_avoid_a_faulty_disk_without_losing_redundancy(scenario, fault
 
 
 def test_node_whose_fsync_fails_loses_its_vote_until_it_recovers(scenario):
-    scenario.launch_and_commit()
+    scenario.launch_and_commit(storage_nodes=6, failure_timeout=SHORT_TIMEOUT_SECONDS)
     scenario.set_disk_fault(NAMES[4], "failing_fsync")
-    scenario.wait_for_voters(NAMES[:4])
+    scenario.wait_for_voters([*NAMES[:4], "storage-5"])
     text = read_command_output("status", "--dir", scenario.run_dir).decode()
     assert f"{NAMES[4]} cannot write: [Errno 5]" in text
     scenario.wait_for_commits()
     scenario.set_disk_fault(NAMES[4], "")
-    scenario.wait_for_voters(NAMES)
+    scenario.wait_for_voters([*NAMES, "storage-5"])
     scenario.stop_and_check(redundancy=2)
 
 

@@ -11,6 +11,7 @@ ROLES = {
     "b": ("agent", "storage"),
     "c": ("agent",),
     "d": ("storage",),
+    "e": ("storage",),
 }
 STATUS = JobStatus(
     state="running",
@@ -25,7 +26,12 @@ STATUS = JobStatus(
 
 @pytest.mark.parametrize(
     ("machine", "drained", "expected"),
-    [("a", (), "0 coordinator"), ("c", ("b",), "1 agent"), ("d", ("b",), "1 storage")],
+    [
+        ("a", (), "0 coordinator"),
+        ("c", ("b",), "1 agent"),
+        ("d", ("b",), "2 storage nodes remain and the job needs 3"),
+        ("d", ("b", "e"), "1 storage failure domains"),
+    ],
 )
 def test_drain_that_would_stop_the_job_is_refused(machine, drained, expected):
     check_can_drain(STATUS, "b")

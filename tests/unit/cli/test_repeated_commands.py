@@ -5,6 +5,7 @@ import pytest
 from stepmark.cli import operate
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import Command, JobStatus, NodeStatus
+from stepmark.quorum.record import Drain
 
 SILENCE = StepmarkError("no coordinator answers")
 
@@ -37,29 +38,26 @@ def test_unreachable_job_is_reported_at_once():
 
 
 def create_status(pids, **fields):
-    nodes = [NodeStatus("storage", "storage", "a", pid, "", ("a", 1)) for pid in pids]
+    nodes = [
+        NodeStatus("storage", "storage", "a", pid, "", ("a", 1), launch_id=pid) for pid in pids
+    ]
     nodes += [
         NodeStatus(role, role, "b", 1, "", ("b", 1), failure_domain=str(index))
-        for index, role in enumerate(("agent", "coordinator", "storage", "storage"))
+        for index, role in enumerate(("agent", "coordinator", "storage", "storage", "storage"))
     ]
     return JobStatus(state="running", workers=1, is_leader=True, nodes=tuple(nodes), **fields)
 
 
-@pytest.mark.parametrize(
-    "last_status",
-    [create_status([]), create_status([8]), create_status([7], drained=("a",))],
-    ids=["exited", "relaunched", "keeps serving"],
-)
-def test_drain_is_repeated_until_the_launcher_has_acted(monkeypatch, last_status):
-    drained, forgotten = create_status([7], drained=("a",)), create_status([7])
-    replies = [drained, forgotten, drained, drained, last_status]
-    reply_seconds = 0.6 * operate.LAUNCHER_POLL_SECONDS
-    clock = SimpleNamespace(monotonic=lambda: -reply_seconds * len(replies), sleep=lambda _: None)
-    monkeypatch.setattr(operate, "time", clock)
-    job = SimpleNamespace(
-        local_dir=None, get_leader_status=lambda: forgotten, get_status=lambda _: replies.pop(0)
-    )
-    operate.drain_machine.__wrapped__(job, "a")
+@pytest.mark.parametrize("pids", [[], [8], [7]], ids=["exited", "relaunched", "keeps serving"])
+def test_drain_is_repeated_until_the_record_has_its_completion(pids):
+    replies = [
+        create_status([7], drains=(Drain("a", 6, False, True),)),  # Of an earlier launcher.
+        create_status([7], drains=(Drain("b", 7, False, True),)),
+        create_status([7], drains=(Drain("a", 7, True, True),)),  # It may have kept its vote.
+        create_status([], drains=(Drain("a", 7, False, False),)),  # It may have failed.
+        create_status(pids, drains=(Drain("a", 7, False, True),)),
+    ]
+    operate.drain_machine.__wrapped__(create_job(replies), "a")
     assert not replies
 
 
@@ -79,16 +77,15 @@ def test_drain_fails_if_the_job_ends_first(state):
         operate.drain_machine.__wrapped__(job, "a")
 
 
-def test_drain_of_a_machine_that_fails_waits_for_the_repair_of_its_fragments():
-    holders = [(1, 2), (2,)]
-    record = SimpleNamespace(
-        node_names={1: "storage", 2: "other"},
-        iterate_objects=lambda: [SimpleNamespace(holders=holders.pop(0))],
+def test_stop_ends_at_its_timeout_while_the_launcher_holds_the_directory(tmp_path):
+    polls = iter(range(100))
+    job = SimpleNamespace(
+        local_dir=tmp_path,
+        get_status=lambda _: JobStatus(state="stopped"),
+        is_running=lambda: next(polls) < 30,
     )
-    replies = [create_status([7], draining=("a",)), create_status([]), create_status([])]
-    job = create_job(replies, get_view=lambda refresh: SimpleNamespace(record=record))
-    operate.drain_machine.__wrapped__(job, "a")
-    assert not replies
+    with pytest.raises(StepmarkError, match="its run command still holds"):
+        operate.stop_job.__wrapped__(job, timeout=0.2)
 
 
 @pytest.mark.parametrize("state", ["running", "waiting"])

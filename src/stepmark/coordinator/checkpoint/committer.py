@@ -2,7 +2,7 @@
 
 import abc
 import enum
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from stepmark.coordinator.checkpoint.attempt import AttemptFailed, CheckpointAttempt
 from stepmark.coordinator.checkpoint.placement import StorageMap
@@ -34,6 +34,17 @@ class Committer(abc.ABC):
 
     def list_open_attempts(self) -> list[int]:
         return [self.attempt.number] if self.attempt and not self._is_proposed() else []
+
+    def list_uploading_attempts(self) -> list[int]:
+        return [self.attempt.number] if self.attempt and self.attempt.first_snapshot else []
+
+    def abort_if_stored_on(self, now: float, drained_nodes: Set[int]) -> None:
+        """An agent may have started its upload just before it learned of the drain."""
+        if self.attempt and self._is_prepared() and drained_nodes:
+            prepared = (upload.prepared for upload in self.attempt.uploads if upload.prepared)
+            objects = (stored for part in prepared for stored in part.list_objects())
+            if any(not drained_nodes.isdisjoint(stored.holders) for stored in objects):
+                self._abort_attempt(now, "a fragment is on a drained storage node")
 
     def handle_write_proposed(self) -> None:
         self.has_garbage = False

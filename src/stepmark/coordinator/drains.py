@@ -1,0 +1,244 @@
+"""Which machines leave the job, and when each may be switched off.
+
+A drain applies to one launcher of a machine. It is recorded once the job can afford it, and is
+complete once a committed record says so. A complete drain is never suspended.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.operations import Operations
+from stepmark.protocol.config import MINIMUM_VOTERS, Role
+from stepmark.protocol.control import JobStatus
+from stepmark.protocol.drains import find_shortages
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ControlRecord, Drain, has_majority
+
+MAX_RECORDED_DRAINS = 1000
+
+
+class DrainPlan(NamedTuple):
+    """The drains that are in effect."""
+
+    drains: tuple[Drain, ...] = ()
+    process_ids: frozenset[int] = frozenset()
+    removed_nodes: frozenset[int] = frozenset()
+    """The nodes that must lose their vote. After SIGTERM, a node may keep it."""
+    must_stop: bool = False
+
+
+class Drains:
+    """Lasts for one generation."""
+
+    def __init__(self, context: CoordinatorContext) -> None:
+        self.plan = DrainPlan()
+        self.drained_nodes: set[int] = set()
+        """An attempt that began before their drain may not commit a fragment on them."""
+        self._context = context
+        self._registry = context.registry
+        self._first_attempt = 0
+        """From this attempt on, no placement has a node of the plan."""
+
+    def update_plan(
+        self, now: float, record: ControlRecord, operations: Operations, next_attempt: int
+    ) -> DrainPlan:
+        previous, self.plan = self.plan, self._choose_plan(now, record, operations)
+        if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
+            self._first_attempt = next_attempt
+        storage = self._registry.storage
+        self.drained_nodes = {
+            node
+            for node in self.drained_nodes
+            if node not in storage or storage[node].info.process_id in self.plan.process_ids
+        }
+        return self.plan
+
+    def update_record(
+        self,
+        record: ControlRecord,
+        storage: StorageMap,
+        ranks: Collection[int],
+        uploading_attempts: Collection[int],
+        are_voters_changing: bool,
+    ) -> ControlRecord:
+        """Add the new drains, mark the complete ones, and drop those that have expired.
+
+        ranks has the process ids of their agents. The caller must propose the result.
+        """
+        if not (self.plan.drains or record.drains):
+            return record
+        completed = []
+        is_uploading = any(attempt < self._first_attempt for attempt in uploading_attempts)
+        if not (is_uploading or are_voters_changing or record.next_voters):
+            completed = self._list_idle_drains(record, storage, ranks)
+        for drain in completed:
+            self.drained_nodes |= self._list_node_ids(record, drain)
+        generation = record.version.generation
+        added = [d for d in self.plan.drains if d not in record.drains]
+        drains = tuple(
+            replace(drain, is_complete=drain in completed, generation=generation)
+            if drain in completed or drain in added
+            else drain
+            for drain in self._list_unexpired_drains(record) + added
+        )[-MAX_RECORDED_DRAINS:]
+        return record if drains == record.drains else replace(record, drains=drains)
+
+    def add_status(self, status: JobStatus, record: ControlRecord) -> JobStatus:
+        """record must be committed."""
+        if not (self.plan.drains or record.drains):
+            return status
+        live = set(map(_get_launcher, _list_processes(self._context)))
+        complete = [drain for drain in self._list_unexpired_drains(record) if drain.is_complete]
+        needed = {d.machine for d in complete if d.is_forced and self._has_vote(record, d)}
+        drained = {drain.machine for drain in complete if drain.launcher in live} - needed
+        pending = {drain.machine for drain in self.plan.drains if not drain.is_complete}
+        return replace(
+            status,
+            draining=tuple(sorted(pending - drained)),
+            drained=tuple(sorted(drained)),
+            needed_machines=tuple(sorted(needed)),
+        )
+
+    def _choose_plan(self, now: float, record: ControlRecord, operations: Operations) -> DrainPlan:
+        """A drain that the job cannot afford is suspended, unless its machine leaves regardless."""
+        requests, is_stopping = operations.list_drains(), operations.stop_requested
+        if not (requests or record.drains):
+            return DrainPlan(must_stop=is_stopping)
+        drains = self._merge_requests(record, requests)
+        complete = [drain for drain in drains if drain.is_complete]
+        if is_stopping or record.outcome:
+            return self._create_plan(record, complete, is_stopping)
+        forced = [drain for drain in drains if drain.is_complete or drain.is_forced]
+        for chosen in (drains, forced):
+            if self._can_afford(now, record, chosen):
+                return self._create_plan(record, chosen)
+        return self._create_plan(record, complete, must_stop=True)
+
+    def _list_idle_drains(
+        self, record: ControlRecord, storage: StorageMap, ranks: Collection[int]
+    ) -> list[Drain]:
+        """Return the pending drains of the machines that the job no longer depends on."""
+        pending = [drain for drain in self.plan.drains if not drain.is_complete]
+        if not pending:
+            return []
+        busy_processes = {self._context.info.process_id, *ranks}
+        busy = {
+            _get_launcher(info)
+            for info in _list_processes(self._context)
+            if info.process_id in busy_processes
+        }
+        recoverable = (s for s in record.iterate_objects() if not storage.is_lost(s))
+        needed = {node for stored in recoverable for node in stored.holders}
+        needed.update(record.witnesses)
+        remaining = {
+            node
+            for node, report in self._registry.storage.items()
+            if report.disk_is_healthy and report.info.process_id not in self.plan.process_ids
+        }
+        may_keep_vote = has_majority(record, remaining)
+        return [
+            drain
+            for drain in pending
+            if drain.launcher not in busy
+            and needed.isdisjoint(self._list_node_ids(record, drain))
+            and ((drain.is_forced and may_keep_vote) or not self._has_vote(record, drain))
+        ]
+
+    def _list_node_ids(self, record: ControlRecord, drain: Drain) -> set[int]:
+        """Return the machine's storage node and witness, also if they are silent."""
+        nodes = self._registry.storage | self._registry.witnesses
+        live = {node for node, r in nodes.items() if _get_launcher(r.info) == drain.launcher}
+        absent = record.node_names.keys() - nodes.keys()
+        return live | {n for n in absent if record.get_location(n).machine == drain.machine}
+
+    def _create_plan(
+        self, record: ControlRecord, drains: Sequence[Drain], must_stop: bool = False
+    ) -> DrainPlan:
+        process_ids = _list_process_ids(self._context, drains)
+        if not should_yield_leadership(self._context, drains):
+            process_ids.discard(self._context.info.process_id)
+        pending = (drain for drain in drains if not (drain.is_forced or drain.is_complete))
+        removed_nodes = (node for drain in pending for node in self._list_node_ids(record, drain))
+        return DrainPlan(tuple(drains), frozenset(process_ids), frozenset(removed_nodes), must_stop)
+
+    def _merge_requests(self, record: ControlRecord, requests: Sequence[Drain]) -> list[Drain]:
+        drains = self._list_unexpired_drains(record)
+        recorded = {(drain.launcher, drain.is_forced) for drain in drains}
+        live = set(map(_get_launcher, _list_processes(self._context)))
+        return drains + [
+            request
+            for request in requests
+            if request.launcher in live and (request.launcher, request.is_forced) not in recorded
+        ]
+
+    def _list_unexpired_drains(self, record: ControlRecord) -> list[Drain]:
+        live = set(map(_get_launcher, _list_processes(self._context)))
+        live_machines = {machine for machine, _ in live}
+
+        def has_expired(drain: Drain) -> bool:
+            if not drain.is_complete and drain.generation < record.launch_generation:
+                return True
+            if drain.launcher in live:
+                return False
+            is_relaunched = drain.machine in live_machines
+            if drain.is_forced:
+                return is_relaunched or not self._list_node_ids(record, drain)
+            # `stepmark drain` must see the result, even if the machine is relaunched at once.
+            is_new_result = drain.is_complete and drain.generation == record.version.generation
+            return is_relaunched and not is_new_result
+
+        return [drain for drain in record.drains if not has_expired(drain)]
+
+    def _can_afford(self, now: float, record: ControlRecord, drains: Sequence[Drain]) -> bool:
+        """A node that has just exited counts as remaining, because its launcher restarts it."""
+        context, registry = self._context, self._registry
+        pending = [drain for drain in drains if not drain.is_complete]
+        process_ids, timeout = (
+            _list_process_ids(self._context, pending),
+            context.config.failure_timeout,
+        )
+        if not process_ids:
+            return True
+        if now - registry.start_time < timeout and set(pending).issubset(record.drains):
+            return True  # An earlier leader has decided, and some nodes have yet to connect.
+        launchers = {drain.launcher for drain in drains}
+        nodes: list[tuple[Role, NodeInfo]] = [("coordinator", context.info)]
+        remaining = [
+            (role, info.failure_domain)
+            for role, info in nodes + registry.list_expected_nodes()
+            if _get_launcher(info) not in launchers
+        ]
+        workers = 0 if process_ids.isdisjoint(registry.agents) else record.world_size
+        requested = {drain.launcher for drain in pending if not drain.is_forced}
+        storage_launchers = (_get_launcher(report.info) for report in registry.storage.values())
+        storage_nodes = 0 if requested.isdisjoint(storage_launchers) else MINIMUM_VOTERS
+        return not find_shortages(remaining, workers, record.parity_count, storage_nodes)
+
+    def _has_vote(self, record: ControlRecord, drain: Drain) -> bool:
+        node_ids = self._list_node_ids(record, drain)
+        return not node_ids.isdisjoint((*record.voters, *record.next_voters))
+
+
+def should_yield_leadership(context: CoordinatorContext, drains: Iterable[Drain]) -> bool:
+    """Whether this coordinator is draining, and another one can take over."""
+    process_ids = _list_process_ids(context, drains)
+    has_successor = bool(context.registry.coordinators.keys() - process_ids)
+    return context.info.process_id in process_ids and has_successor
+
+
+def _list_process_ids(context: CoordinatorContext, drains: Iterable[Drain]) -> set[int]:
+    launchers = {drain.launcher for drain in drains}
+    processes = _list_processes(context) if launchers else ()
+    return {info.process_id for info in processes if _get_launcher(info) in launchers}
+
+
+def _list_processes(context: CoordinatorContext) -> list[NodeInfo]:
+    return [context.info, *context.registry.list_processes()]
+
+
+def _get_launcher(info: NodeInfo) -> tuple[str, int]:
+    return info.machine, info.launch_id
