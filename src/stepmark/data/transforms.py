@@ -1,7 +1,7 @@
 """The Loader's `transform`."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import CancelledError
 from functools import partial
 from typing import Any
@@ -10,8 +10,9 @@ import numpy as np
 
 from stepmark.data.global_draws import call_user_code
 from stepmark.data.order.permutation import create_record_generators
-from stepmark.data.order.streams import Chunk
-from stepmark.errors import DataError
+from stepmark.data.order.records import has_length, list_records
+from stepmark.data.order.streams import Chunk, RecordStream
+from stepmark.data.rules import apply_rule
 
 Transform = Callable[[Any, np.random.Generator], Any]
 
@@ -20,12 +21,11 @@ _GROUP_RECORDS = 32
 
 
 def transform_chunk(
-    transform: Transform, chunk: Chunk, seed: int, cancelled: threading.Event
+    transform: Transform, chunk: Chunk, stream: RecordStream, seed: int, cancelled: threading.Event
 ) -> Chunk:
+    """`chunk` was read from `stream`."""
     ids, epochs, records = chunk
-    if len(records) != len(ids):
-        raise DataError(f"the dataset returned {len(records)} records for {len(ids)} ids")
-    records, results = list(records), []
+    records, results = _list_inputs(records, len(ids), stream), []
     for start in range(0, len(ids), _GROUP_RECORDS):
         group = slice(start, start + _GROUP_RECORDS)
         results += call_user_code(
@@ -33,6 +33,23 @@ def transform_chunk(
             (ids[group], epochs[group], records[group]),
         )
     return ids, epochs, results
+
+
+def _list_inputs(records: Any, count: int, stream: RecordStream) -> list[Any]:
+    if not (isinstance(records, tuple | Mapping) and len(records) == count):
+        return list_records(records, count)
+    if isinstance(records, tuple) and not _has_columns(records, stream):
+        return list(records)
+    if count and not apply_rule(2, "the transform gets the columns or their names, not records"):
+        return list(records)
+    return list_records(records, count)
+
+
+def _has_columns(records: tuple[Any, ...], stream: RecordStream) -> bool:
+    """A tuple of records is as long as its ids. Only a tuple of columns has items for no ids."""
+    return all(
+        isinstance(item, tuple | Mapping) or has_length(item, len(records)) for item in records
+    ) and not has_length(stream.read_chunk(0)[2], 0)
 
 
 def _transform_group(

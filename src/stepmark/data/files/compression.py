@@ -2,6 +2,7 @@
 
 import io
 import re
+import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import IO, Any, cast
@@ -18,7 +19,7 @@ _SIGNATURE = re.compile(
     rb"|(?P<bzip2>BZh[1-9](?:1AY&SY|\x17rE8P\x90))|(?P<xz>\xfd7zXZ\x00)"
     rb"|(?P<lz4>\x04\x22\x4d\x18)|(?P<zip>PK\x03\x04)"
 )
-_SIGNATURE_BYTES = 10
+SIGNATURE_BYTES = 10
 _COMPRESSED_SUFFIXES = ".gz", ".gzip", ".bgz", ".tgz", ".zst", ".zstd", ".tzst"
 _DECOMPRESSORS: dict[str | None, Callable[[IO[bytes]], Any]] = {
     "gzip": igzip.open,
@@ -38,7 +39,21 @@ _STREAM_ERRORS: Any = _SignatureError, EOFError, igzip.BadGzipFile, isal_zlib.er
 def is_compressed(reader: FileReader, read_range: Callable[[int, int], bytes]) -> bool:
     """The suffix counts too, so that a file with a damaged header is not read as plain data."""
     has_suffix = reader.file.name.lower().endswith(_COMPRESSED_SUFFIXES)
-    return has_suffix or _SIGNATURE.match(read_range(0, _SIGNATURE_BYTES)) is not None
+    return has_suffix or _SIGNATURE.match(read_range(0, SIGNATURE_BYTES)) is not None
+
+
+def detect_compression(reader: FileReader, start: bytes) -> str | None:
+    """Return the compression format of a file that begins with `start` and may hold any bytes."""
+    if not (match := _SIGNATURE.match(start)):
+        return None
+    if match.lastgroup != "gzip" or reader.file.name.lower().endswith(_COMPRESSED_SUFFIXES):
+        return match.lastgroup
+    # Raw records may start with the three bytes of gzip's signature by chance.
+    decompressor, sample = zlib.decompressobj(wbits=31), reader.read_range(0, _SAMPLE_BYTES)
+    with suppress(zlib.error):
+        if decompressor.decompress(sample, _SAMPLE_BYTES) or decompressor.eof:
+            return "gzip"
+    return None
 
 
 def estimate_expansion(reader: FileReader) -> float:
@@ -63,7 +78,7 @@ def create_stream(reader: FileReader) -> IO[bytes]:
 
 def _choose_decompressor(start: bytes) -> Callable[[IO[bytes]], Any]:
     if not (match := _SIGNATURE.match(start)):
-        reason = f"starts with {start[:_SIGNATURE_BYTES]!r}" if start else "has 0 bytes"
+        reason = f"starts with {start[:SIGNATURE_BYTES]!r}" if start else "has 0 bytes"
     elif match.lastgroup not in _DECOMPRESSORS:
         reason = f"is compressed with {match.lastgroup}"
     else:

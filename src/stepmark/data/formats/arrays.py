@@ -11,12 +11,14 @@ from numpy.lib import format as npy_format
 from numpy.typing import DTypeLike, NDArray
 
 from stepmark.data.arguments import check_integer
+from stepmark.data.files.compression import SIGNATURE_BYTES, detect_compression
 from stepmark.data.files.file_reader import FileReader, LoadedBlock
 from stepmark.data.files.scan_stream import ScanStream
 from stepmark.data.files.shard_files import Paths
 from stepmark.data.formats.file_dataset import FileDataset
 from stepmark.data.index.shard_index import BlockRule, Shard, pack_blocks
 from stepmark.data.layout import IntArray
+from stepmark.data.rules import apply_rule
 from stepmark.errors import DataError, UsageError
 
 MAX_RECORD_BYTES = 2**30
@@ -99,6 +101,7 @@ class BinaryDataset(_ArrayDataset):
         super().__init__(paths, storage_options, f"binary{self._record_type}{options}")
 
     def scan_shard(self, reader: FileReader, rule: BlockRule) -> Shard:
+        _check_headerless(reader)
         size = reader.file.size
         if (remainder := size % self._record_size) and not self._drop_remainder:
             raise DataError(
@@ -108,6 +111,20 @@ class BinaryDataset(_ArrayDataset):
             )
         offsets = range(0, size - remainder, self._record_size)
         return _scan_records(reader, offsets, self._record_type, rule.block_bytes)
+
+
+def _check_headerless(reader: FileReader) -> None:
+    start = reader.read_range(0, SIGNATURE_BYTES)
+    if start.startswith(npy_format.MAGIC_PREFIX):
+        kind, advice = ".npy", "Read it with NpyDataset."
+    elif compression := detect_compression(reader, start):
+        kind, advice = compression, "Decompress it first."
+    else:
+        return
+    if apply_rule(2, f"the bytes of the {kind} file {reader.path!r} are taken for records"):
+        raise DataError(
+            f"{reader.path!r} is a {kind} file, but BinaryDataset reads raw records. {advice}"
+        )
 
 
 class NpyDataset(_ArrayDataset):

@@ -98,7 +98,10 @@ class _PackedStream(RecordStream):
                     f"dataset continues at token {cursor['token']} of the new tokens, which may "
                     "skip or repeat a part of that document"
                 )
-            self._used_token_count = min(self._used_token_count, len(self._buffer))
+            # If the document has become empty, the buffer holds a later one.
+            is_buffered = self._documents and self._documents[0].position == cursor["document"]
+            token_count = len(self._buffer) if is_buffered else 0
+            self._used_token_count = min(self._used_token_count, token_count)
         del self._buffer[: self._used_token_count]
         self._fill_buffer(self._dataset.sequence_length)
 

@@ -1,12 +1,15 @@
-"""Operations on a batch's records: a list, an array, or a dict or tuple of columns."""
+"""Operations on a batch's records: a list, an array, a table, or a dict or tuple of columns."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import chain
+from operator import methodcaller
 from typing import Any
 
 import numpy as np
 
 from stepmark.data.layout import IntArray
+from stepmark.data.rules import apply_rule
+from stepmark.encoding import is_library_instance
 from stepmark.errors import DataError
 
 
@@ -17,12 +20,54 @@ def list_records(records: Any, count: int) -> list[Any]:
         return [dict(zip(records, row, strict=True)) for row in rows]
     if isinstance(records, tuple):
         return list(zip(*(list_records(column, count) for column in records), strict=True))
-    if not hasattr(records, "__len__") or len(records) != count:
-        raise DataError(
-            f"read_records must return a list or array with one record for each of {count} ids, "
-            f"or a dict or tuple of such columns; got {records!r:.200}"
-        )
-    return records if isinstance(records, list) else list(records)
+    if has_length(records, count):
+        rows = records if isinstance(records, list) else _list_rows(records)
+        if len(rows) == count:
+            return rows
+    raise DataError(
+        f"read_records must return a list, array or table with one record for each of {count} "
+        f"ids, or a dict or tuple of such columns; got {records!r:.200}"
+    )
+
+
+def has_length(value: Any, length: int) -> bool:
+    try:
+        return len(value) == length
+    except TypeError:
+        return False
+
+
+def _list_rows(records: Any) -> list[Any]:
+    """Iterating over a table yields its columns or their names."""
+    for module_name, class_names, list_rows in _TABLE_TYPES:
+        if is_library_instance(records, module_name, *class_names) and len(records):
+            name = type(records).__name__
+            if apply_rule(2, f"the columns of a {module_name} {name} are taken for its records"):
+                return list_rows(records)
+            return list(records)
+    return list(records) if len(records) else []
+
+
+def _list_pandas_rows(frame: Any) -> list[Any]:
+    _check_distinct(list(frame.columns))
+    return list(frame.to_dict("records"))
+
+
+def _list_arrow_rows(table: Any) -> list[Any]:
+    _check_distinct(table.schema.names)
+    return list(table.to_pylist())
+
+
+def _check_distinct(names: list[Any]) -> None:
+    if len(set(names)) < len(names):
+        raise DataError(f"read_records returned a table that repeats a column name: {names}")
+
+
+_TABLE_TYPES: list[tuple[str, list[str], Callable[[Any], list[Any]]]] = [
+    ("pandas", ["DataFrame"], _list_pandas_rows),
+    ("polars", ["DataFrame"], methodcaller("to_dicts")),
+    ("pyarrow", ["Table", "RecordBatch"], _list_arrow_rows),
+]
 
 
 def interleave_records(parts: list[Any], counts: list[int], order: IntArray) -> Any:
@@ -38,6 +83,15 @@ def interleave_records(parts: list[Any], counts: list[int], order: IntArray) -> 
     if all(isinstance(part, np.ndarray) for part in parts) and list(map(len, parts)) == counts:
         arrays = [part for part in parts if part.shape != (0,)]  # np.array([]) has no record type.
         if len({(array.shape[1:], array.dtype) for array in arrays}) == 1:
-            return np.concatenate(arrays)[order]
+            return _concatenate_arrays(arrays)[order]
     records = list(chain.from_iterable(map(list_records, parts, counts)))
     return list(map(records.__getitem__, order.tolist()))
+
+
+def _concatenate_arrays(arrays: list[Any]) -> Any:
+    masked = [array for array in arrays if is_library_instance(array, "numpy.ma", "MaskedArray")]
+    if not (masked and apply_rule(2, "a mix drops the mask of masked arrays")):
+        return np.concatenate(arrays)
+    result = np.ma.concatenate(arrays)  # type: ignore[no-untyped-call]
+    result.fill_value = masked[0].fill_value
+    return result

@@ -1,0 +1,11 @@
+# A transform got columns instead of records
+
+- **Found by** the data tester, a model.
+- **Symptom.** With a dict or tuple of columns and a `batch_size` equal to their number, every record was wrong. Other
+  sizes failed.
+- **Cause.** `transform_chunk` called `list(records)`.
+- **Fix.** It uses `list_records`. A tuple of records worked before and still does. A square tuple could be either, so
+  the dataset is then asked for no ids: only a tuple of columns still has items.
+- **Test.** `tests/unit/data/test_record_forms.py::test_transform_gets_the_rows_of_a_table` and
+  `test_transform_gets_the_rows_of_a_tuple`. The script passes.
+- **Cost.** One call with empty ids for a square tuple.
