@@ -6,12 +6,14 @@ of blocks that are in memory together, and the unit of record shuffling.
 
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
+
+from stepmark.data.rules import get_rules_version
 
 IntArray = NDArray[np.int64]
 
@@ -55,6 +57,7 @@ class DatasetLayout:
         has_rank_windows: Each rank forms windows from its own blocks. Otherwise the ranks that
             share a window all decode it.
         min_sampler_version: Earlier versions give the dataset another layout.
+        rules_version: The input rules by which the dataset was opened.
     """
 
     fingerprint: str
@@ -67,6 +70,7 @@ class DatasetLayout:
     has_rank_windows: bool = False
     min_sampler_version: int = 1
     min_window_blocks: int = MIN_WINDOW_BLOCKS
+    rules_version: int = field(default_factory=get_rules_version)
 
     @property
     def block_count(self) -> int:

@@ -116,10 +116,10 @@ def test_numeric_partition_strings_stay_strings(tmp_path, write, types):
 
 def test_partition_value_enters_the_fingerprint(tmp_path):
     write_with_pyarrow(pa.table({"id": [1], "label": ["a"]}), tmp_path, ["label"])
-    original = open_loader(ParquetDataset(tmp_path), tmp_path).get_fingerprint()
+    original = open_loader(ParquetDataset(tmp_path), tmp_path / ".cache").get_fingerprint()
     (tmp_path / "label=a").rename(tmp_path / "label=b")
     simulate_process_restart()
-    assert open_loader(ParquetDataset(tmp_path), tmp_path).get_fingerprint() != original
+    assert open_loader(ParquetDataset(tmp_path), tmp_path / ".cache").get_fingerprint() != original
 
 
 @pytest.mark.parametrize("compression", ["none", "snappy", "gzip", "brotli", "lz4", "zstd"])
@@ -218,11 +218,11 @@ def test_fingerprint_that_covers_the_gaps_between_columns_resumes(tmp_path, monk
     write_shards(tmp_path, {"a": [1], "gap": [np.random.default_rng(0).bytes(9000)], "b": [2]})
     with mock.patch.object(parquet, "_MAX_GAP_BYTES", 2**31):
         saved = open_loader(
-            ParquetDataset(tmp_path, ["a", "b"]), tmp_path / "old"
+            ParquetDataset(tmp_path, ["a", "b"]), tmp_path / ".old"
         ).get_fingerprint()
     dataset = ParquetDataset(tmp_path, ["a", "b"])
-    assert open_loader(dataset, tmp_path).get_fingerprint() != saved
-    loader = resume_loader(dataset, tmp_path, saved)
+    assert open_loader(dataset, tmp_path / ".cache").get_fingerprint() != saved
+    loader = resume_loader(dataset, tmp_path / ".cache", saved)
     assert loader.get_fingerprint() == saved
     assert read_batches(loader)[0][3] == [{"a": 1, "b": 2}]
 

@@ -1,15 +1,20 @@
 """Which files of a directory are a dataset's shards. Each function is a DirectoryMatcher."""
 
 import posixpath
+import re
 import threading
 
 import msgspec
 
-from stepmark.data.files.shard_files import ShardFile, ShardFiles
+from stepmark.data.files.shard_files import ShardFile, ShardFiles, is_bookkeeping_directory
+from stepmark.data.rules import apply_rule
 from stepmark.errors import DataError
 
 _STATE_NAME = "state.json"
 _SHARD_PATTERN = "data-*-of-*.arrow"
+_BOOKKEEPING_FILE = re.compile(
+    r"_.*|.*_\$folder\$|README|LICENSE|.*\.(?:md|txt|json|ya?ml|py|crc|md5|sha256)", re.IGNORECASE
+)
 
 
 class _DataFile(msgspec.Struct):
@@ -21,15 +26,26 @@ class _SavedState(msgspec.Struct):
 
 
 def match_parquet_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:
-    """Spark keeps logs and unfinished files in directories such as _temporary."""
-    return [
-        file
-        for file in files.match_files(f"{pattern}/**/*.parquet")
-        if not any(
-            name.startswith("_") and "=" not in name
-            for name in file.name.split("/")[pattern.count("/") + 1 : -1]
-        )
+    """Return all files except for bookkeeping. Hive and Impala do not use the suffix .parquet."""
+    shards, released_shards = set(), set()
+    for file in files.match_files(f"{pattern}/**/*"):
+        directory, name = posixpath.split(file.name)
+        if not (is_bookkeeping_directory(directory, pattern) or _BOOKKEEPING_FILE.fullmatch(name)):
+            shards.add(file)
+        if name.endswith(".parquet") and not any(
+            part.startswith("_") and "=" not in part
+            for part in file.name.split("/")[pattern.count("/") + 1 : -1]
+        ):
+            released_shards.add(file)
+    defects = [
+        f"these {description}: {files.describe_paths([file.name for file in difference])}"
+        for description, difference in [
+            ("files are omitted", shards - released_shards),
+            ("bookkeeping files are read", released_shards - shards),
+        ]
+        if difference
     ]
+    return list(shards if not defects or apply_rule(2, "; ".join(defects)) else released_shards)
 
 
 def match_saved_directory(files: ShardFiles, pattern: str) -> list[ShardFile]:

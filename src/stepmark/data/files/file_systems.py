@@ -3,6 +3,7 @@
 import errno
 import functools
 import os
+import re
 import stat
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -11,6 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from stepmark.data.files.s3_listing import find_s3_filesystem, list_prefix
 from stepmark.data.files.shard_files import (
     DirectoryMatcher,
     InputT,
@@ -19,7 +21,9 @@ from stepmark.data.files.shard_files import (
     ResultT,
     ShardFile,
     ShardFiles,
+    check_size,
 )
+from stepmark.data.rules import apply_rule
 from stepmark.errors import DataError, UsageError, redact_credentials
 from stepmark.retries import call_with_retries, store_monitor
 
@@ -32,6 +36,12 @@ _VERSION_FIELDS = (
     "last_modified",
     "mtime",
     "created",
+)
+# Credentials and tuning. Any other storage option may select the data.
+_ACCESS_OPTION = re.compile(
+    "key|secret|token|passw|passphrase|credential|auth|header|cookie|connection_string"
+    "|cache|config_kwargs|timeout|retr|block_size",
+    re.IGNORECASE,
 )
 
 
@@ -51,7 +61,10 @@ class _LocalFiles(ShardFiles):
     def _list_directory(self, directory: str) -> dict[str, bool]:
         path = self.root + directory
         with _reject_dangling_links(path), os.scandir(path) as entries:
-            return {entry.name: entry.is_symlink() or entry.is_dir() for entry in entries}
+            return {
+                entry.name: not os.path.isfile(entry) if entry.is_symlink() else entry.is_dir()
+                for entry in entries
+            }
 
     def _resolve_name(self, name: str) -> str:
         directory, _, base_name = self._link_targets.get(name, self.root + name).rpartition("/")
@@ -69,6 +82,9 @@ class _LocalFiles(ShardFiles):
         file = ShardFile(os.fsencode(name), status.st_size, version)
         return [file] if stat.S_ISREG(status.st_mode) else []
 
+    def _fetch_size(self, file: ShardFile, cancelled: threading.Event) -> int:
+        return os.stat(self.root + file.name).st_size
+
     def _read_ranges(self, file: ShardFile, ranges: Ranges, cancelled: threading.Event) -> bytes:
         descriptor = os.open(self.root + file.name, os.O_RDONLY)
         try:
@@ -77,7 +93,7 @@ class _LocalFiles(ShardFiles):
                 end = offset + length
                 while offset < end:  # One read returns less than 2 GiB.
                     parts.append(os.pread(descriptor, end - offset, offset))
-                    _check_size(file, os.fstat(descriptor).st_size)
+                    check_size(file, os.fstat(descriptor).st_size)
                     if not parts[-1]:
                         raise OSError(errno.EINVAL, f"it ends at byte {offset}")
                     offset += len(parts[-1])
@@ -104,11 +120,6 @@ def _reject_dangling_links(path: str) -> Iterator[None]:
                     "exist. Restore its target or remove the link."
                 ) from error
         raise
-
-
-def _check_size(file: ShardFile, size: int) -> None:
-    if size != file.size:
-        raise OSError(errno.EINVAL, f"its size changed from {file.size} to {size} bytes")
 
 
 class _RemoteFiles(ShardFiles):
@@ -149,25 +160,64 @@ class _RemoteFiles(ShardFiles):
         finally:
             self._listed_entries.clear()
 
+    def describe_store(self) -> object:
+        return _remove_access_options(self._filesystem.storage_options)
+
     def _list_directory(self, directory: str) -> dict[str, bool]:
+        if directory not in self._listed_entries:
+            self._listed_entries[directory] = self._classify_entries(directory)
+        files, directories = self._listed_entries[directory]
+        return dict.fromkeys(files, False) | dict.fromkeys(directories, True)
+
+    def _classify_entries(self, directory: str) -> tuple[dict[str, Any], set[str]]:
+        """Return the files and subdirectories. In an object store, one name may be both."""
+        entries, path = self._fetch_entries(directory), self.get_path(directory)
+        files = {e["name"]: e for e in entries if e["type"] != "directory" and e["name"]}
+        directories = {entry["name"] for entry in entries if entry["type"] == "directory"}
+        if "" in directories and not apply_rule(2, f"the keys below {path + '/'!r} are omitted"):
+            directories.remove("")
+        for name in files.keys() & directories:
+            # An empty object is the directory's placeholder.
+            if not (files[name]["size"] and apply_rule(2, f"{path + name!r} is omitted")):
+                del files[name]
+        return files, directories
+
+    def _fetch_entries(self, directory: str) -> list[dict[str, Any]]:
+        """Return the result of `ls` with relative names."""
         path = self.root + directory
+        if path and (s3 := find_s3_filesystem(self._filesystem)):
+            return list(list_prefix(s3, path, f"cannot read {self.get_path(directory)!r}"))
         listing = self._call_with_retries(lambda: self._filesystem.ls(path, detail=True), directory)
         # An object store lists a directory's placeholder object too, under the directory's name.
-        entries = {
-            name: entry
+        return [
+            entry | {"name": name}
             for entry in listing
             if entry["name"].startswith(path) and (name := entry["name"][len(path) :].rstrip("/"))
-        }
-        self._listed_entries.update({directory + name: entry for name, entry in entries.items()})
-        return {name: entry["type"] == "directory" for name, entry in entries.items()}
+        ]
 
     def _describe_file(self, name: str) -> list[ShardFile]:
-        entry = self._listed_entries.get(name) or self._call_with_retries(
-            lambda: self._filesystem.info(self.root + name), name
-        )
+        base_name = name.rpartition("/")[2]
+        files, directories = self._listed_entries.get(name.removesuffix(base_name), ({}, ()))
+        if base_name not in files and base_name in directories:
+            return []
+        try:
+            entry = files.get(base_name) or self._call_with_retries(
+                lambda: self._filesystem.info(self.root + name), name
+            )
+        except FileNotFoundError:  # s3fs also raises it if the listing of that prefix is cut.
+            if find_s3_filesystem(self._filesystem) and self._list_directory(f"{name}/"):
+                return []
+            raise
         version = " ".join(str(entry[field]) for field in _VERSION_FIELDS if field in entry)
         file = ShardFile(os.fsencode(name), entry["size"], version)
         return [] if entry["type"] == "directory" else [file]
+
+    def _fetch_size(self, file: ShardFile, cancelled: threading.Event) -> int:
+        path = self.root + file.name
+        self._filesystem.invalidate_cache(path)
+        return int(
+            self._call_with_retries(lambda: self._filesystem.size(path), file.name, cancelled)
+        )
 
     def _read_ranges(self, file: ShardFile, ranges: Ranges, cancelled: threading.Event) -> bytes:
         path = self.root + file.name
@@ -177,7 +227,7 @@ class _RemoteFiles(ShardFiles):
             data = bytes(self._filesystem.cat_file(path, start=offset, end=offset + length))
             if len(data) != length:  # This is transient unless the object has changed.
                 self._filesystem.invalidate_cache(path)
-                _check_size(file, self._filesystem.info(path)["size"])
+                check_size(file, self._filesystem.info(path)["size"])
                 raise ConnectionError(f"expected {length} bytes, got {len(data)}")
             return data
 
@@ -204,6 +254,19 @@ def _copy_options(value: Any) -> Any:
     if not isinstance(value, dict):
         return value
     return {name: _copy_options(item) for name, item in value.items()}
+
+
+def _remove_access_options(options: Mapping[Any, Any]) -> list[tuple[str, object]]:
+    """Also remove objects, whose text may hold an address."""
+    items: dict[str, object] = {}
+    for name, value in options.items():
+        if _ACCESS_OPTION.search(str(name)):
+            continue
+        if isinstance(value, Mapping):
+            items[str(name)] = _remove_access_options(value)
+        elif isinstance(value, str | int | os.PathLike):
+            items[str(name)] = redact_credentials(str(value))
+    return sorted(item for item in items.items() if item[1])
 
 
 def _get_scheme(path: str) -> str:

@@ -1,17 +1,19 @@
 """Listing and range reads of shard files, independent of the file system."""
 
+import errno
 import fnmatch
 import os
 import re
 import threading
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import PurePosixPath
 from typing import NoReturn, TypeVar
 
 import msgspec
 
+from stepmark.data.rules import apply_rule
 from stepmark.errors import DataError, redact_credentials
 from stepmark.retries import is_permanent
 
@@ -23,6 +25,8 @@ Ranges = list[tuple[int, int]]  # (offset, length)
 DirectoryMatcher = Callable[["ShardFiles", str], list["ShardFile"]]
 
 _WILDCARD = re.compile(r"[*?\[]")
+_BOOKKEEPING_DIRECTORY = re.compile(r"_[^=]*|lost\+found")  # "_key=value" is a partition.
+_MAX_LISTED_PATHS = 5
 
 
 class ShardFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -40,7 +44,7 @@ class ShardFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
 class ShardFiles(ABC):
     """The files that match some glob patterns, named relative to the patterns' common root.
 
-    A pattern that matches no file is passed to `match_directory`.
+    A pattern that matches a directory is passed to `match_directory`.
     """
 
     is_remote = False
@@ -63,11 +67,20 @@ class ShardFiles(ABC):
         path = self._url_prefix + self.root + name
         return redact_credentials(path) if self.is_remote else path
 
+    def describe_paths(self, names: Collection[str]) -> str:
+        paths = [repr(self.get_path(name)) for name in sorted(names)[:_MAX_LISTED_PATHS]]
+        omitted_count = len(names) - len(paths)
+        return ", ".join(paths) + (f" and {omitted_count} more" if omitted_count else "")
+
+    def describe_store(self) -> object:
+        """Return what selects the data besides the paths, such as an endpoint, or else None."""
+        return None
+
     def list_files(self) -> list[ShardFile]:
         """Return the matching files in sorted path order. Every pattern must match a file."""
         files: dict[str, ShardFile] = {}
-        matches_by_pattern = self.map_calls(self._match_pattern, self.patterns)
-        for pattern, matches in zip(self.patterns, matches_by_pattern, strict=True):
+        results = list(self.map_calls(self._match_pattern, self.patterns))
+        for pattern, (matches, _) in zip(self.patterns, results, strict=True):
             if not matches:
                 raise DataError(
                     f"no file matches {self.get_path(pattern)!r}; expected a file or a glob "
@@ -77,7 +90,28 @@ class ShardFiles(ABC):
                 if file.name in files:
                     raise self._create_duplicate_error(file, file)
                 files[file.name] = file
+        self._check_directories({name for _, names in results for name in names}, files)
         return sorted(files.values(), key=lambda file: file.name)
+
+    def _check_directories(self, directories: set[str], shard_names: Iterable[str]) -> None:
+        """Refuse a matched directory that has files, of which none is a shard."""
+        for name in shard_names if directories else ():
+            while name := name.rpartition("/")[0]:
+                directories.discard(name)
+        for directory in sorted(directories):
+            try:
+                entries = self._match_components(f"{directory}/", ["**"])
+                if not any(isinstance(entry, ShardFile) for entry in entries):
+                    continue
+            except (OSError, DataError) as error:
+                if not is_permanent(error):
+                    raise
+            path = self.get_path(directory)
+            if apply_rule(2, f"the directory {path!r} is omitted"):
+                raise DataError(
+                    f"paths matches the directory {path!r}, but none of its files. Add a pattern "
+                    f"such as {path + '/*'!r} to read them, or pass one that does not match it."
+                )
 
     def check_aliases(
         self, files: list[ShardFile], has_records: Callable[[ShardFile], bool]
@@ -104,20 +138,50 @@ class ShardFiles(ABC):
             description = f"{self.get_path(file.name)!r}, bytes {ranges[0][0]} to {sum(ranges[-1])}"
             _raise_read_error(error, description)
 
+    def verify_size(self, file: ShardFile, cancelled: threading.Event) -> None:
+        """Raise DataError unless `file` still has its listed size."""
+        try:
+            check_size(file, self._fetch_size(file, cancelled))
+        except OSError as error:
+            _raise_read_error(error, repr(self.get_path(file.name)))
+
     def match_files(self, pattern: str) -> list[ShardFile]:
+        return [entry for entry in self._match_entries(pattern) if isinstance(entry, ShardFile)]
+
+    def _match_entries(self, pattern: str) -> list[ShardFile | str]:
         try:
             return list(self._match_components("", pattern.split("/")))
         except OSError as error:
             _raise_read_error(error, repr(self.get_path(pattern)))
 
-    def _match_pattern(self, pattern: str) -> list[ShardFile]:
-        files = self.match_files(pattern)
-        if files or self._match_directory is None:
-            return files
-        return self._match_directory(self, pattern)
+    def _match_pattern(self, pattern: str) -> tuple[list[ShardFile], list[str]]:
+        """Return the shards, and the names of the matched directories."""
+        entries = self._match_entries(pattern)
+        files = [entry for entry in entries if isinstance(entry, ShardFile)]
+        directories = [
+            entry
+            for entry in entries
+            if isinstance(entry, str) and not is_bookkeeping_directory(entry, pattern)
+        ]
+        if self._match_directory is None or (files and not directories):
+            return files, directories
+        if not files:
+            return self._match_directory(self, pattern), directories
+        try:
+            shards = set(self._match_directory(self, pattern)).difference(files)
+        except DataError as error:
+            if apply_rule(2, f"a directory is omitted despite this error: {error}"):
+                raise
+            return files, []
+        paths = self.describe_paths([shard.name for shard in shards])
+        if shards and not apply_rule(2, f"these files are omitted: {paths}"):
+            return files, []
+        return [*files, *shards], directories
 
-    def _match_components(self, directory: str, components: list[str]) -> Iterator[ShardFile]:
+    def _match_components(self, directory: str, components: list[str]) -> Iterator[ShardFile | str]:
         """Expand a glob pattern below `directory`, which is empty or ends with a slash.
+
+        A match that is no regular file is yielded as its name.
 
         The glob functions of Python and fsspec omit a directory whose listing fails, so a transient
         error would silently remove shards from the dataset.
@@ -128,7 +192,8 @@ class ShardFiles(ABC):
                 yield from self._match_components(f"{directory}{component}/", remainder)
             else:
                 with suppress(FileNotFoundError, NotADirectoryError):
-                    yield from self._describe_file(directory + component)
+                    files = self._describe_file(directory + component)
+                    yield files[0] if files else directory + component
             return
         if component == "**":
             self._check_no_cycle(directory)
@@ -144,6 +209,8 @@ class ShardFiles(ABC):
                 continue
             if not remainder:
                 yield from self._describe_file(directory + name)
+                if entries[name]:
+                    yield directory + name
             elif entries[name]:
                 yield from self._match_components(f"{directory}{name}/", remainder)
 
@@ -175,9 +242,27 @@ class ShardFiles(ABC):
         """Return the file `name`, or an empty list if it is not a regular file."""
 
     @abstractmethod
+    def _fetch_size(self, file: ShardFile, cancelled: threading.Event) -> int: ...
+
+    @abstractmethod
     def _read_ranges(
         self, file: ShardFile, ranges: Ranges, cancelled: threading.Event
     ) -> bytes: ...
+
+
+def is_bookkeeping_directory(name: str, pattern: str) -> bool:
+    """Whether it lies in a directory such as Spark's _temporary, unless `pattern` names that."""
+    explicit = [part for part in pattern.split("/") if _BOOKKEEPING_DIRECTORY.fullmatch(part)]
+    return any(
+        _BOOKKEEPING_DIRECTORY.fullmatch(part)
+        and not any(fnmatch.fnmatchcase(part, other) for other in explicit)
+        for part in name.split("/")
+    )
+
+
+def check_size(file: ShardFile, size: int) -> None:
+    if size != file.size:
+        raise OSError(errno.EINVAL, f"its size changed from {file.size} to {size} bytes")
 
 
 def _raise_read_error(error: OSError, description: str) -> NoReturn:

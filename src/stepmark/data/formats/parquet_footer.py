@@ -147,7 +147,10 @@ def read_footer(reader: FileReader) -> bytes:
     trailer = reader.read_range(max(0, size - _TRAILER_BYTES), _TRAILER_BYTES)
     footer_size = int.from_bytes(trailer[:4], "little") + _TRAILER_BYTES
     if not trailer.endswith(_MAGIC) or footer_size > size:
-        raise DataError(f"{reader.path!r} has no Parquet footer at its end, byte {size}")
+        raise DataError(
+            f"{reader.path!r} has no Parquet footer at its end, byte {size}. If it is no part of "
+            "the dataset, pass a pattern that does not match it, such as 'directory/**/*.parquet'."
+        )
     return reader.read_range(size - footer_size, footer_size)
 
 

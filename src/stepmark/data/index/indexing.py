@@ -29,6 +29,7 @@ from stepmark.data.index.shard_index import (
     save_index,
 )
 from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
+from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
 
@@ -42,6 +43,7 @@ _MAX_LISTED_CHANGES = 10
 
 # The indexes in use by this process, by cache path.
 active_indexes: dict[Path, ShardIndex] = {}
+_first_stores: dict[str, object] = {}
 
 
 class _Status(msgspec.Struct, array_like=True):
@@ -49,7 +51,6 @@ class _Status(msgspec.Struct, array_like=True):
     checksum: bytes | None
     is_active: bool
     is_saved: bool
-    root_url: str | None
 
 
 class _Plan(msgspec.Struct, array_like=True):
@@ -78,8 +79,7 @@ class Indexer(msgspec.Struct, frozen=True):
         checksum = known.checksum if known else None
         is_saved = is_saved_index(known, self.context)
         is_active = is_saved or cache_path in active_indexes
-        root_url = self.files.get_path("") if self.files.is_remote else None
-        status = _Status(definition, checksum, is_active, is_saved, root_url)
+        status = _Status(definition, checksum, is_active, is_saved)
         statuses = gather_results(self.context, lambda: status, _Status)
         for rank, other in enumerate(statuses):
             if other.definition != statuses[0].definition:
@@ -253,7 +253,14 @@ class Indexer(msgspec.Struct, frozen=True):
 
 
 def get_cache_name(format_name: str, files: ShardFiles) -> str:
-    return f"shards-{_hash_value([_get_definition(format_name, files), files.get_path('')])}.index"
+    """Datasets with one name share their index."""
+    path, store = files.get_path(""), files.describe_store()
+    key: list[object] = [_get_definition(format_name, files), path]
+    if _first_stores.setdefault(_hash_value(key), store) != store:
+        apply_rule(2, f"the datasets at {path!r} share one index despite their storage_options")
+    if (version := get_rules_version()) > 1:
+        key += [version, store]
+    return f"shards-{_hash_value(key)}.index"
 
 
 def is_saved_index(index: ShardIndex | None, context: InputContext) -> bool:
@@ -269,16 +276,19 @@ def _get_definition(format_name: str, files: ShardFiles) -> str:
 
 
 def _select_compared_ranks(statuses: list[_Status], source: _Status) -> set[int]:
-    """Return the ranks whose files may differ from those of `source`. One rank lists each URL."""
-    ranks, listed_urls = set(), {source.root_url}
-    for rank, status in enumerate(statuses):
-        if status.is_active:
-            if not status.is_saved and status.checksum != source.checksum:
-                ranks.add(rank)
-        elif not source.is_saved and not (status.root_url and status.root_url in listed_urls):
-            ranks.add(rank)
-            listed_urls.add(status.root_url)
-    return ranks
+    """Return the ranks whose files may differ from those of `source`.
+
+    Even one URL may lead to other files on each machine, through its endpoint, DNS or credentials.
+    """
+    return {
+        rank
+        for rank, status in enumerate(statuses)
+        if not (
+            status.is_saved or status.checksum == source.checksum
+            if status.is_active
+            else source.is_saved
+        )
+    }
 
 
 def _choose_block_bytes(total_bytes: int) -> int:

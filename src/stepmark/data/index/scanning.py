@@ -78,6 +78,8 @@ class Scanner(msgspec.Struct, frozen=True):
         path = self.directory / self._get_result_name(reader.file)
         if (shard := load_shard(path)) is None:
             shard = self.scan_shard(reader, self.rule)
+            # The scan ends at the listed size, so it may have read a prefix of a newer file.
+            self.files.verify_size(reader.file, reader.cancelled)
             save_shard(path, shard)
         reader.read_bytes = reader.file.size
         return shard
