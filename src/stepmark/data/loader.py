@@ -1,7 +1,7 @@
 """The loader: batches as a pure function of (dataset, seed, step, rank)."""
 
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from typing import Protocol
 
@@ -14,6 +14,7 @@ from stepmark.data.compositions import AnyDataset, PackedDataset, check_dataset
 from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor
 from stepmark.data.opening import check_packing_options, open_source
 from stepmark.data.order.streams import Position, ReadSettings
+from stepmark.data.shares import compare_shares
 from stepmark.data.source import InputContext
 from stepmark.data.transforms import Transform
 from stepmark.errors import MismatchError, UsageError
@@ -87,14 +88,25 @@ class Loader:
 
     def __iter__(self) -> Iterator[Batch]:
         """Read the whole dataset from its start, for evaluation. No other rank takes part."""
-        return self._iterate_batches(0, 1, lambda value: [value])
+        context = _create_local_context(0, 1, lambda value: [value])
+        yield from self._iterate_batches(self._create_schedule(context))
 
     def iterate_share(self, worker: _Worker) -> Iterator[Batch]:
         """Like iter(loader), but divided between the ranks, which must all call it.
 
+        The call is a collective, which checks that the ranks have the same dataset and arguments.
         Every rank gets the same number of batches. The last ones may be short or empty.
         """
-        return self._iterate_batches(worker.rank, worker.world_size, worker.all_gather)
+        context = _create_local_context(worker.rank, worker.world_size, worker.all_gather)
+        schedule = self._create_schedule(context)
+        settings = self._describe_settings(schedule) | {
+            "seed": str(schedule.settings.seed),  # Without a shuffle, it keys only the transform.
+            "step count": str(schedule.count_steps(self._create_first_cursor(schedule))),
+        }
+        # The replay check's stored digests do not cover this collective.
+        with getattr(worker, "unverified", nullcontext)():
+            compare_shares(context, self._dataset, settings)
+        return self._iterate_batches(schedule)
 
     def count_steps(self, worker: _Worker) -> int:
         """Return the job's number of steps, such as to size a schedule before worker.steps.
@@ -120,15 +132,7 @@ class Loader:
         self._schedule = self._create_schedule(context)
 
     def get_fingerprint(self) -> dict[str, str]:
-        return {
-            "dataset": self._get_schedule().source.fingerprint,
-            "seed": str(self._seed),
-            "batch_size": str(self._batch_size),
-            "shuffle": str(self._shuffle),
-            "shuffle_blocks": str(self._shuffle_blocks),
-            "skip_steps": str(self._skip_steps),
-            "sampler_version": str(self._get_schedule().settings.context.sampler_version),
-        }
+        return self._describe_settings(self._get_schedule())
 
     def get_step_count(self) -> int:
         """Until start, it is the count of a job whose input has never changed."""
@@ -169,6 +173,17 @@ class Loader:
             self._reader.close()
         self._is_started = False
 
+    def _describe_settings(self, schedule: Schedule) -> dict[str, str]:
+        return {
+            "dataset": schedule.source.fingerprint,
+            "seed": str(self._seed),
+            "batch_size": str(self._batch_size),
+            "shuffle": str(self._shuffle),
+            "shuffle_blocks": str(self._shuffle_blocks),
+            "skip_steps": str(self._skip_steps),
+            "sampler_version": str(schedule.settings.context.sampler_version),
+        }
+
     def _create_schedule(self, context: InputContext) -> Schedule:
         seed = self._seed if self._shuffle else None
         settings = ReadSettings(
@@ -193,10 +208,7 @@ class Loader:
         cursor = Cursor(0, Position(), 0, schedule.source.order_digest)
         return adapt_cursor(cursor, schedule.source, schedule.settings, self._skip_steps)
 
-    def _iterate_batches(
-        self, rank: int, world_size: int, all_gather: Callable[[bytes], list[bytes]]
-    ) -> Iterator[Batch]:
-        schedule = self._create_schedule(_create_local_context(rank, world_size, all_gather))
+    def _iterate_batches(self, schedule: Schedule) -> Iterator[Batch]:
         with closing(BatchReader(schedule, self._create_first_cursor(schedule))) as reader:
             while reader.next_step < reader.step_count:
                 yield reader.fetch_batch()

@@ -3,12 +3,13 @@
 from dataclasses import replace
 
 from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
-from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.formats.file_dataset import HEADERS_DIGEST, FileDataset
 from stepmark.data.order.mixing import MixedSource
 from stepmark.data.order.packing import PackedSource
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.sampler_version import used_versions
 from stepmark.data.order.streams import EpochSource, ReadSettings, RecordSource
+from stepmark.data.rules import get_rules_version
 from stepmark.data.wrappers import open_user_dataset
 from stepmark.errors import DataError, UsageError
 
@@ -40,6 +41,8 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
         layout = dataset.open(settings.context)
     else:
         layout = open_user_dataset(dataset, settings.context)
+        if get_rules_version() == 1:  # Module-level code computes fingerprints by the latest rules.
+            layout = replace(layout, fingerprint=HEADERS_DIGEST.sub("", layout.fingerprint))
     if layout.min_sampler_version > 1:
         used_versions.add(settings.context.sampler_version)
     if layout.record_count == 0:

@@ -1,14 +1,12 @@
 """Ranks whose machines have different copies of a dataset."""
 
 import shutil
-from unittest import mock
+from itertools import chain
 
-import fsspec
 import pytest
 
-from stepmark.data import JsonlDataset, Loader
-from stepmark.data.files.shard_files import ShardFiles
-from stepmark.errors import DataError
+from stepmark.data import JsonlDataset, Loader, MixedDataset
+from stepmark.errors import DataError, MismatchError, StepmarkError
 from tests.unit.data.support import ThreadGroup, create_context, write_jsonl_shards
 
 WORLD_SIZE = 4
@@ -53,15 +51,62 @@ def test_index_that_one_rank_built_alone_is_compared_too(tmp_path, copies, open_
     assert list_failed_ranks(open_ranks(copies), "002.jsonl' is missing on rank 1") == [1]
 
 
-def test_each_url_is_listed_by_one_rank(copies, open_ranks):
+def create_zip_file(directory):
+    return shutil.make_archive(directory, "zip", directory)
+
+
+def test_each_rank_lists_a_url(tmp_path, copies):
+    """One URL leads to another store on each machine."""
     (copies[0] / "002.jsonl").unlink()
-    for path in (*copies[0].iterdir(), *copies[1].iterdir()):
-        fsspec.filesystem("memory").pipe(str(path), path.read_bytes())
-    incomplete, complete = (f"memory://{copy}" for copy in copies[:2])
-    with mock.patch.object(
-        ShardFiles, "list_files", autospec=True, side_effect=ShardFiles.list_files
-    ) as list_files:
-        assert list_failed_ranks(open_ranks([incomplete, complete] * 2), "002.jsonl") == [0]
-        assert list_files.call_count == 2
-        assert open_ranks([complete] * WORLD_SIZE) == [None] * WORLD_SIZE
-        assert list_files.call_count == 3
+    datasets = [
+        JsonlDataset("zip://*.jsonl", storage_options={"fo": create_zip_file(copy)})
+        for copy in copies
+    ]
+    group = ThreadGroup([tmp_path / f"cache-{rank}" for rank in range(WORLD_SIZE)])
+    errors = group.open_loaders([Loader(dataset, 1) for dataset in datasets])
+    assert list_failed_ranks(errors, "002.jsonl' is missing on rank 0") == [0]
+
+
+def iterate_shares(tmp_path, loaders):
+    """Return each rank's ids, or its error."""
+
+    def read_share(context):
+        try:
+            batches = loaders[context.rank].iterate_share(context)
+            return [record["id"] for batch in batches for record in batch.records]
+        except StepmarkError as error:
+            return error
+
+    return ThreadGroup([tmp_path] * WORLD_SIZE).run_ranks(read_share)
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_iterate_share_names_a_missing_shard(tmp_path, copies, is_mixed):
+    (copies[1] / "002.jsonl").unlink()
+    datasets = [JsonlDataset(copy / "*.jsonl") for copy in copies]
+    loaders = [Loader(MixedDataset([d], [1]) if is_mixed else d, 2) for d in datasets]
+    errors = iterate_shares(tmp_path, loaders)
+    assert list_failed_ranks(errors, "002.jsonl' is missing on rank 1") == [1]
+
+
+def test_iterate_share_refuses_a_copy_with_other_content(tmp_path, copies):
+    path = copies[2] / "000.jsonl"
+    path.write_text(path.read_text().replace("3", "4"))
+    errors = iterate_shares(tmp_path, [Loader(JsonlDataset(c / "*.jsonl"), 2) for c in copies])
+    assert list_failed_ranks(errors, "on rank 2, but jsonl") == [2]
+
+
+@pytest.mark.parametrize("name", ["seed", "batch_size", "shuffle_blocks", "max_steps"])
+def test_iterate_share_refuses_different_arguments(tmp_path, copies, name):
+    dataset = JsonlDataset(copies[0] / "*.jsonl")
+    loaders = [Loader(dataset, **{"batch_size": 1, name: 1 + r // 3}) for r in range(WORLD_SIZE)]
+    for error in iterate_shares(tmp_path, loaders):
+        assert isinstance(error, MismatchError) and "is 2 on rank 3, but 1 on rank 0" in str(error)
+
+
+def test_iterate_share_accepts_seeds_that_do_not_shuffle(tmp_path, copies):
+    loaders = [
+        Loader(JsonlDataset(copy / "*.jsonl"), 2, seed=rank, shuffle=False)
+        for rank, copy in enumerate(copies)
+    ]
+    assert list(chain.from_iterable(iterate_shares(tmp_path, loaders))) == list(range(29))

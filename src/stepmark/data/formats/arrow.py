@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
+import xxhash
 
 from stepmark.data.files.compression import SeekableStream
 from stepmark.data.files.directories import match_saved_directory
@@ -17,6 +18,7 @@ from stepmark.data.formats import tables
 from stepmark.data.formats.file_dataset import FileDataset
 from stepmark.data.index.shard_index import Block, BlockRule, Shard, describe_block, pack_blocks
 from stepmark.data.layout import IntArray
+from stepmark.data.rules import get_rules_version
 from stepmark.errors import DataError
 
 _FILE_MAGIC = b"ARROW1"
@@ -88,6 +90,12 @@ class ArrowDataset(FileDataset[tables.TableWindow]):
                 schema = _open_ipc(_RecordingStream(reader), _load_details(shard.details)).schema
                 files[shard.record_type] = reader.path, self._select_fields(reader, schema)
         return tables.merge_fields(files.values())
+
+    def describe_details(self, shards: list[Shard]) -> str:
+        if get_rules_version() == 1:
+            return ""
+        details = msgspec.msgpack.encode([shard.details for shard in shards])
+        return f", headers {xxhash.xxh3_64_hexdigest(details)}"
 
     def decode_window(self, blocks: Iterator[LoadedBlock], record_count: int) -> tables.TableWindow:
         tables.release_memory(self._files)
@@ -177,7 +185,12 @@ def _decode_block(block: LoadedBlock) -> Any:
 
     details, schema = _load_details(block.shard.details), tables.load_schema(block.schema)
     headers = _select_headers(details, block.offset) if details.is_stream else details.headers
-    parts = {header[0]: block.reader.read_block(header) for header in headers}
+    parts = {
+        header[0]: block.reader.read_block(header)
+        for header in headers
+        # A file may have dictionaries between the record batches of a block.
+        if not block.offset <= header[0] < block.offset + len(block.data)
+    }
     # Arrow's pool reuses the pages of earlier windows, which malloc would return to the system.
     parts[block.offset] = pyarrow.allocate_buffer(len(block.data))
     memoryview(parts[block.offset]).cast("B")[:] = block.data

@@ -1,5 +1,6 @@
 """The base class of datasets that are stored in shard files."""
 
+import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from typing import Any, Generic, TypeVar
@@ -13,15 +14,19 @@ from stepmark.data.files.file_systems import create_shard_files
 from stepmark.data.files.shard_files import DirectoryMatcher, Paths, Ranges
 from stepmark.data.formats.block_readers import RandomAccessReader, WindowReader
 from stepmark.data.index.contexts import open_outside_steps, wrapper_scope
+from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.indexing import Indexer, get_cache_name
 from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
 from stepmark.data.layout import DatasetLayout, IntArray
 from stepmark.data.order.sampler_version import get_sampler_version
+from stepmark.data.rules import get_rules_version
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 
 WindowT = TypeVar("WindowT")
 
+HEADERS_DIGEST = re.compile(r", headers [0-9a-f]{16}")
+"""Matches the result of ArrowDataset.describe_details."""
 _READ_AHEAD_BYTES = 2**20
 
 
@@ -63,6 +68,11 @@ class FileDataset(ABC, Generic[WindowT]):
     def get_opened_layout(self) -> DatasetLayout | None:
         return self._opened[0] if self._opened else None
 
+    def compare_files(self, context: InputContext) -> None:
+        """Raise DataError if the ranks have indexed different files. This is a collective."""
+        files = [shard.file for shard in self._open_once()[1].index.data.shards]
+        compare_file_lists(context, lambda: files, self._files.get_path, None)
+
     def start_window(self, block_count: int) -> None:
         """See RandomAccessReader.start_window."""
         if self._opened:
@@ -77,8 +87,12 @@ class FileDataset(ABC, Generic[WindowT]):
         return self._open_locally()
 
     def _open_locally(self) -> tuple[DatasetLayout, RandomAccessReader]:
-        # Module-level code runs before the sampler version of a resumed job is known.
-        if self._opened is None or self._opened[0].min_sampler_version > get_sampler_version():
+        # Module-level code runs before the versions of a resumed job are known.
+        if (
+            self._opened is None
+            or self._opened[0].min_sampler_version > get_sampler_version()
+            or self._opened[0].rules_version != get_rules_version()
+        ):
             open_outside_steps(get_cache_name(self._format_name, self._files), self.open)
         assert self._opened is not None
         return self._opened
@@ -97,6 +111,7 @@ class FileDataset(ABC, Generic[WindowT]):
             fingerprint=(
                 f"{self._format_name}: {index.block_starts[-1]} records in "
                 f"{len(index.data.shards)} shards, digest {index.content_digest}"
+                f"{self.describe_details(index.data.shards)}"
             ),
             block_starts=index.block_starts,
             block_bytes=index.payload_bytes_per_block,
@@ -128,6 +143,10 @@ class FileDataset(ABC, Generic[WindowT]):
                     f"has {shards[0].record_type}"
                 )
         return b""
+
+    def describe_details(self, shards: list[Shard]) -> str:
+        """Return the fingerprint's suffix for bytes that no block's or footer's digest covers."""
+        return ""
 
     def locate_block(
         self, reader: FileReader, shard: Shard, index: int

@@ -13,6 +13,7 @@ import xxhash
 
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.layout import IntArray, compute_starts, group_offsets
+from stepmark.data.rules import get_rules_version
 from stepmark.errors import DataError, UsageError
 
 MAX_BLOCK_BYTES = 2**31
@@ -43,10 +44,26 @@ def describe_fields(fields: list[Any]) -> str:
         f"{field.name!r}: {field.type.value_type if is_dictionary(field.type) else field.type}"
         for field in fields
     )
+    if get_rules_version() > 1:  # The name of an extension type may omit its parameters.
+        text += "".join(part for field in fields for part in _describe_extensions(field.type))
     if len(text) > _MAX_SCHEMA_CHARACTERS:
         digest = xxhash.xxh3_64_hexdigest(text.encode())
         text = f"{text[:_MAX_SCHEMA_CHARACTERS]}... (digest {digest})"
     return f"{{{text}}}"
+
+
+def _describe_extensions(data_type: Any) -> Iterator[str]:
+    import pyarrow
+
+    if isinstance(data_type, pyarrow.ExtensionType):
+        yield f", {data_type.storage_type} with {data_type.__arrow_ext_serialize__()!r}"
+    if isinstance(data_type, pyarrow.BaseExtensionType):
+        yield from _describe_extensions(data_type.storage_type)
+    elif isinstance(data_type, pyarrow.DictionaryType):
+        yield from _describe_extensions(data_type.value_type)
+    else:
+        for field in _list_fields(data_type):
+            yield from _describe_extensions(field.type)
 
 
 def merge_fields(files: Iterable[tuple[str, list[Any]]]) -> bytes:

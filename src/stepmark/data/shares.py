@@ -1,0 +1,48 @@
+"""Checks that the ranks of Loader.iterate_share divide one dataset in one order."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
+from stepmark.data.formats.file_dataset import FileDataset
+from stepmark.data.index.gathering import gather_results
+from stepmark.data.rules import apply_rule
+from stepmark.data.source import InputContext
+from stepmark.errors import DataError, MismatchError
+
+
+def compare_shares(context: InputContext, dataset: AnyDataset, settings: dict[str, str]) -> None:
+    """Raise an error on every rank unless all have the same `settings`. This is a collective."""
+    all_settings = gather_results(context, lambda: settings, dict[str, str])
+    for name in settings:
+        values = [other[name] for other in all_settings]
+        [(expected, count)] = Counter(values).most_common(1)
+        if count == len(values):
+            continue
+        rank = next(rank for rank, value in enumerate(values) if value != expected)
+        difference = (
+            f"{name} is {values[rank]} on rank {rank}, but {expected} on rank "
+            f"{values.index(expected)}"
+        )
+        if not apply_rule(2, f"iterate_share skips and repeats records, because {difference}"):
+            return
+        message = f"the loader of iterate_share differs between ranks: {difference}"
+        if name != "dataset":
+            raise MismatchError(f"{message}. Give every rank the same arguments.")
+        file_datasets = list(_list_file_datasets(dataset))
+        if len(set(context.all_gather(b"%d" % len(file_datasets)))) == 1:
+            for file_dataset in file_datasets:
+                file_dataset.compare_files(context)
+        error = DataError(f"{message}. Give every rank the whole dataset; the loader divides it.")
+        error.is_from_peer = settings[name] == expected
+        raise error
+
+
+def _list_file_datasets(dataset: AnyDataset) -> Iterator[FileDataset[object]]:
+    if isinstance(dataset, PackedDataset):
+        yield from _list_file_datasets(dataset.documents)
+    elif isinstance(dataset, MixedDataset):
+        for inner in dataset.datasets:
+            yield from _list_file_datasets(inner)
+    elif isinstance(dataset, FileDataset):
+        yield dataset
