@@ -107,11 +107,12 @@ class Archive:
 
     def read_object(self, stored: StoredObject, view: BlockView) -> list[bytes]:
         """Fill view, and return its block digests."""
-        ranges = view.list_ranges(0, view.size)
-        buffer = ranges[0] if len(ranges) == 1 else allocate_buffer(view.size)
-        self._read_range(stored, 0, buffer)
-        for target in ranges if len(ranges) > 1 else ():
-            target[:], buffer = buffer[: len(target)], buffer[len(target) :]
+        for start in range(0, view.size, VERIFY_BUFFER_BYTES):
+            ranges = view.list_ranges(start, min(start + VERIFY_BUFFER_BYTES, view.size))
+            buffer = ranges[0] if len(ranges) == 1 else allocate_buffer(sum(map(len, ranges)))
+            self._read_range(stored, start, buffer)
+            for target in ranges if len(ranges) > 1 else ():
+                target[:], buffer = buffer[: len(target)], buffer[len(target) :]
         digests = view.compute_block_digests()
         self._check_digests(stored, digests)
         return digests
@@ -185,6 +186,6 @@ def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
     return record
 
 
-def read_archive_object(url: str, stored: StoredObject, buffer: memoryview) -> None:
+def read_archive_object(url: str, stored: StoredObject, view: BlockView) -> None:
     """Raises OSError or CorruptionError."""
-    Archive(open_external_directory(url)).read_object(stored, BlockView(buffer))
+    Archive(open_external_directory(url)).read_object(stored, view)

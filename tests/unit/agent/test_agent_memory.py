@@ -7,10 +7,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from stepmark.agent.actions import StartRestore, StartRewrite
 from stepmark.agent.memory_reserve import CHUNK_BYTES, MemoryReserve
 from stepmark.agent.transfers import Transfers
+from stepmark.parts.archive import get_object_name, open_archive
 from stepmark.parts.download import download_object, matches_digest
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.parts.transfer import Transfer
@@ -107,6 +109,18 @@ def test_repair_keeps_a_bounded_share_of_the_part_resident(storage, damaged, tra
     assert (result.error, result.stored.digest) == (None, damaged.digest)
     assert growth < PART_BYTES / 2
     assert restore_object(transfers, result.stored) == (True, None)
+
+
+def test_import_keeps_a_bounded_share_of_the_part_resident(storage, damaged, transfers, tmp_path):
+    source = replace(damaged, holders=())
+    content = np.random.default_rng(0).bytes(PART_BYTES)
+    open_archive(str(tmp_path / "archive")).directory.write(get_object_name(source), content)
+    key = source.key._replace(attempt=97)
+    rewrite = Rewrite(key, (source,), (source.size,), (), str(tmp_path / "archive"))
+    action = StartRewrite(rewrite, Placement(tuple(storage.holders), 2))
+    result, growth = measure_peak_growth(lambda: transfers.rewrite_object(action, Transfer(JOB_ID)))
+    assert (result.error, result.stored.digest) == (None, damaged.digest)
+    assert growth < PART_BYTES / 2
 
 
 def test_repair_fails_if_its_temporary_file_is_corrupted(storage, transfers, monkeypatch):
