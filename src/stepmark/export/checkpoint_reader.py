@@ -9,7 +9,7 @@ from typing import TypeVar
 from rich.console import Console
 from rich.progress import track
 
-from stepmark.errors import StepmarkError, UsageError
+from stepmark.errors import StepmarkError
 from stepmark.reader.history import History
 from stepmark.reader.job import Job
 from stepmark.reader.retention import keep_readable
@@ -29,10 +29,7 @@ class CheckpointReader:
         self.checkpoint = view.find_checkpoint(step)
         self._job = job
         self._history = History(view.record, self.checkpoint.step)
-        if view.record.archive_url and not all(
-            stored.holders for stored in view.record.iterate_objects()
-        ):
-            raise UsageError(f"the job has not finished importing {view.record.archive_url}")
+        view.check_imported()
 
     def list_ranks(self, rank: int | None = None) -> Sequence[int]:
         if rank is None:

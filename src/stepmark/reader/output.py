@@ -32,8 +32,11 @@ def follow_views(job: Job) -> Iterator[CommittedView]:
     """Yield the committed view every POLL_SECONDS, the last time after the job has ended."""
     end_states = (*FINAL_STATES, "interrupted")
     while (status := job.wait_for_status(SILENCE_TIMEOUT_SECONDS)).state not in end_states:
-        newest = job.get_view().record.get_newest_checkpoint()
-        yield job.get_view(refresh=status.committed_step != (newest.step if newest else 0))
+        view = job.get_view()
+        if view.is_importing() or status.committed_step != view.record.get_committed_step():
+            view = job.get_view(refresh=True)
+        if not view.is_importing():
+            yield view
         time.sleep(POLL_SECONDS)
     yield job.get_view(refresh=True)
 

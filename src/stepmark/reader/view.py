@@ -36,6 +36,15 @@ class CommittedView:
         if problem := self.describe_unproven_step():
             raise StepmarkError(f"{problem}. `export` and `archive` also accept --step")
 
+    def is_importing(self) -> bool:
+        """Whether some objects are only in the archive that the job is created from."""
+        record = self.record
+        return bool(record.archive_url) and not all(o.holders for o in record.iterate_objects())
+
+    def check_imported(self) -> None:
+        if self.is_importing():
+            raise UsageError(f"the job has not finished importing {self.record.archive_url}")
+
     def find_checkpoint(self, step: int | None = None) -> Checkpoint:
         if step is None:
             self.check_newest()
@@ -68,4 +77,6 @@ class CommittedView:
     def _fill_view(self, stored: StoredObject, view: BlockView) -> list[bytes]:
         if isinstance(self.source, Archive):
             return self.source.read_object(stored, view)
+        if not stored.holders:
+            self.check_imported()
         return download_object(self.source, stored, view, Transfer(self.record.job_id))

@@ -132,6 +132,10 @@ def test_corrupt_object_fails_the_import_until_it_is_restored(archive, cluster, 
     assert not cluster.read_events("running")
     refusal = run_command("export", tmp_path / "export", "--dir", cluster.run_dir, check=False)
     assert refusal.returncode == 2 and b"has not finished importing" in refusal.stderr
+    with pytest.raises(stepmark.UsageError, match="has not finished importing"):
+        for rank in range(WORKERS):
+            stepmark.load_state(cluster.run_dir, rank)
+            read_command_output("output", "--dir", cluster.run_dir, "--rank", rank)
 
     flip_byte(damaged, path)
     cluster.run(TARGET, *ARGUMENTS, **options)

@@ -1,5 +1,7 @@
 """Readers of an archive whose record is replaced while they read it."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -19,8 +21,9 @@ from stepmark.quorum.record import (
     Version,
 )
 from stepmark.reader.archive import ArchiveJob
-from stepmark.reader.output import iterate_job_output
+from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.verify import verify_job
+from stepmark.reader.view import CommittedView
 from tests.cluster.harness import read_command_output
 
 STATE = ArchiveState(version_vector={1: 5})
@@ -114,3 +117,20 @@ def test_verify_refuses_a_file_with_trailing_bytes(tmp_path):
     (tmp_path / get_object_name(stored)).write_bytes(b"a1\0")
     (health,) = (health for health in verify_job(ArchiveJob(str(tmp_path))) if health.is_lost)
     assert "has 3 bytes, expected 2" in health.problems[0]
+
+
+def test_follow_waits_for_the_end_of_an_import(tmp_path, monkeypatch):
+    importing = replace(write_archive(tmp_path, [b"a1"]), archive_url="archive")
+    imported = importing.replace_objects(
+        {stored.key: replace(stored, holders=(1,)) for stored in importing.iterate_objects()}
+    )
+    job, records = ArchiveJob(str(tmp_path)), iter([importing, importing, imported, imported])
+    statuses = iter([("starting", 0), ("running", 4), ("finished", 4)])
+
+    def get_status(_timeout_seconds):
+        state, step = next(statuses)
+        return SimpleNamespace(state=state, committed_step=step)
+
+    job._fetch_view, job.wait_for_status = lambda: CommittedView(next(records), None), get_status
+    monkeypatch.setattr("stepmark.reader.output.POLL_SECONDS", 0)
+    assert [view.record for view in follow_views(job)] == [imported, imported]
