@@ -131,6 +131,14 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
     _edit_record(job, command, timeout)
     print(f"the job resumes from step {step}")
+    if deleted_steps := [c.step for c in view.record.checkpoints if c.step > step]:
+        print(f"deleted the checkpoints of steps {join_names(deleted_steps)}")
+    if ((archive := view.record.archive).step or 0) > step:
+        message = (
+            f"once the job commits again, {archive.url} loses its checkpoints after step {step}, "
+            "milestones included; to keep them, resume with another --archive"
+        )
+        print(escape_controls(message))
 
 
 def check_can_drain(status: JobStatus, machine: str) -> None:

@@ -39,6 +39,8 @@ from stepmark.protocol.archive import (
     VerifyOutput,
     compute_origin,
     describe_other_owner,
+    describe_untracked_history,
+    get_untracked_time,
 )
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.envelope import encode_envelope
@@ -83,14 +85,13 @@ class ArchiveUpdate:
         sizes = self._directory.list_sizes()
         # A refused copy writes nothing, unless the archive changes between the two listings.
         _, base = self._read_base(sizes, work.version, work.state)
+        is_own = base.job_id == self._id.job_id
+        if is_own and get_untracked_time(base) not in (None, *work.commit_times):
+            raise UsageError(describe_untracked_history(self._directory.url))
         self._id = self._id._replace(epoch=self._choose_epoch(sizes, base))
         self._directory.write(WRITER_NAME + self._id.format_suffix(), b"\n")
         sizes = self._list_unless_fenced()
-        try:
-            base_id, base = self._read_base(sizes, work.version, work.state)
-        except UsageError:  # The file of a refused copy must not fence the archive's own job.
-            self._directory.delete(WRITER_NAME + self._id.format_suffix())
-            raise
+        base_id, base = self._read_base_or_withdraw(sizes, work.version, work.state)
         self._delete_files(self._list_older_files(sizes, WRITER_NAME))
         files = self._directory.list_sizes(OBJECT_DIRECTORY)
         named = {get_file_name(o) for c in base.checkpoints[-2:] for o in c.list_objects()}
@@ -138,7 +139,9 @@ class ArchiveUpdate:
     def publish_copy(self, work: PublishCopy) -> None:
         """Call it at most once for an id."""
         addition = work.addition
-        _, base = self._read_base(self._list_unless_fenced(), addition.version, work.state)
+        _, base = self._read_base_or_withdraw(
+            self._list_unless_fenced(), addition.version, work.state
+        )
         intact = {stored.digest: stored.archive_suffix for stored in addition.iterate_objects()}
         suffixes = {get_file_name(stored): intact[stored.digest] for stored in work.damaged_files}
         repaired = (_replace_files(checkpoint, suffixes) for checkpoint in base.checkpoints)
@@ -174,7 +177,7 @@ class ArchiveUpdate:
         if ids[-1].job_id == self._id.job_id:
             return ids[-1].epoch
         is_superseded = any(copy_id.job_id == self._id.job_id for copy_id in ids)
-        if is_superseded or not base.checkpoints:
+        if is_superseded or base is _EMPTY_RECORD:
             raise self._create_other_job_error()
         return ids[-1].epoch + 1
 
@@ -191,6 +194,16 @@ class ArchiveUpdate:
             )
         if (name := WRITER_NAME + self._id.format_suffix()) not in sizes:
             raise self._create_missing_file_error(name)
+
+    def _read_base_or_withdraw(
+        self, sizes: Mapping[str, int], version: Version, state: ArchiveState
+    ) -> tuple[CopyId, ControlRecord]:
+        """The writer file of a refused copy must not fence the archive's own job."""
+        try:
+            return self._read_base(sizes, version, state)
+        except UsageError:
+            self._directory.delete(WRITER_NAME + self._id.format_suffix())
+            raise
 
     def _read_base(
         self, sizes: Mapping[str, int], version: Version, state: ArchiveState
@@ -269,7 +282,9 @@ def read_archive_owner(directory: ExternalDirectory) -> ArchiveOwner | None:
         return ArchiveOwner(writer_ids[-1].job_id, None) if writer_ids else None
     record = Archive(directory).read_record(record_ids[-1], sizes)
     return ArchiveOwner(
-        max(record_ids + writer_ids).job_id or record.job_id, compute_origin(record)
+        max(record_ids + writer_ids).job_id or record.job_id,
+        compute_origin(record),
+        get_untracked_time(record),
     )
 
 

@@ -23,6 +23,8 @@ class OpenCopy(Struct, frozen=True, tag=True):
 
     version: Version
     state: ArchiveState
+    commit_times: tuple[float, ...] = ()
+    """The unix_time of each checkpoint that the job retains."""
 
 
 class CopyObject(Struct, frozen=True, tag=True):
@@ -93,10 +95,34 @@ class ArchiveOwner(NamedTuple):
     job_id: int
     origin: ArchiveOrigin | None
     """With this origin, another job may continue the archive."""
+    untracked_time: float | None = None
+    """See get_untracked_time."""
 
-    def accepts_job(self, record: ControlRecord) -> bool:
-        is_successor = self.origin is not None and self.origin.is_origin_of(record.archive)
-        return is_successor or self.job_id == record.job_id
+    def find_refusal(self, record: ControlRecord, url: str) -> str:
+        """Return why record's job may not continue the archive, or an empty string."""
+        if self.origin is not None and self.origin.is_origin_of(record.archive):
+            return ""
+        if self.job_id != record.job_id:
+            return (
+                f"{describe_other_owner(url)}. To continue the archived job instead, "
+                "pass its --dir, or --from-archive with an empty --dir"
+            )
+        is_known = self.untracked_time in (None, *list_commit_times(record))
+        return "" if is_known else describe_untracked_history(url)
+
+
+def get_untracked_time(archived: ControlRecord) -> float | None:
+    """Return the unix_time of the newest checkpoint if archived has no version vector.
+
+    Releases before 0.3.0 recorded no rollback either, so only a job that still retains this
+    checkpoint is known to descend from it.
+    """
+    checkpoint = archived.get_newest_checkpoint()
+    return checkpoint.unix_time if checkpoint and not archived.archive.version_vector else None
+
+
+def list_commit_times(record: ControlRecord) -> tuple[float, ...]:
+    return tuple(checkpoint.unix_time for checkpoint in record.checkpoints)
 
 
 class ArchiveTaskId(NamedTuple):
@@ -120,6 +146,13 @@ class ArchiveResult(Struct, frozen=True):
 
 def describe_other_owner(url: str) -> str:
     return f"{url} is the archive of another job; {OTHER_ARCHIVE_ADVICE}"
+
+
+def describe_untracked_history(url: str) -> str:
+    return (
+        f"{url} holds a checkpoint of a release before 0.3.0 that this job no longer retains, "
+        f"and may have rolled back; {OTHER_ARCHIVE_ADVICE}"
+    )
 
 
 def create_archive_record(

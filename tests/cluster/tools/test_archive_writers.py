@@ -1,6 +1,7 @@
 """Writers that meet in one archive, in a directory and on an S3 server."""
 
 import random
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from stepmark.agent import archive_tasks
 from stepmark.errors import CorruptionError, UsageError
 from stepmark.parts.archive import Archive, CopyId, get_object_name, read_archive_record
-from stepmark.parts.archive_update import ArchiveUpdate
+from stepmark.parts.archive_update import ArchiveUpdate, read_archive_owner
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.parts.transfer import Gating, Transfer
@@ -32,6 +33,7 @@ from stepmark.quorum.record import (
 )
 
 KEY = ObjectKey(1, 1, 0, "part")
+VERSION_VECTOR = {1: 1}
 
 
 @pytest.fixture(
@@ -55,7 +57,7 @@ def start_copy(directory, job_id, step, state=None, reused_step=None):
     update = ArchiveUpdate(directory, CopyId(0, job_id, 1, step))
     version, state, data = (
         Version(1, step),
-        state or ArchiveState(),
+        replace(state or ArchiveState(), version_vector=VERSION_VECTOR),
         b"step %d" % (reused_step or step),
     )
     inventory, stored = update.open_copy(OpenCopy(version, state)), describe_bytes(data)
@@ -64,7 +66,7 @@ def start_copy(directory, job_id, step, state=None, reused_step=None):
     else:
         stored = update.write_object(stored, 1, lambda: [data])
     checkpoint = Checkpoint(step, 1, step, 0.0, (Part(stored.size, stored.digest, stored),))
-    addition = ControlRecord(job_id, version, 1, (), checkpoints=(checkpoint,))
+    addition = ControlRecord(job_id, version, 1, (), checkpoints=(checkpoint,), archive=state)
     return lambda: update.publish_copy(PublishCopy(addition, state))
 
 
@@ -134,12 +136,48 @@ def test_job_of_format_3_without_an_origin_digest_continues_its_origin(directory
     assert list_steps(directory) == [1, 2]
 
 
+def write_command_record(directory, state):
+    stored = describe_bytes(b"step 3")
+    directory.write(get_object_name(stored), b"step 3")
+    checkpoint = Checkpoint(3, 1, 3, 300.0, (Part(stored.size, stored.digest, stored),))
+    record = ControlRecord(7, Version(1, 3), 1, (), checkpoints=(checkpoint,), archive=state)
+    directory.write("record", encode_envelope(record))
+    return record
+
+
+def test_job_continues_its_own_backup_after_a_rollback_behind_it(directory):
+    write_command_record(directory, ArchiveState(version_vector=VERSION_VECTOR))
+    start_copy(directory, 7, 5, ArchiveState(rollbacks=((4, 1),)))()
+    assert list_steps(directory) == [5]
+
+
+def test_backup_without_a_version_vector_is_continued_only_from_its_checkpoint(directory):
+    record = write_command_record(directory, ArchiveState())
+    update, owner = ArchiveUpdate(directory, CopyId(0, 7, 2, 1)), read_archive_owner(directory)
+    with pytest.raises(UsageError, match="may have rolled back"):
+        update.open_copy(OpenCopy(Version(2, 9), ArchiveState(), (100.0,)))
+    assert "may have rolled back" in owner.find_refusal(record.truncate_history(1), "url")
+    assert update.open_copy(OpenCopy(Version(2, 9), ArchiveState(), (300.0,))).objects
+    assert not owner.find_refusal(record, "url")
+
+
+def test_job_that_loses_the_race_for_an_empty_url_does_not_fence_the_other(tmp_path):
+    """Job 7 writes its record just after job 8 has opened its copy."""
+    start_copy(open_external_directory(str(tmp_path / "winner")), 7, 1)()
+    publish = start_copy(directory := open_external_directory(str(tmp_path / "shared")), 8, 1)
+    shutil.copytree(tmp_path / "winner", tmp_path / "shared", dirs_exist_ok=True)
+    with pytest.raises(UsageError, match="archive of another job"):
+        publish()
+    start_copy(directory, 7, 2)()
+    assert list_steps(directory) == [1, 2]
+
+
 def test_refused_copy_leaves_no_writer_file_if_deletion_is_forbidden(directory):
     start_copy(directory, 7, 2)()
     files, directory.delete = list_files(directory), lambda name: None
     with pytest.raises(UsageError, match="newer state of this job"):
         ArchiveUpdate(directory, CopyId(0, 7, 9, 1)).open_copy(
-            OpenCopy(Version(9, 1), ArchiveState())
+            OpenCopy(Version(9, 1), ArchiveState(version_vector=VERSION_VECTOR))
         )
     assert list_files(directory) == files
 

@@ -169,3 +169,14 @@ def test_invalid_options_are_refused_before_the_job_starts(options, message, tmp
 def test_readers_refuse_a_url_with_a_password(read_archive):
     with pytest.raises(UsageError, match="no password"):
         read_archive("memory://user:hunter2@archive/run")
+
+
+def test_rollback_changes_the_archive_only_once_the_job_commits_again(cluster, tmp_path):
+    archive, arguments = tmp_path / "archive", (TARGET, STEP_COUNT, tmp_path)
+    options = {**OPTIONS, "archive": archive, "keep_checkpoints": 100}
+    cluster.run(*arguments, **options)
+    expected_checkpoints = list_checkpoints("--archive", archive)
+    result = run_command("rollback", "--step", 11, "--dir", cluster.run_dir)
+    assert b"loses its checkpoints after step 11, milestones included" in result.stdout
+    cluster.run(TARGET, STEP_COUNT + 1, tmp_path, **options, exit_code=1)
+    assert list_checkpoints("--archive", archive) == expected_checkpoints

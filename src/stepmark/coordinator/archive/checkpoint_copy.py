@@ -22,6 +22,7 @@ from stepmark.protocol.archive import (
     PublishCopy,
     VerifyOutput,
     create_archive_record,
+    list_commit_times,
 )
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
 from stepmark.quorum.record import Checkpoint, ControlRecord, ObjectKey, OutputSegment, StoredObject
@@ -295,7 +296,7 @@ class CheckpointCopy:
                 item.start - segments[0].offset,
             )
         if item == "open":
-            return OpenCopy(record.version, record.archive)
+            return OpenCopy(record.version, record.archive, list_commit_times(record))
         return PublishCopy(
             self._create_addition(record), record.archive, tuple(self._damaged_files)
         )

@@ -12,7 +12,7 @@ from stepmark.coordinator.checkpoint.retention import retire_checkpoints
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.errors import UsageError
 from stepmark.protocol.agent import ArchiveTask
-from stepmark.protocol.archive import CopyObject, describe_other_owner
+from stepmark.protocol.archive import CopyObject
 from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, ObjectKey
 
 MAX_RETRY_DOUBLINGS = 5
@@ -59,17 +59,15 @@ class ArchiveSchedule:
         return bool(is_needed and not record.archive.is_final)
 
     def check_owner(self, record: ControlRecord) -> None:
-        """Raise UsageError if a launch starts with a URL that only another job has written."""
+        """Raise UsageError if a launch starts with a URL that holds another job or history."""
         context, state = self._context, record.archive
         context.has_started_launch |= record.launch_generation == self._generation
         if not (self._url and context.has_started_launch and context.archive_owner):
             return
         owner, context.archive_owner = context.archive_owner, None
-        if (state.step is None or state.url != self._url) and not owner.accepts_job(record):
-            raise UsageError(
-                f"{describe_other_owner(self._url)}. To continue the archived job instead, "
-                "pass its --dir, or --from-archive with an empty --dir"
-            )
+        is_first = state.step is None or state.url != self._url
+        if is_first and (refusal := owner.find_refusal(record, self._url)):
+            raise UsageError(refusal)
 
     def schedule_copy(
         self,
