@@ -76,6 +76,8 @@ def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated
 def test_store_outage_is_lost_time_and_no_failure(monkeypatch, loses_leader):
     cluster = MeasuredCluster(monkeypatch, upload_seconds=2.0)
     cluster.run_until_completed(51)
+    # The outage must strike all ranks at one step: a rank that has its batch would not report it.
+    cluster.run_for(STEP_SECONDS / 2)
     cluster.store_outages.append(list(cluster.hosts))
     cluster.run_for(20)
     if loses_leader:

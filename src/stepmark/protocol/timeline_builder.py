@@ -147,6 +147,9 @@ class TimelineBuilder:
                 lines = (f"rank {m.rank} moved from {m.source} to {m.target}" for m in event.moves)
                 self._record_interruption("move", replace(event, message="\n".join(lines)))
             case "snapshot":
+                # A recovery may resume here, and the step of a failure is known only roughly.
+                if event.commit_latency_seconds and not state.is_interrupted:
+                    self._end_span(time - event.commit_latency_seconds, event.step)
                 state.boundary_cost += max(event.snapshot_cost_seconds, event.pause_seconds)
             case "profile" if event.profile:
                 self._add_profile(event.profile, event.seconds)

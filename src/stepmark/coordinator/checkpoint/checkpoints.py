@@ -245,11 +245,13 @@ class Checkpoints(Committer):
         self._retain_set(attempt, step)
         self._context.gauges.update(metrics)
         self._update_costs(attempt.uploads, self._context.costs.latency_seconds)
+        now = self._context.unix_time - self._context.unix_time_offset
         self._context.log_event(
             "snapshot",
             step=step,
             attempt=attempt.number,
             during_upload=self.attempt is not None,
+            commit_latency_seconds=now - (attempt.snapshot_time or now),
             **metrics,
         )
 
