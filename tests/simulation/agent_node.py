@@ -16,6 +16,7 @@ from stepmark.agent.actions import (
 from stepmark.agent.buffer_content import BufferContent, BufferIndex
 from stepmark.agent.machine import AgentMachine
 from stepmark.protocol.actions import Publish
+from stepmark.protocol.launch import extract_options
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective
 from tests.simulation.archive_model import run_archive_task
 from tests.simulation.network import Node
@@ -32,7 +33,11 @@ class AgentNode(Node):
             host.buffers = [(b"", b"")] * count
         index = host.buffer_index or BufferIndex(contents=(BufferContent(),) * len(host.buffers))
         self.machine = AgentMachine(
-            self.info, config.failure_timeout, index, config.speed_sample_seconds
+            self.info,
+            config.failure_timeout,
+            index,
+            config.speed_sample_seconds,
+            extract_options(config),
         )
         self.buffers = host.buffers
         """Each holds a part and the output that is sealed with it."""

@@ -92,7 +92,7 @@ class Cluster:
             failure_timeout=FAILURE_TIMEOUT,
             **{"checkpoint_steps": 2, **settings.options},
         )
-        keep_count = self.config.keep_checkpoints + bool(self.config.archive_destination)
+        keep_count = (self.config.keep_checkpoints or 2) + bool(self.config.archive_destination)
         self.checker = Checker(self.loop, settings.workers, settings.step_count, keep_count)
         self.archive_store = ArchiveStore(self)
         self.launch_id = 1

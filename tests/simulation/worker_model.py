@@ -10,6 +10,7 @@ from operator import add, or_
 import msgspec
 
 from stepmark.protocol.agent import Assignment, Failure, Snapshot, StoreOutage, VariableReport
+from stepmark.protocol.launch import apply_options
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress, StepTotals
 from stepmark.protocol.worker import (
@@ -91,7 +92,10 @@ class Session:
         self._state = 1
         self._loader = job.PrefetchingLoader(0)
         self._machine = machine = WorkerMachine(
-            cluster.config, assignment.start_step, lambda: worker.directive, lambda: worker.loop.now
+            apply_options(cluster.config, assignment.options),
+            assignment.start_step,
+            lambda: worker.directive,
+            lambda: worker.loop.now,
         )
         machine.step_count = cluster.settings.step_count
         machine.output = OutputBuffer(segment_bytes=cluster.settings.segment_bytes)

@@ -24,7 +24,6 @@ from stepmark.protocol.agent import (
 )
 from stepmark.protocol.archive import ArchiveResult
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
-from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -33,12 +32,15 @@ from stepmark.protocol.worker import (
     WorkerLoaded,
     WorkerMessage,
 )
+from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.messages import NodeInfo
 
 EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 """Another process sends these, so they say nothing about the job's code."""
 KILLED_IMPORT_LIMIT = 5
 """This many kills in a row have a cause in the job, such as the memory that its import needs."""
+REIMPORT_TIMEOUTS = (6, 12, 30, 120)
+"""The failure timeouts before each further import of a job that the launch has refused."""
 
 
 class AgentMachine:
@@ -48,6 +50,7 @@ class AgentMachine:
         failure_timeout: float,
         index: BufferIndex | None = None,
         sample_seconds: float = SPEED_SAMPLE_SECONDS,
+        options: LaunchOptions | None = None,
     ) -> None:
         self._index = index or BufferIndex()
         self.directive = AgentDirective(generation=0)
@@ -57,6 +60,8 @@ class AgentMachine:
         self.idle_seconds = math.inf
         self._info = info
         self._failure_timeout = failure_timeout
+        self._options = options or LaunchOptions()
+        self._reimport_count = 0
         self._worker = WorkerState()
         self._environment: dict[str, str] | None = None
         self._load_error: str | None = None
@@ -104,7 +109,7 @@ class AgentMachine:
         directive, actions = self.directive, list[AgentAction]()
         match message:
             case WorkerLoaded():
-                self._worker.ready = message.error is None
+                self._worker.ready, self._worker.load_time = message.error is None, now
                 self._environment, self._load_error = message.environment, message.error
                 self._load_seconds = message.load_seconds
             case ProgressMessage():
@@ -136,7 +141,7 @@ class AgentMachine:
         """successor is what the next process has sent already, as a standby."""
         worker, generation = self._worker, self.directive.generation
         message = f"worker process {describe_exit(exit_code)}"
-        self._killed_import_count = 0 if worker.ready else self._killed_import_count + 1
+        self._killed_import_count = self._killed_import_count + 1 if worker.load_time is None else 0
         is_external = -exit_code in EXTERNAL_SIGNALS
         if worker.assigned_generation == generation > 0 and not worker.killed:
             error_type = EXTERNAL_KILL if is_external else f"exit code {exit_code}"
@@ -219,7 +224,8 @@ class AgentMachine:
         worker, directive, buffers = self._worker, self.directive, self.buffers
         if worker.killed:
             return []
-        if worker.needs_replacement(directive, self._is_worker_unresponsive(now)):
+        is_unresponsive = self._is_worker_unresponsive(now)
+        if worker.needs_replacement(directive, is_unresponsive) or self._start_reimport(now):
             worker.killed = True
             return [KillWorker()]
         if not worker.ready:
@@ -243,6 +249,27 @@ class AgentMachine:
         )
         return [] if worker.directive == previous else [worker.directive]
 
+    def _start_reimport(self, now: float) -> bool:
+        """Return whether to replace a worker that the launch refuses. Files may be restored."""
+        worker, directive = self._worker, self.directive
+        if worker.load_time is None or worker.assigned_generation or not directive.requirements:
+            return False
+        if worker.ready and self._has_launch_environment():
+            self._reimport_count = 0
+            return False
+        if worker.start_generation < directive.generation:
+            # The leader then waits for the import, and does not fail the job for an old one.
+            self._environment = self._load_error = None
+            return True
+        timeout_count = REIMPORT_TIMEOUTS[min(self._reimport_count, len(REIMPORT_TIMEOUTS) - 1)]
+        is_due = now - worker.load_time > timeout_count * self._failure_timeout
+        self._reimport_count += is_due
+        return is_due
+
+    def _has_launch_environment(self) -> bool:
+        requirements, environment = self.directive.requirements, self._environment or {}
+        return not (requirements and requirements.describe_environment_differences(environment))
+
     def _is_worker_unresponsive(self, now: float) -> bool:
         return self._progress.suspended and now - self._progress_time > self._failure_timeout
 
@@ -250,9 +277,7 @@ class AgentMachine:
         assignment = self.directive.assignment
         if self.directive.is_last or (self._failure and not self._worker.assigned_generation):
             return None
-        if assignment and describe_differences(assignment.environment, self._environment or {}):
-            return None
-        return assignment
+        return assignment if self._has_launch_environment() else None
 
     def _publish_report(self, now: float) -> list[AgentAction]:
         """Report at each tick, and at once when something changes that a coordinator acts on."""
@@ -298,6 +323,7 @@ class AgentMachine:
             archive_result=self._archive.result,
             archive_progress=self.archive_progress,
             next_upload=next_upload,
+            options=self._options,
             rewrite_progress=self.rewrite_progress,
         )
         return [Publish(report)]

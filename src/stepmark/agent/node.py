@@ -39,6 +39,7 @@ from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.control import CoordinatorList
 from stepmark.protocol.gate import Gate
+from stepmark.protocol.launch import extract_options
 from stepmark.protocol.progress import Progress
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerMessage
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
@@ -59,7 +60,11 @@ class AgentNode:
         self._index_descriptor = config.memory.index
         self._buffers = list(map(SharedBuffer, config.memory.buffers))
         self._machine = AgentMachine(
-            info, config.job.failure_timeout, self._load_index(), config.job.speed_sample_seconds
+            info,
+            config.job.failure_timeout,
+            self._load_index(),
+            config.job.speed_sample_seconds,
+            extract_options(config.job),
         )
         self._transfers = Transfers(config, self._buffers)
         self._workers = WorkerSupervisor(config, tasks, self._handle_worker_message)

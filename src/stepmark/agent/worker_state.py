@@ -14,6 +14,8 @@ class WorkerState:
     killed: bool = False
     assigned_generation: int = 0
     """The one generation that the process runs."""
+    load_time: float | None = None
+    """When its import ended, also with an error."""
     directive: WorkerDirective = field(default_factory=WorkerDirective)
 
     def is_fenced(self, directive: AgentDirective) -> bool:

@@ -65,7 +65,7 @@ class WorkerSupervisor:
             self._standby_time = self._standby_time or now + STANDBY_DELAY_SECONDS
             if now >= self._standby_time:
                 self._standby, self._standby_buffer_size = self._start_process(), 0
-        if not (standby and standby.loaded) or standby.loaded.error:
+        if not (standby and standby.loaded) or self._is_unusable(standby):
             return False
         capacity = sum(os.fstat(descriptor).st_size for descriptor in self._setup.memory.buffers)
         if buffer_size + capacity > self._standby_buffer_size:
@@ -87,12 +87,21 @@ class WorkerSupervisor:
         if sender is self.worker:
             self._handle_message(message)
 
+    def _is_unusable(self, standby: WorkerProcess) -> bool:
+        """Whether its import failed or differs from the worker's, which a new import need not.
+
+        The worker may have held a port, or a file may have been edited and restored.
+        """
+        loaded, expected = standby.loaded, self.worker.loaded
+        return bool(
+            loaded and (loaded.error or (expected and loaded.environment != expected.environment))
+        )
+
     def _promote_standby(self) -> WorkerProcess | None:
-        """An import that failed beside the worker, such as on its port, may succeed without it."""
         standby, self._standby, self._standby_time = self._standby, None, None
         if standby is None or standby.process.poll() is not None:
             return None
-        if standby.loaded and standby.loaded.error:
+        if self._is_unusable(standby):
             standby.process.kill()
             return None
         standby.process.send_signal(signal.SIGCONT)

@@ -55,6 +55,18 @@ def format_status_line(status: JobStatus) -> str:
     return ", ".join(fields) + (f"; {message}" if message else "")
 
 
+def format_launch_warnings(status: JobStatus) -> list[str]:
+    lines = [
+        f"warning: the spare {name} cannot run the job: {reason.removeprefix(f'{name} ')}"
+        for name, reason in list(status.refused_spares.items())[:MAX_LISTED_NAMES]
+    ]
+    if status.archive and not status.archive.is_active:
+        lines.append(
+            f"warning: the job runs without --archive, so {status.archive.url} gets no copy"
+        )
+    return list(map(escape_controls, lines))
+
+
 def format_unsaved_variables(status: JobStatus) -> str:
     from stepmark.state.variables.declarations import describe_remedy  # Slow to import.
 
@@ -152,6 +164,7 @@ class ProgressDisplay:
         self._line_time = 0.0
         self._shown_variables: set[str] = set()
         self._shown_losses: set[str] = set()
+        self._shown_warnings: set[str] = set()
 
     def __enter__(self) -> "ProgressDisplay":
         if not self._progress.disable:
@@ -182,6 +195,13 @@ class ProgressDisplay:
             self._print_line(sys.stderr, line)
         if status.state == "running":  # An earlier status may be that of the last launch's code.
             self.show_variables(status)
+            self.show_launch_warnings(status)
+
+    def show_launch_warnings(self, status: JobStatus) -> None:
+        for line in format_launch_warnings(status):
+            if line not in self._shown_warnings:
+                self._shown_warnings.add(line)
+                self._print_line(sys.stderr, line)
 
     def show_variables(self, status: JobStatus) -> None:
         """Warn once of each variable that no checkpoint holds, and once more if it is lost."""

@@ -14,6 +14,7 @@ from stepmark.cli.display import (
     escape_controls,
     format_duration,
     format_failures,
+    format_launch_warnings,
     format_lost_variables,
     format_profile,
     format_status_line,
@@ -84,12 +85,13 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         leaders = join_names(node.name for node in status.nodes if node.leader)
         lines.append(
             f"live: {ranks} of {format_count(status.workers, 'rank')}, "
-            f"{format_count(counts['agent'] - ranks, 'spare')}, "
+            f"{format_count(counts['agent'] - ranks - len(status.refused_spares), 'spare')}, "
             f"{format_count(counts['storage'], 'storage node')}, "
             f"{format_count(counts['coordinator'], 'coordinator')} (leader: {leaders})"
         )
     if errors := {node.name: node.disk_error for node in status.nodes if node.disk_error}:
         lines.append(f"disks: {describe_disk_errors(errors)}")
+    lines += format_launch_warnings(status)
     lines += format_failures(status)
     if status.profile:
         lines += format_profile(status.profile)

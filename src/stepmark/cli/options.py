@@ -15,6 +15,7 @@ from stepmark.errors import UsageError
 from stepmark.parts.archive import open_archive
 from stepmark.parts.external_directory import check_destination_url
 from stepmark.protocol.config import JobConfig
+from stepmark.quorum.launch_options import MAX_KEEP_COUNT, MIN_KEEP_COUNT
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.job import Job
 from stepmark.transport.handshake import Credentials, TlsFiles
@@ -70,8 +71,13 @@ def create_job_config(
         float | None, create_positive_option("Checkpoint interval. Default: from measured cost.")
     ] = None,
     keep_checkpoints: Annotated[
-        int, Option(min=2, max=100, help="Unpinned checkpoints to retain.")
-    ] = DEFAULTS.keep_checkpoints,
+        int | None,
+        Option(
+            min=MIN_KEEP_COUNT,
+            max=MAX_KEEP_COUNT,
+            help=f"Unpinned checkpoints to retain. Default: as before, or {MIN_KEEP_COUNT}.",
+        ),
+    ] = None,
     failure_timeout: Annotated[
         float,
         create_positive_option("Seconds of silence after which a node counts as failed.", FAILURES),
@@ -161,8 +167,9 @@ def create_job_config(
     milestone_steps: Annotated[
         int | None,
         Option(
-            min=1,
-            help="Keep the checkpoint of each multiple of this step count.",
+            min=0,
+            help="Keep the checkpoint of each multiple of this step count; 0 keeps none. "
+            "Default: as before, or 0.",
             rich_help_panel=ARCHIVE,
         ),
     ] = None,

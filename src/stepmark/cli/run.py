@@ -203,6 +203,7 @@ def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
         with ProgressDisplay() as display:
             status = run_launch(plan, display, keep_serving)
             display.show_variables(status)
+            display.show_launch_warnings(status)
     except KeyboardInterrupt:
         write_line(sys.stderr, "interrupted: the same command resumes from the last checkpoint")
         raise typer.Exit(128 + signal.SIGINT) from None
@@ -210,4 +211,10 @@ def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
     if plan.job.archive_destination and status.archive and status.archive.is_abandoned:
         write_line(sys.stderr, escape_controls(status.archive.describe_abandonment()))
         raise typer.Exit(EXIT_CODES[status.state] or os.EX_TEMPFAIL)
+    url, archive = plan.job.archive_destination, status.archive
+    is_archived = archive is not None and archive.is_active and archive.url == url
+    if url and plan.job.target and status.state == "finished" and not is_archived:
+        message = f"the archive {url} is not up to date: the other machines have another --archive"
+        write_line(sys.stderr, escape_controls(message))
+        raise typer.Exit(os.EX_TEMPFAIL)
     raise typer.Exit(EXIT_CODES[status.state])

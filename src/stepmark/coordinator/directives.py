@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.protocol.agent import (
     AgentDirective,
     AgentReport,
@@ -19,6 +20,7 @@ from stepmark.protocol.agent import (
     Rewrite,
     SharingPlan,
 )
+from stepmark.protocol.launch import LaunchRequirements
 from stepmark.quorum.record import ControlRecord, SharedContent, StoredObject
 from stepmark.transport.sockets import Address
 
@@ -78,6 +80,7 @@ class Directives:
         buffer_size = max(part.size for part in checkpoint.parts) if checkpoint else 0
         bases = _choose_delta_bases(inputs.record, inputs.storage)
         restores, plans = _build_restores(inputs), _add_share_bases(inputs)
+        requirements = get_requirements(self._context, inputs.record)
         previous, self._directives = self._directives, {}
         for process_id, report in self._context.registry.agents.items():
             built = _build_directive(
@@ -88,6 +91,7 @@ class Directives:
                 bases,
                 plans,
                 restores.get(process_id),
+                requirements,
             )
             directive = previous.get(process_id)
             if directive is None or replace(built, sequence=directive.sequence) != directive:
@@ -162,6 +166,7 @@ def _build_directive(
     delta_bases: Mapping[int, StoredObject],
     sharing_plans: Mapping[int, SharingPlan],
     restore: Restore | None,
+    requirements: LaunchRequirements | None,
 ) -> AgentDirective:
     record, storage = inputs.record, inputs.storage
     assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
@@ -200,4 +205,5 @@ def _build_directive(
         paced_placement=paced_placement,
         lost_variables=tuple(variable.name for variable in record.lost_variables),
         next_permit=inputs.next_permit if assignment else None,
+        requirements=requirements,
     )

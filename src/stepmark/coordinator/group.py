@@ -7,9 +7,10 @@ from stepmark.coordinator.checkpoint.checkpoints import Checkpoints
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.recovery.failures import FailureDetector, FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.stopped_agents import StoppedAgents
-from stepmark.coordinator.scheduling.assignment import find_refusal
+from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
 from stepmark.protocol.agent import AgentReport, Assignment
+from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 
@@ -45,7 +46,7 @@ class RankGroup:
         """Every rank has restored its state."""
         self.has_returned = False
         first = next(iter(assignments.values()))
-        self.environment = first.environment
+        self.requirements = LaunchRequirements(first.options, first.environment)
         self.step = self._start_step = first.start_step or 0
         self.step_count: int | None = None
         self._context = context
@@ -62,7 +63,7 @@ class RankGroup:
             )
         self.reports = [agents[process_id] for process_id in self.assignments]
         for rank, report in enumerate(self.reports):
-            if refusal := find_refusal(report, self.environment):
+            if refusal := find_refusal(report, self.requirements):
                 return FailureDiagnosis("unfit", (rank,), refusal)
         if all(report.progress.generation == self._generation for report in self.reports):
             self._observe_progress(now)

@@ -302,14 +302,12 @@ class Leader:
         if not record.checkpoints and self._context.config.workers not in (0, record.world_size):
             record = replace(record, world_size=self._context.config.workers)
         if outcome is None:
-            record = update_launch(self._context, record)
+            record = self.formation.update_record(update_launch(self._context, record))
         if group and outcome is None:
             record = record_lost_variables(record, group.reports)
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
             if updated is not record:
-                record = replace(
-                    updated, environment=group.environment, speeds=self.moves.get_speeds(group)
-                )
+                record = replace(updated, speeds=self.moves.get_speeds(group))
             record = group.trial.update_record(record)
         elif outcome is None:
             record = self.set_commit.update_record(now, record, self.storage)

@@ -16,6 +16,7 @@ from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
+from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import JobConfig
@@ -27,6 +28,7 @@ from stepmark.protocol.control import (
     JobStatus,
     RecordReply,
 )
+from stepmark.protocol.launch import apply_options
 from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import FragmentsConfirmed, NodeInfo, RecordContent, StorageReport
@@ -55,6 +57,8 @@ class CoordinatorMachine:
         self._campaign = Campaign(
             info.process_id, priority, config, self.registry, self.proposer, rng, archived
         )
+        self._own_config = config
+        """context.config has the options of the launch instead, once it has fixed them."""
         self._history = FailureHistory()
         self._recorder = FailureRecorder(context)
         self.membership = Membership(config.failure_timeout)
@@ -235,9 +239,18 @@ class CoordinatorMachine:
         self._minority_start_time = (self._minority_start_time or now) if is_in_minority else None
         return now - (self._minority_start_time or now) > 2 * config.failure_timeout
 
+    def _get_launch_config(self) -> JobConfig:
+        record, config = self.proposer.committed, self._own_config
+        requirements = record and config.target and get_requirements(self.context, record)
+        return apply_options(config, requirements.options) if requirements else config
+
     def _advance_leader(self, now: float) -> None:
         context, proposer = self.context, self.proposer
+        config = self._get_launch_config()
+        if config.archive_destination != self._own_config.archive_destination:
+            context.archive_owner = None
         if self.leader is None or self.leader.generation != proposer.generation:
+            context.config = config
             self.leader = Leader(
                 context, proposer, self._history, self.membership, self._operations, self._recorder
             )
@@ -250,7 +263,10 @@ class CoordinatorMachine:
                 launch_id=context.info.launch_id,
                 uptime_seconds=now - self.registry.start_time,
             )
-        decision = self.leader.advance_generation(now)
+        # A generation has one configuration, because its parts keep values that they derive.
+        decision = LeaderDecision.START_GENERATION
+        if config == context.config:
+            decision = self.leader.advance_generation(now)
         if decision is LeaderDecision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)
         elif decision is LeaderDecision.RELEASE_LEADERSHIP or self._is_in_minority(now):

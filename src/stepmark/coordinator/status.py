@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.leader import Leader
 from stepmark.coordinator.recovery.outages import list_stalled_readers
+from stepmark.coordinator.scheduling.requirements import list_refusals
 from stepmark.coordinator.time_profile import create_profile
 from stepmark.protocol.config import Role
 from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfile
@@ -40,8 +41,19 @@ def add_leader_status(
         redundancy=_compute_redundancy(context, leader),
         parity_count=leader.record.parity_count,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
+        refused_spares=_describe_refused_spares(context, leader),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
     )
+
+
+def _describe_refused_spares(context: CoordinatorContext, leader: Leader) -> dict[str, str]:
+    """Without a group, the message names a refusal. Of a traceback, the last line is kept."""
+    refusals = list_refusals(context, leader.record) if leader.group else {}
+    return {
+        context.registry.agents[process_id].info.name: refusal.splitlines()[-1]
+        for process_id, refusal in refusals.items()
+        if leader.group and process_id not in leader.group.assignments
+    }
 
 
 def get_profile(leader: Leader) -> TimeProfile | None:

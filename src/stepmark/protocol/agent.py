@@ -13,7 +13,9 @@ from stepmark.protocol.archive import (
     ArchiveTaskId,
     ArchiveWork,
 )
+from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
+from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import (
     Extent,
@@ -69,6 +71,7 @@ class Assignment(Struct, frozen=True, array_like=True):
     """The arguments of --allow-change, until the launch's first commit."""
     may_precede_input: bool = False
     """The checkpoint is not known to have input_fingerprint, as after a rollback."""
+    options: LaunchOptions = LaunchOptions()
 
 
 class Restore(Struct, frozen=True, array_like=True):
@@ -176,6 +179,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     archive_task: ArchiveTask | None = None
     next_permit: Permit | None = None
     """For a snapshot during the upload of permit. It is uploaded only once it replaces permit."""
+    requirements: LaunchRequirements | None = None
+    """None until the launch has fixed them."""
 
     def is_permitted(self, snapshot: "Snapshot") -> bool:
         attempts = [permit.attempt for permit in (self.permit, self.next_permit) if permit]
@@ -342,6 +347,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     """The snapshot of the directive's next_permit."""
     rewrite_progress: int = 0
     """It changes while the rewrite makes progress."""
+    options: LaunchOptions = LaunchOptions()
+    """Of the agent's command."""
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

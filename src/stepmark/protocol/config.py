@@ -36,6 +36,7 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     archive_seconds: float = 3600.0
     archive_timeout: float = 3600.0
     milestone_steps: int | None = None
+    """None keeps the value of the job's last launch, and 0 means no milestones."""
     checkpoint_steps: int | None = None
     checkpoint_seconds: float | None = None
     local_snapshots: bool = True
@@ -45,7 +46,8 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     lost. Choose it where memory is short. See journal/local-snapshots.md.
     """
     seconds_between_failures: float = 10_800.0
-    keep_checkpoints: int = 2
+    keep_checkpoints: int | None = None
+    """None keeps the value of the job's last launch. Use ControlRecord.get_keep_count."""
     failure_timeout: float = 5.0
     step_timeout: float | None = None
     restart_limit: int = 3

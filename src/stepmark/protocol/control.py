@@ -91,6 +91,8 @@ class ArchiveStatus(Struct, frozen=True):
     error: str
     is_abandoned: bool
     """The job has ended without a complete archive."""
+    is_active: bool = True
+    """False if the newest launch has no --archive."""
 
     def describe_abandonment(self) -> str:
         is_conflict = self.error.endswith(OTHER_ARCHIVE_ADVICE)
@@ -142,13 +144,16 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     lost_variables: tuple[LostVariable, ...] = ()
     archive: ArchiveStatus | None = None
     skipped_milestone_count: int = 0
+    refused_spares: dict[str, str] = field(default_factory=dict)
+    """Why each of these agents cannot take a rank."""
 
     def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
         """error is that of a copy which the leader is still retrying."""
         state, is_abandoned = record.archive, bool(record.archive.final_error)
         age_seconds = None if state.step is None else unix_time - state.unix_time
         error = state.final_error or error
-        archive = ArchiveStatus(state.url, state.step, age_seconds, error, is_abandoned)
+        is_active = not record.launch_options or bool(record.launch_options.archive_destination)
+        archive = ArchiveStatus(state.url, state.step, age_seconds, error, is_abandoned, is_active)
         return replace(
             self,
             archive=archive if state.url else None,

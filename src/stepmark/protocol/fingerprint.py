@@ -5,6 +5,8 @@ from collections.abc import Collection, Mapping
 from stepmark.arguments import describe_argument_difference
 
 ARITHMETIC_SETTING = "arithmetic"
+MIXED_ARITHMETIC = "mixed"
+"""Its value in a job whose machines may differ in it."""
 
 
 def describe_differences(

@@ -17,6 +17,7 @@ from msgspec.structs import force_setattr, replace
 from stepmark.arguments import digest_arguments
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.failure_log import FailureLog
+from stepmark.quorum.launch_options import MAX_KEEP_COUNT, MIN_KEEP_COUNT, LaunchOptions
 from stepmark.quorum.speeds import Speeds
 
 
@@ -114,7 +115,7 @@ class OutputSegment(Struct, frozen=True, array_like=True):
     stored: StoredObject
 
 
-class Checkpoint(Struct, frozen=True):
+class Checkpoint(Struct, frozen=True, omit_defaults=True):
     """The manifest of the restore point that follows `step` completed steps."""
 
     step: int
@@ -130,6 +131,10 @@ class Checkpoint(Struct, frozen=True):
     """The job's declarations. Empty unless there are unsaved_variables."""
     is_milestone: bool = False
     """The cluster retains it until it is archived, and an archive for good."""
+    environment: dict[str, str] = field(default_factory=dict)
+    """The fingerprints of the program that wrote it."""
+    input_fingerprint: dict[str, str] = field(default_factory=dict)
+    """Empty if a format before version 4 did not keep it."""
 
     @property
     def is_verified(self) -> bool:
@@ -270,9 +275,13 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     drains: tuple[Drain, ...] = ()
     edit_ids: tuple[int, ...] = ()
     """Of the newest pins, unpins and rollbacks, in their order."""
+    launch_options: LaunchOptions | None = None
+    """Of the newest launch that has fixed its options."""
+    launch_environment: dict[str, str] | None = None
+    """The fingerprints of the newest launch. None until it has fixed them and its options."""
 
     def __post_init__(self) -> None:
-        """Convert a record of format version 1 or 2."""
+        """Convert a record of a format before version 4."""
         if "args" in self.environment:
             self.environment["args"] = digest_arguments(self.environment["args"])
         if self.input_step < 0:  # The input is fixed within a generation.
@@ -281,6 +290,23 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
             # An archive or a rollback may have dropped the checkpoints of a later generation.
             is_older = generation not in (None, self.version.generation)
             force_setattr(self, "input_step", steps[-1] + 1 if is_older else steps[0])
+        if self.environment and self.checkpoints and not self.checkpoints[0].environment:
+            force_setattr(self, "checkpoints", tuple(map(self._add_fingerprints, self.checkpoints)))
+
+    def _add_fingerprints(self, checkpoint: Checkpoint) -> Checkpoint:
+        has_input = checkpoint.step >= self.input_step
+        return replace(
+            checkpoint,
+            environment=checkpoint.environment or self.environment,
+            input_fingerprint=self.input_fingerprint if has_input else checkpoint.input_fingerprint,
+        )
+
+    def get_keep_count(self) -> int:
+        """Return --keep-checkpoints. Before version 4, only the retained checkpoints show it."""
+        if self.launch_options and self.launch_options.keep_checkpoints:
+            return self.launch_options.keep_checkpoints
+        count = sum(not (c.pinned or c.is_milestone) for c in self.checkpoints)
+        return min(max(MIN_KEEP_COUNT, count), MAX_KEEP_COUNT)
 
     def list_electorates(self) -> list[Electorate]:
         current = Electorate(self.voters, self.witnesses)
@@ -344,7 +370,17 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
             rank: truncate_output(segments, kept[-1].parts[rank].output_size if kept else 0)
             for rank, segments in self.outputs.items()
         }
-        return replace(self, checkpoints=kept, outputs=outputs)
+        record = replace(self, checkpoints=kept, outputs=outputs)
+        return record.adopt_fingerprints(kept[-1]) if kept else record
+
+    def adopt_fingerprints(self, checkpoint: Checkpoint) -> "ControlRecord":
+        """Return the record with the fingerprints of checkpoint, for a resume from it."""
+        record = replace(self, environment=checkpoint.environment or self.environment)
+        if not (fingerprint := checkpoint.input_fingerprint):
+            return record
+        is_same = fingerprint == self.input_fingerprint
+        input_step = min(self.input_step, checkpoint.step) if is_same else checkpoint.step
+        return replace(record, input_fingerprint=fingerprint, input_step=input_step)
 
     def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "ControlRecord":
         checkpoints = tuple(

@@ -34,9 +34,7 @@ class Program:
         os.environ[user_code.IMPORT_LOG_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._log.fileno()}"
         self.function, entry_file = user_code.load_function(target, args)
         self.environment = _describe_environment(target, args, entry_file)
-        # With --allow-change, this setting may differ between the ranks too.
-        if ARITHMETIC_SETTING not in allowed_changes:
-            self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
+        self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
         self.has_changed = False
         """Whether an import differs from the checkpoint's, and --allow-change accepted that."""
         self.allowed_changes = allowed_changes

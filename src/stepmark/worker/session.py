@@ -10,6 +10,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+
 from stepmark.data.index.index_exchange import IndexExchange
 from stepmark.data.source import UNKNOWN_STEP_COUNT, InputContext
 from stepmark.errors import ForkError, Rollback
@@ -19,6 +21,7 @@ from stepmark.exchange.listener import ExchangeListener
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.gate import Gate
+from stepmark.protocol.launch import apply_options
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Activity
 from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerSetup
@@ -44,7 +47,8 @@ class Session:
         program: Program,
     ) -> None:
         assert directive.assignment
-        self.config = config = setup.config
+        job = apply_options(setup.config.job, directive.assignment.options)
+        self.config = config = msgspec.structs.replace(setup.config, job=job)
         self.link = link
         self._process_id = os.getpid()
         self.program = program

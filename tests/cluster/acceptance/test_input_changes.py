@@ -44,8 +44,8 @@ def test_rollback_to_before_a_change_of_the_batch_size_applies_each_record_once(
     job.run(keep_checkpoints=9, allow_change="batch_size", **OPTIONS)
     assert sorted(index for _, _, index in read_lines(job)) == list(range(80))
     job.call("rollback", "--step", 4)
-    assert "rolled back to before a change of its input" in job.run(exit_code=1, **OPTIONS)
-    job.run(allow_change="dataset", **OPTIONS)
+    assert "batch_size is 7, expected 4" in job.run(exit_code=1, **OPTIONS)
+    job.run(allow_change="batch_size", **OPTIONS)
     assert sorted(index for _, _, index in read_lines(job)) == list(range(80))
 
 

@@ -15,7 +15,9 @@ from stepmark.coordinator.scheduling.moves import Moves
 from stepmark.coordinator.scheduling.speeds import add_moves
 from stepmark.coordinator.scheduling.trial import TrialPhase
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.progress import StepTimes
+from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.speeds import Speeds
 
 WORK_SECONDS, EXCHANGE_SECONDS, MOVE_SECONDS, PART_BYTES = 1.67, 0.033, 11.0, 400_000_000
@@ -42,7 +44,13 @@ def generate_trace(seed, machine_deviation=0.08, step_count=136, machine_count=5
 def create_report(machine, step_times=None):
     info = SimpleNamespace(name=str(machine), machine=str(machine), is_in_local_cluster=False)
     return SimpleNamespace(
-        info=info, step_times=step_times, worker_is_ready=True, job_id=0, environment={}
+        info=info,
+        step_times=step_times,
+        worker_is_ready=True,
+        job_id=0,
+        environment={},
+        load_error=None,
+        options=LaunchOptions(),
     )
 
 
@@ -80,7 +88,7 @@ def replay_job(trace, spare_count, step_count, drift_steps=np.inf):
         step=0,
         step_count=step_count,
         is_running=True,
-        environment={},
+        requirements=LaunchRequirements(LaunchOptions(), {}),
         assignments=machines,
         checkpoints=SimpleNamespace(last_error=""),
         trial=SimpleNamespace(phase=TrialPhase.WAITING),

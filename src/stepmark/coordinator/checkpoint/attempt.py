@@ -126,15 +126,14 @@ class CheckpointAttempt:
             shared=shared,
             unsaved_variables=_merge_names(u.snapshot.unsaved_variables for u in self.uploads),
             process_local=_merge_names(u.snapshot.process_local for u in self.uploads),
+            environment=snapshot.environment or record.launch_environment or {},
+            input_fingerprint=snapshot.input_fingerprint,
         )
-        has_same_input = snapshot.input_fingerprint == record.input_fingerprint
         return replace(
-            append_checkpoint(self._context, record, added),
+            append_checkpoint(self._context, record, added).adopt_fingerprints(added),
             outputs=outputs,
             finished=False,
             running_generation=0 if snapshot.held else record.running_generation,
-            input_fingerprint=snapshot.input_fingerprint,
-            input_step=min(record.input_step, added.step) if has_same_input else added.step,
         )
 
     def compute_snapshot_metrics(self) -> dict[str, float]:

@@ -91,9 +91,7 @@ class SetCommit(Committer):
     ) -> ControlRecord:
         """Name the generation, with the manifest if there is one. The caller must propose it."""
         record = self._add_manifest(now, record, self._reports, storage)
-        if self.attempt and self._is_proposed():
-            record = replace(record, environment=self.attempt.uploads[0].snapshot.environment)
-        elif self.phase is not SetPhase.ABANDONED:
+        if not (self._is_proposed() or self.phase is SetPhase.ABANDONED):
             return record
         is_failure = bool(self.attempt or record.running_generation)
         self.phase = SetPhase.PROPOSED

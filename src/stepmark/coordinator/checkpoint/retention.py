@@ -29,7 +29,7 @@ def append_checkpoint(
 
 
 def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
-    newest = record.checkpoints[-context.config.keep_checkpoints :]
+    newest = record.checkpoints[-record.get_keep_count() :]
     steps = {*(checkpoint.step for checkpoint in newest), *context.leases, context.archiving_step}
     kept = (c for c in record.checkpoints if c.pinned or c.is_milestone or c.step in steps)
     return replace(record, checkpoints=tuple(kept))
@@ -43,7 +43,7 @@ def _has_capacity(context: CoordinatorContext, record: ControlRecord, added: Che
     kept = [c for c in record.checkpoints if c.pinned or c.is_milestone]
     objects = [*record.iterate_output_objects(), *(o for c in kept for o in c.list_objects())]
     # The milestone, the newest checkpoints, and an attempt in progress.
-    count = context.config.keep_checkpoints + 2
+    count = record.get_keep_count() + 2
     size = count_stored_bytes(objects) + count * count_stored_bytes(added.list_objects())
     # The storage nodes of one host may share its disk. A node that has just started reports 0.
     capacities = {r.info.address[0]: r.capacity_bytes for r in context.registry.storage.values()}

@@ -9,9 +9,8 @@ from msgspec.structs import replace
 
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport
-from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, describe_differences
 from stepmark.protocol.text import get_natural_order
-from stepmark.quorum.record import Checkpoint, ControlRecord
+from stepmark.quorum.record import Checkpoint
 from stepmark.quorum.speeds import Move
 
 DOWNLOAD_BYTES_PER_SECOND = 200e6
@@ -31,36 +30,6 @@ class MachineHealth:
     similar_counts: Counter[str] = field(default_factory=Counter)
     """Of the failures with the cause that displaces these ranks."""
     can_swap_ranks: bool = False
-
-
-def choose_environment(
-    record: ControlRecord, agents: Collection[AgentReport], allowed_changes: Collection[str]
-) -> dict[str, str]:
-    """Return the checkpoint's environment; where it is free, that of most agents."""
-    counts = Counter(
-        tuple(sorted(report.environment.items()))
-        for report in agents
-        if report.environment is not None and report.load_error is None
-    )
-    common = dict(counts.most_common(1)[0][0]) if counts else {}
-    if not record.checkpoints:
-        return common
-    if ARITHMETIC_SETTING not in record.environment:
-        allowed_changes = {*allowed_changes, ARITHMETIC_SETTING}
-    fixed = {
-        name: value for name, value in record.environment.items() if name not in allowed_changes
-    }
-    return fixed | {name: value for name, value in common.items() if name in allowed_changes}
-
-
-def find_refusal(report: AgentReport, environment: Mapping[str, str]) -> str | None:
-    """Return why the agent may not run the job, if its worker has loaded and is ineligible."""
-    if report.load_error:
-        return f"{report.info.name} cannot load the job: {report.load_error}"
-    if report.environment is None or report.environment == environment:
-        return None
-    differences = describe_differences(environment, report.environment)
-    return f"{report.info.name} differs from the job: {differences}"
 
 
 def assign_ranks(

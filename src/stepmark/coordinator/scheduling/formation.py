@@ -4,29 +4,33 @@ from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.recovery.attribution import Quarantine, is_single_host
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
-from stepmark.coordinator.scheduling.assignment import (
-    apply_moves,
-    assign_ranks,
-    choose_environment,
-    find_refusal,
-)
+from stepmark.coordinator.scheduling.assignment import apply_moves, assign_ranks
 from stepmark.coordinator.scheduling.launches import is_recovery, list_accepted_changes
+from stepmark.coordinator.scheduling.requirements import (
+    allow_mixed_arithmetic,
+    choose_requirements,
+    find_refusal,
+    get_requirements,
+)
 from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
 from stepmark.coordinator.scheduling.trial import is_trial_resume
 from stepmark.errors import MismatchError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
+from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 
 
 class _Candidates(NamedTuple):
     agents: list[AgentReport]
-    environment: dict[str, str]
+    requirements: LaunchRequirements
     refusals: list[str]
     usable: list[AgentReport]
     """The agents that are not refused, although their workers may still be loading."""
@@ -44,18 +48,36 @@ class GroupFormation:
         self._recorder = recorder
         self._refusal_time: float | None = None
         self._loading_time: float | None = None
+        self._unrecorded_requirements: LaunchRequirements | None = None
+
+    def update_record(self, record: ControlRecord) -> ControlRecord:
+        """Fix the requirements once enough agents meet them. The caller must propose it."""
+        requirements, self._unrecorded_requirements = self._unrecorded_requirements, None
+        if requirements is None and (fixed := get_requirements(self._context, record)):
+            agents = self._context.registry.agents.values()
+            if (requirements := allow_mixed_arithmetic(record, fixed, agents)) is fixed:
+                return record
+        if requirements is None:
+            return record
+        options, environment = requirements.options, requirements.environment
+        return replace(record, launch_options=options, launch_environment=environment)
 
     def assign_ranks(
         self, now: float, record: ControlRecord, excluded: Collection[int]
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""
         config, history = self._context.config, self._history
-        agents, environment, refusals, usable, quarantines = self._find_candidates(record, excluded)
+        candidates = self._find_candidates(record, excluded)
+        agents, requirements, refusals, usable, quarantines = candidates
         eligible_agents = [report for report in usable if report.environment is not None]
         if len(eligible_agents) < record.world_size:
             self._describe_missing_agents(now, record, agents, refusals)
             if self.message and quarantines:
                 self.message = _describe_quarantines(quarantines)
+            return {}
+        self._refusal_time = None
+        if requirements != get_requirements(self._context, record):
+            self._unrecorded_requirements = requirements
             return {}
         health = self._recorder.create_attribution(record).assess_machines()
         busy = {*list_busy_machines(self._context, record), *health.displaced_ranks.values()}
@@ -83,7 +105,7 @@ class GroupFormation:
                 record.world_size,
                 {peer: addresses[peer] for peer in get_peer_ranks(rank, record.world_size)},
                 checkpoint.step if checkpoint else None,
-                environment,
+                requirements.environment,
                 fingerprint,
                 restart_worker=process_id in evicted,
                 checkpoint_generation=checkpoint.generation if checkpoint else None,
@@ -92,6 +114,7 @@ class GroupFormation:
                 may_lose_variables=recovers and not is_test,
                 accepted_changes=accepted_changes,
                 may_precede_input=bool(checkpoint and checkpoint.step < record.input_step),
+                options=requirements.options,
             )
             for rank, process_id in enumerate(process_ids)
         }
@@ -119,12 +142,11 @@ class GroupFormation:
             name: q for name, q in quarantines.items() if q.is_blocking and name in machines
         }
         agents = [report for report in agents if report.info.machine not in blocking]
-        allowed = list_accepted_changes(self._context, record)
-        environment = choose_environment(record, agents, allowed)
-        refusals = {r.info.process_id: find_refusal(r, environment) for r in agents}
+        requirements = choose_requirements(self._context, record, agents)
+        refusals = {r.info.process_id: find_refusal(r, requirements) for r in agents}
         usable = [report for report in agents if not refusals[report.info.process_id]]
         return _Candidates(
-            agents, environment, list(filter(None, refusals.values())), usable, blocking
+            agents, requirements, list(filter(None, refusals.values())), usable, blocking
         )
 
     def _choose_ranks(
@@ -161,8 +183,10 @@ class GroupFormation:
         is_refused = len(agents) >= record.world_size
         is_refused &= not (may_wait and len(refusals) <= usable_count)
         self._refusal_time = (self._refusal_time or now) if is_refused else None
-        # An agent that is still starting could replace an ineligible spare.
-        timeout = self._context.config.failure_timeout if usable_count else 0.0
+        # An agent that is still starting could replace an ineligible spare, and an agent that a
+        # running launch has refused imports the job again in each generation.
+        may_change = usable_count or get_requirements(self._context, record)
+        timeout = self._context.config.failure_timeout if may_change else 0.0
         if self._refusal_time is not None and now - self._refusal_time >= timeout:
             raise MismatchError(refusals[0])
 

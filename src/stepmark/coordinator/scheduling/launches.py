@@ -38,6 +38,7 @@ def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlR
         launch_generation=record.version.generation,
         launch_ids=list_launcher_ids(context),
         allowed_changes=context.config.allowed_changes,
+        launch_environment=None,
     )
 
 

@@ -11,6 +11,7 @@ from stepmark.coordinator.group import RankGroup
 from stepmark.coordinator.recovery.attribution import count_failures
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import DOWNLOAD_BYTES_PER_SECOND
+from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.spares import list_busy_machines
 from stepmark.coordinator.scheduling.speeds import (
     add_moves,
@@ -118,7 +119,8 @@ class Moves:
             for process_id, report in self._context.registry.agents.items()
             if process_id not in excluded
             and report.worker_is_ready
-            and (report.job_id, report.environment) == (record.job_id, group.environment)
+            and report.job_id == record.job_id
+            and not find_refusal(report, group.requirements)
             and report.info.machine not in busy_machines
             and failure_counts[report.info.machine] < 2
             and not report.info.is_in_local_cluster
