@@ -12,12 +12,12 @@
 #SBATCH --signal=TERM@120
 set -eu
 
-export RUN_DIRECTORY="runs/$SLURM_JOB_NAME"
-export STEPMARK_TOKEN_FILE="$RUN_DIRECTORY/token"
-export RESULT_FILE="$RUN_DIRECTORY/exit-code-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}"
-HOSTS=$(scontrol show hostnames)
-export HOSTS
-mkdir -p "$RUN_DIRECTORY"
+# The job inherits the environment, so these variables are prefixed and not exported.
+stepmark_run_directory="runs/$SLURM_JOB_NAME"
+export STEPMARK_TOKEN_FILE="$stepmark_run_directory/token"
+stepmark_result_file="$stepmark_run_directory/exit-code-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}"
+stepmark_hosts=$(scontrol show hostnames)
+mkdir -p "$stepmark_run_directory"
 if [ ! -e "$STEPMARK_TOKEN_FILE" ]; then
     (umask 077 && head -c 32 /dev/urandom | base64 >"$STEPMARK_TOKEN_FILE")
 fi
@@ -42,20 +42,21 @@ fi
 run_task() {
     trap : TERM # Slurm signals every process of the task.
     # Directories are named by node index, because a requeued job may get other hosts.
-    stepmark node --join "$HOSTS" --host "$SLURMD_NODENAME" \
-        --dir "$RUN_DIRECTORY/node-$SLURM_NODEID" "$@"
+    stepmark node --join "$stepmark_hosts" --host "$SLURMD_NODENAME" \
+        --dir "$stepmark_run_directory/node-$SLURM_NODEID" "$@"
     local exit_code=$?
     if [ "$exit_code" -lt 128 ]; then
-        echo "$exit_code" >"$RESULT_FILE.$SLURM_NODEID"
-        mv "$RESULT_FILE.$SLURM_NODEID" "$RESULT_FILE"
+        echo "$exit_code" >"$stepmark_result_file.$SLURM_NODEID"
+        mv "$stepmark_result_file.$SLURM_NODEID" "$stepmark_result_file"
     fi
     return "$exit_code"
 }
 exit_code=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 \
-    bash -c "$(declare -f run_task); run_task \"\$@\"" stepmark "$@" || exit_code=$?
-if [ -e "$RESULT_FILE" ]; then
-    exit_code=$(cat "$RESULT_FILE" && rm "$RESULT_FILE")
+    bash -c "$(declare -p "${!stepmark_@}"; declare -f run_task); run_task \"\$@\"" \
+    stepmark "$@" || exit_code=$?
+if [ -e "$stepmark_result_file" ]; then
+    exit_code=$(cat "$stepmark_result_file" && rm "$stepmark_result_file")
 fi
 
 # 75: the job has stopped at a checkpoint and has steps left.

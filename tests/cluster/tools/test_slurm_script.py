@@ -48,6 +48,12 @@ def test_result_is_that_of_the_job_and_not_of_an_earlier_task(tmp_path, exit_cod
     assert (tmp_path / "requeued").exists() == (expected == 75)
 
 
+def test_job_keeps_its_own_environment_variables(tmp_path, monkeypatch):
+    monkeypatch.setitem(PROGRAMS, "stepmark", 'echo "$RESULT_FILE $RUN_DIRECTORY $HOSTS"')
+    environment = {"RESULT_FILE": "score.txt", "RUN_DIRECTORY": "mine", "HOSTS": "db"}
+    assert run_script(tmp_path, "0", **environment).stdout == "score.txt mine db\n"
+
+
 def test_requeue_forbids_creation(tmp_path):
     arguments = ["--create", "--", "$x 'y'"]
     first = shlex.split(run_script(tmp_path, "0", *arguments).stdout)
