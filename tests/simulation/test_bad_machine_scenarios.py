@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from stepmark.coordinator.recovery import failures
 from stepmark.protocol.control import Command
 from stepmark.protocol.timeline import decode_timeline
 from stepmark.protocol.worker import WorkerLoaded
@@ -248,6 +249,17 @@ def test_job_waits_through_a_store_outage_of_six_minutes(first_step):
         status = get_status(cluster)
         assert (status.state, status.quarantined) == ("waiting", {})
         assert "the dataset's store" in status.message and status.message.endswith(": 503")
+    cluster.store_outages.clear()
+    cluster.run_to_end()
+    assert not cluster.list_events("failure")
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_store_outage_outlasts_the_limit_for_a_hang_of_all_ranks(monkeypatch, workers):
+    monkeypatch.setattr(failures, "ALL_RANKS_TIMEOUT_SECONDS", 30.0)
+    cluster = start_cluster(workers=workers)
+    cluster.store_outages.append(cluster.hosts)
+    cluster.run_for(90)
     cluster.store_outages.clear()
     cluster.run_to_end()
     assert not cluster.list_events("failure")

@@ -88,7 +88,7 @@ class FailureDetector:
         self._failure_times: dict[int, float] = {}
         self._counters_at_failure: list[int] = []
         self._repeated_wait = 0.0
-        self._store_outage_time = -math.inf
+        self._store_outage_time = self._store_error_time = -math.inf
 
     def diagnose_failure(
         self, now: float, reports: list[AgentReport], redo_seconds: float
@@ -104,6 +104,8 @@ class FailureDetector:
             return self._classify_failures(now, reports, failures)
         if any(report.generation != self._generation for report in reports):
             return self._check_unreachable(reports, redo_seconds)
+        if any(report.store_error for report in reports):
+            self._store_error_time = now
         if _is_store_down(reports):
             self._store_outage_time = now
         return self._check_stragglers(now, reports, redo_seconds) or self._check_links(now, reports)
@@ -203,7 +205,8 @@ class FailureDetector:
             if delay >= (timeout + compute_seconds) / 2:
                 suspected.append(rank)
             limit = ALL_RANKS_TIMEOUT_SECONDS * self._get_backoff("straggler", report)
-            if delay >= timeout or stalled_seconds >= max(limit, self._get_timeout(report, 0.0)):
+            hung_seconds = min(stalled_seconds, now - self._store_error_time)
+            if delay >= timeout or hung_seconds >= max(limit, self._get_timeout(report, 0.0)):
                 overdue.append(rank)
         if not repeated_wait:  # A step that stalled again after an eviction has now ended.
             history.longest_tolerated_wait = max(
