@@ -67,10 +67,16 @@ def view_tensor(torch: Any, tensor: Any) -> tuple[ArrayType, Array]:
     tensor = tensor.detach().resolve_conj().resolve_neg()
     is_bfloat16 = tensor.dtype == torch.bfloat16
     try:
-        array = (tensor.view(torch.int16) if is_bfloat16 else tensor).numpy()
-    except (TypeError, RuntimeError) as error:
+        array = view_tensor_memory(tensor.view(torch.int16) if is_bfloat16 else tensor)
+    except (TypeError, RuntimeError, BufferError) as error:
         raise UsageError(f"cannot exchange a tensor of dtype {tensor.dtype}: {error}") from error
     return ArrayType("tensor", BFLOAT16 if is_bfloat16 else array.dtype.str, array.shape), array
+
+
+def view_tensor_memory(tensor: Any) -> Array:
+    """`tensor.numpy()` would mark the storage of the job's tensor as not resizable for good."""
+    array: Array = sys.modules["torch"].from_dlpack(tensor).numpy()
+    return array
 
 
 def flatten_array(array_type: ArrayType, array: Array) -> Array:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
-from typing import Any, TypeVar, overload
+from typing import Any, TypeVar, cast, overload
 
 from stepmark.data.arguments import check_strings
 from stepmark.data.index.contexts import set_index_exchange
@@ -17,6 +17,7 @@ from stepmark.worker.machine import FINISH, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
 from stepmark.worker.step_loop import StepLoop
+from stepmark.worker.torch_settings import copy_layout, disable_script_optimizer
 from stepmark.worker.user_code import is_job_module
 
 BatchT = TypeVar("BatchT")
@@ -109,6 +110,7 @@ class Worker:
             )
         if session.assignment.start_step is not None:
             prefault_state(state)  # Before the wait for the other ranks.
+        disable_script_optimizer()
         program = "{args} {code}".format_map(session.assignment.environment)
         declarations = Declarations(tuple(process_local), covers_all=not save_variables)
         list_verified = getattr(source, "list_verified_objects", tuple)
@@ -126,7 +128,7 @@ class Worker:
         total: ValueT = self._run_collective(
             value, lambda g, step, bits: g.all_reduce(value, step, bits)
         )
-        return total
+        return cast(ValueT, copy_layout(total, value))
 
     def all_gather(self, value: ValueT) -> list[ValueT]:
         """Return every rank's value, indexed by rank."""
@@ -138,7 +140,7 @@ class Worker:
             value if self.rank == root else None,
             lambda g, step, bits: g.broadcast(value, root, step, bits),
         )
-        return received
+        return cast(ValueT, copy_layout(received, value))
 
     def emit(self, data: bytes | bytearray | memoryview) -> None:
         """Append bytes to this rank's output. They become visible when this step is committed."""

@@ -11,6 +11,8 @@ from types import FrameType
 import numpy as np
 import torch
 
+from stepmark.exchange.arrays import view_tensor_memory
+
 _WORD_TYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32}
 
 
@@ -22,7 +24,7 @@ def compute_checksum(tensors: Iterable[torch.Tensor | None]) -> int:
             continue
         dense = tensor.coalesce().values() if tensor.is_sparse else tensor.detach()
         flat = dense.resolve_conj().resolve_neg().contiguous().as_strided([dense.numel()], [1])
-        words = flat.view(_WORD_TYPES.get(flat.itemsize, torch.int64)).numpy()
+        words = view_tensor_memory(flat.view(_WORD_TYPES.get(flat.itemsize, torch.int64)))
         # A sum that wraps at the word size is several times as fast as a wider one.
         checksum += int(np.add.reduce(words, dtype=words.dtype)) << (64 - 8 * words.itemsize)
     return checksum

@@ -12,7 +12,7 @@ from typing import Any
 import torch
 from torch.distributed import ReduceOp
 
-from stepmark.exchange.arrays import Array, view_tensor
+from stepmark.exchange.arrays import Array, view_tensor, view_tensor_memory
 from stepmark.exchange.shares import ShareGroup
 
 _COMBINERS: dict[Any, Callable[[torch.Tensor, torch.Tensor], torch.Tensor]] = {
@@ -155,4 +155,4 @@ def _open_outputs(
 def _view_elements(dense: torch.Tensor) -> Array:
     """Return opaque elements, because NumPy lacks some of PyTorch's dtypes."""
     flat = dense.detach().as_strided([dense.numel()], [1])
-    return flat.view(torch.uint8).numpy().view(f"V{dense.itemsize}")
+    return view_tensor_memory(flat.view(torch.uint8)).view(f"V{dense.itemsize}")

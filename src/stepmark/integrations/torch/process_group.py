@@ -47,6 +47,10 @@ class FencedProcessGroup(dist.ProcessGroup):
         # The base class keeps these in its C++ backends, of which this group has none.
         self._name = self._description = ""
 
+    @property
+    def _device_types(self) -> list[torch.device]:
+        return [torch.device("cpu")]
+
     def getBackendName(self) -> str:
         return BACKEND_NAME
 

@@ -1,12 +1,15 @@
 """State that DDP keeps in its C++ reducer, where it cannot be read. This module imports torch."""
 
 import weakref
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
 import torch
 from torch._C._distributed_c10d import BuiltinCommHookType, ProcessGroup
+from torch.autograd.graph import get_gradient_edge
 from torch.nn.parallel import DistributedDataParallel
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
@@ -18,8 +21,8 @@ def prepare_wrapper(owner: Any) -> SimpleNamespace | None:
         return None
     if owner not in _records:
         _unify_division(owner)
-        if get_hook_state(owner) is not None:
-            # Such a state describes buckets, which each new process regroups after one iteration.
+        if owner._comm_hooks:
+            # A hook works on buckets, which each new process regroups after one iteration.
             # DDP regroups only once, so doing it now gives every step the same buckets.
             owner.reducer._push_all_rebuilt_params()
             owner.reducer._rebuild_buckets()
@@ -60,18 +63,40 @@ def _track_usage(wrapper: Any) -> SimpleNamespace:
     record = SimpleNamespace(is_syncing=True, used_indexes=set())
     wrapper.register_forward_hook(partial(_record_pass, record))
     for index, parameter in enumerate(_list_reduced_parameters(wrapper)):
-        hook = partial(_record_use, record, index)
-        weakref.finalize(wrapper, parameter.register_post_accumulate_grad_hook(hook).remove)
+        with _require_gradient(parameter):
+            handle = parameter.register_post_accumulate_grad_hook(
+                partial(_record_use, record, index)
+            )
+        weakref.finalize(wrapper, handle.remove)
     return record
 
 
 def _list_reduced_parameters(wrapper: Any) -> list[Any]:
-    """Return the parameters in the order of the reducer's indexes."""
+    """Return the parameters in the order of the reducer's indexes, which the wrapping fixed."""
     return [
         parameter
         for name, parameter in wrapper.module.named_parameters()
-        if parameter.requires_grad and name not in wrapper.parameters_to_ignore
+        if name not in wrapper.parameters_to_ignore and _has_accumulator(parameter)
     ]
+
+
+def _has_accumulator(parameter: torch.Tensor) -> bool:
+    """The reducer keeps those of its parameters alive. Any other is created for each request."""
+    if not (parameter.is_floating_point() or parameter.is_complex()):
+        return False
+    with _require_gradient(parameter):
+        get_gradient_edge(parameter).node.metadata[__name__] = True  # type: ignore[index]
+        return bool(get_gradient_edge(parameter).node.metadata.pop(__name__, False))  # type: ignore[attr-defined]
+
+
+@contextmanager
+def _require_gradient(parameter: torch.Tensor) -> Iterator[None]:
+    """The job may have frozen a parameter since the wrapping, and may unfreeze it in the loop."""
+    requires_grad, parameter.requires_grad = parameter.requires_grad, True
+    try:
+        yield
+    finally:
+        parameter.requires_grad = requires_grad
 
 
 def _record_pass(record: SimpleNamespace, wrapper: Any, *_arguments: object) -> None:

@@ -1,0 +1,29 @@
+"""What a job's tensors need to give the results of plain PyTorch, in every process."""
+
+import sys
+from typing import Any
+
+from stepmark.data.rules import apply_rule, get_rules_version
+from stepmark.encoding import is_library_instance
+
+
+def disable_script_optimizer() -> None:
+    """TorchScript optimizes a graph after its first call in each process, which changes bits."""
+    if (torch := sys.modules.get("torch")) and get_rules_version() >= 2:
+        torch._C._set_graph_executor_optimize(False)
+
+
+def copy_layout(result: Any, argument: Any) -> Any:
+    """Give a collective's result the memory order of this rank's tensor, as `clone` would.
+
+    A fused optimizer assumes that a gradient has its parameter's order, and does not check it.
+    """
+    if not all(is_library_instance(value, "torch", "Tensor") for value in (result, argument)):
+        return result
+    if argument.is_contiguous() or (result.shape, result.dtype) != (argument.shape, argument.dtype):
+        return result
+    ordered = sys.modules["torch"].empty_like(argument)
+    defect = "a collective returns a tensor in C order, whatever the order of its argument"
+    if ordered.is_contiguous() or not apply_rule(2, defect):
+        return result
+    return ordered.copy_(result)
