@@ -1,6 +1,7 @@
 """File datasets on a real S3 server, with injected errors."""
 
 import copy
+import random
 import socket
 import threading
 import uuid
@@ -78,6 +79,18 @@ def test_reading_leaves_storage_options_unchanged(tmp_path, s3_server, proxy, pr
     dataset = JsonlDataset(f"{prefix}/*.jsonl", storage_options=options)
     assert read_batches(open_loader(dataset, tmp_path))[0][3] == [1]
     assert options == expected
+
+
+@pytest.mark.parametrize("mode", ["legacy", "standard"])
+def test_retries_of_botocore_leave_the_global_generator(tmp_path, s3_server, proxy, prefix, mode):
+    s3_server.create_filesystem().pipe(f"{prefix}/a.jsonl", b"1")
+    options = s3_server.get_storage_options(proxy.server_port)
+    options["config_kwargs"]["retries"] = {"mode": mode}
+    loader = open_loader(JsonlDataset(f"{prefix}/*.jsonl", storage_options=options), tmp_path)
+    expected = random.getstate()
+    proxy.faults.append(503)
+    assert read_batches(loader)[0][3] == [1]
+    assert not proxy.faults and random.getstate() == expected
 
 
 def test_explicit_urls_are_retried_too(tmp_path, s3_server, proxy, prefix, dataset):

@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from stepmark.data.files.library_draws import isolate_client_draws
 from stepmark.data.files.s3_listing import find_s3_filesystem, list_prefix
 from stepmark.data.files.shard_files import (
     DirectoryMatcher,
@@ -138,6 +139,7 @@ class _RemoteFiles(ShardFiles):
             self._filesystem, _ = fsspec.url_to_fs(urls[0], **_copy_options(storage_options))
         except (ImportError, ValueError) as error:
             raise UsageError(redact_credentials(f"cannot open {urls[0]!r}: {error}")) from error
+        isolate_client_draws()
         self._listed_entries: dict[str, Any] = {}
         paths = [fsspec.core.strip_protocol(url) for url in urls]
         url_prefix = "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://"
