@@ -9,7 +9,7 @@ from stepmark.data.order.packing import PackedSource
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.sampler_version import used_versions
 from stepmark.data.order.streams import EpochSource, ReadSettings, RecordSource
-from stepmark.data.rules import get_rules_version
+from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.wrappers import open_user_dataset
 from stepmark.errors import DataError, UsageError
 
@@ -37,7 +37,8 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
         return PackedSource(dataset, _open_mix(dataset.documents, settings))
     if isinstance(dataset, MixedDataset):
         return _open_mix(dataset, settings)
-    if isinstance(dataset, FileDataset):
+    has_user_code = not isinstance(dataset, FileDataset) or _has_overrides(dataset)
+    if isinstance(dataset, FileDataset) and not has_user_code:
         layout = dataset.open(settings.context)
     else:
         layout = open_user_dataset(dataset, settings.context)
@@ -47,7 +48,18 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
         used_versions.add(settings.context.sampler_version)
     if layout.record_count == 0:
         raise DataError(f"the dataset has no records ({layout.fingerprint})")
-    return EpochSource(layout, settings, has_user_code=not isinstance(dataset, FileDataset))
+    return EpochSource(layout, settings, has_user_code)
+
+
+def _has_overrides(dataset: FileDataset[object]) -> bool:
+    """A subclass that overrides a method of the Dataset protocol is read like a wrapper."""
+    names = [
+        name
+        for name in ("get_shard_sizes", "get_fingerprint", "read_records")
+        if getattr(getattr(dataset, name), "__func__", None) is not getattr(FileDataset, name)
+    ]
+    defect = f"{type(dataset).__name__}'s own {' and '.join(names)} is ignored"
+    return bool(names) and apply_rule(2, defect)
 
 
 def _open_mix(mix: MixedDataset, settings: ReadSettings) -> MixedSource:

@@ -36,7 +36,8 @@ def open_user_dataset(dataset: Dataset, context: InputContext) -> DatasetLayout:
     try:
         layout = compute_layout(dataset)
         for inner, inner_layout in scope.layouts.items():
-            if np.array_equal(inner.get_shard_sizes(), dataset.get_shard_sizes()):
+            # A subclass may override get_shard_sizes, whereas the layout has those of the files.
+            if np.array_equal(FileDataset.get_shard_sizes(inner), dataset.get_shard_sizes()):  # type: ignore[arg-type]
                 return replace(
                     inner_layout,
                     fingerprint=layout.fingerprint,

@@ -7,16 +7,18 @@ import msgspec
 import numpy as np
 import pytest
 
-from stepmark.data import BinaryDataset, GeneratedDataset, Loader, wrappers
+from stepmark.data import BinaryDataset, GeneratedDataset, JsonlDataset, Loader, wrappers
 from stepmark.data.formats import block_readers
 from stepmark.data.index import indexing
 from tests.unit.data.support import (
     FORMATS,
     create_context,
     read_batches,
+    read_values,
     record_read_sizes,
     simulate_process_restart,
     write_dataset,
+    write_jsonl_shards,
 )
 
 
@@ -144,3 +146,22 @@ def test_order_is_unchanged_without_a_shuffle_and_for_sampler_version_1(tmp_path
     assert read_ids(dataset, 2, shuffle=False) == list(range(6000))
     expected = read_ids(GeneratedDataset(np.copy, shard_sizes=[3000] * 2), 1)
     assert read_ids(dataset, 1) == expected != read_ids(dataset, 2)
+
+
+class Doubled(JsonlDataset):
+    def read_records(self, ids):
+        return [{"id": 2 * record["id"]} for record in super().read_records(ids)]
+
+
+class FirstShard(JsonlDataset):
+    def get_shard_sizes(self):
+        return super().get_shard_sizes()[:1]
+
+
+@pytest.mark.parametrize(
+    ("subclass", "expected"), [(Doubled, [0, 2, 4, 6, 8]), (FirstShard, [0, 1, 2])]
+)
+def test_overrides_of_a_file_dataset_take_effect(tmp_path, subclass, expected):
+    dataset = subclass(write_jsonl_shards(tmp_path / "data", [3, 2]))
+    assert [record["id"] for record in read_values(dataset, tmp_path)] == expected
+    assert sorted(row["id"] for batch in Loader(dataset, 2) for row in batch.records) == expected
