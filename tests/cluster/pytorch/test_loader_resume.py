@@ -126,9 +126,7 @@ def test_changed_data_is_refused_by_name(step):
         Run({"dataset": kinds.RECORDS[::-1]}, step, snapshot)
 
 
-@pytest.mark.parametrize(
-    "changes", [{"dataset": kinds.RECORDS[::-1]}, {"num_workers": 2}, {"batch_size": 3}]
-)
+@pytest.mark.parametrize("changes", [{"dataset": kinds.RECORDS[::-1]}, {"num_workers": 2}])
 def test_accepted_change_resumes_by_count_and_is_verified_afterwards(changes):
     options = {"dataset": kinds.RECORDS}
     expected = Run(options | changes).read_until(STEP_COUNT)
@@ -137,6 +135,16 @@ def test_accepted_change_resumes_by_count_and_is_verified_afterwards(changes):
     assert Run(options | changes, 38, run.snapshot).read_until(STEP_COUNT) == expected[38:]
     with pytest.raises(MismatchError):
         Run({"dataset": range(1, 47)}, 38, run.snapshot)
+
+
+def test_accepted_batch_size_skips_no_record_and_is_verified_afterwards():
+    """Epoch 1 has applied the records up to 21, which lies inside a batch of the new size."""
+    options, changed = {"dataset": kinds.RECORDS}, {"dataset": kinds.RECORDS, "batch_size": 3}
+    run = Run(changed, 36, take_snapshot_at(options, 36), is_input_changed=True)
+    assert [records for records, _ in run.read_until(38)] == [[21, 22, 23], [24, 25, 26]]
+    assert Run(changed, 38, run.snapshot).read_until(39)[0][0] == [27, 28, 29]
+    with pytest.raises(MismatchError):
+        Run(changed | {"dataset": range(1, 47)}, 38, run.snapshot)
 
 
 def test_allowed_change_that_did_not_happen_stays_exact():

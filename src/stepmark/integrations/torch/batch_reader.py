@@ -16,13 +16,18 @@ from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.errors import DataError
 from stepmark.integrations.torch.epoch_reader import END, LoaderEpochReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
-from stepmark.integrations.torch.loader_components import has_own_order, list_generators
+from stepmark.integrations.torch.loader_components import (
+    choose_order_seed,
+    has_own_order,
+    list_generators,
+)
 from stepmark.integrations.torch.loader_cursor import (
     LoaderCursor,
     LoaderPosition,
     Report,
     compute_step,
     encode_cursor,
+    locate_step,
 )
 from stepmark.integrations.torch.loader_variables import Digests
 from stepmark.integrations.torch.process_seeds import draw_keys
@@ -53,11 +58,14 @@ class LoaderBatchReader:
         self.loader = loader
         self.monitor = monitor
         seeds = [generator.initial_seed() for generator in list_generators(loader)]
-        self.cursor = LoaderCursor(seeds, epoch_steps, discard_count=0)
+        self.cursor = LoaderCursor(
+            seeds, epoch_steps, discard_count=0, batch_size=loader.batch_size
+        )
+        self.cursor.order_seed = choose_order_seed(loader)
         self.step = 0
         self.shares_generators = not (loader.num_workers or has_own_order(loader))
         self.process_digests: Digests | None = None
-        self._is_endless = is_endless
+        self.is_endless = is_endless
         # By process index, its latest report and a position that precedes it.
         self._reports: dict[int, tuple[Report, LoaderPosition]] = {}
         snapshot_steps: int = (loader.num_workers and loader.snapshot_every_n_steps) or 1
@@ -82,19 +90,18 @@ class LoaderBatchReader:
 
     def read_batch(self, report_progress: Callable[[int, int], None]) -> Batch:
         cursor = self.cursor
-        epoch, index = divmod(self.step, cursor.epoch_steps)
+        epoch, index = locate_step(cursor, self.step)
         if epoch != self._epoch:
             self._begin_epoch(LoaderPosition(epoch))
         if index % self._position_interval == 0 and not self._epoch_reader.has_ended:
             self._save_position(epoch, index)
-        may_end = self._is_iterable or index >= (self._length or 0)
+        may_end = self._is_iterable or self._epoch_reader.has_ended or index >= (self._length or 0)
         states = get_global_states() if self.shares_generators else {}
         with record_draws(GENERATOR_NAMES if states else ()) as drawn_names:
             records = self._epoch_reader.read_records(may_end)
-        if records is END and not may_end:
-            raise DataError(
-                f"the loader ended at step {self.step}, before its len() of {self._length}"
-            )
+        # A sampler or a curriculum may give this epoch another length than the first.
+        if records is END and not may_end and index < (length := get_length(self.loader) or 0):
+            raise DataError(f"the loader ended at step {self.step}, before its len() of {length}")
         is_last = index == cursor.epoch_steps - 1
         if is_last and self._is_iterable and records is not END:
             with suppress(Exception):  # A stream may reuse a buffer when it is read further.
@@ -120,13 +127,13 @@ class LoaderBatchReader:
     def end_epoch(self, report_progress: Callable[[int, int], None]) -> None:
         """Raise DataError if the epoch's steps have left batches of a finite loader unread."""
         cursor = self.cursor
-        if self._is_endless and not (
+        if self.is_endless and not (
             cursor.discard_count and cursor.endless_epoch in (None, self._epoch)
         ):
             return
         if self._epoch_reader.read_records(may_end=True) is END:
             return
-        if not self._is_endless:
+        if not self.is_endless:
             raise DataError(
                 f"the loader has more than {cursor.epoch_steps} batches in one epoch; pass a "
                 "larger max_batches to TorchLoader, or endless=True to end each epoch there"
@@ -178,6 +185,8 @@ class LoaderBatchReader:
             # Ranks that seed a generator alike, to shuffle alike, get equal keys for it.
             with preserve_global_generators():
                 cursor.epoch_keys[epoch] = draw_keys()
+            if cursor.order_seed is not None:
+                cursor.epoch_keys[epoch][-1] = cursor.order_seed
         self._epoch_reader = LoaderEpochReader(self.loader, self.monitor, cursor, position)
         self._epoch = epoch
 

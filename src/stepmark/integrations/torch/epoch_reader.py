@@ -2,20 +2,16 @@
 
 import copy
 from collections import deque
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
-import numpy as np
 from torch.utils.data import IterableDataset
 
 from stepmark.data.digests import compute_value_digest
-from stepmark.integrations.torch.generator_use import EpochGenerators
-from stepmark.integrations.torch.loader_components import (
-    has_own_order,
-    list_components,
-    list_generators,
-)
-from stepmark.integrations.torch.loader_cursor import LoaderCursor, LoaderPosition
+from stepmark.integrations.torch.generator_use import EpochGenerators, SamplerState
+from stepmark.integrations.torch.loader_components import has_own_order, set_epoch
+from stepmark.integrations.torch.loader_cursor import LoaderCursor, LoaderPosition, locate_step
 from stepmark.integrations.torch.loader_variables import Digests
 from stepmark.integrations.torch.variable_monitors import (
     GLOBAL_GENERATORS_NAME,
@@ -38,7 +34,7 @@ class LoaderEpochReader:
     def __init__(
         self, loader: Any, monitor: VariableMonitor, cursor: LoaderCursor, position: LoaderPosition
     ) -> None:
-        epoch, seeds = position.epoch, cursor.seeds
+        epoch = position.epoch
         self.batch_counts = dict(position.batch_counts)
         self.recent_processes: deque[int] = deque(maxlen=loader.num_workers)
         self.process_digests: Digests | None = None
@@ -49,32 +45,25 @@ class LoaderEpochReader:
         self._has_own_order = has_own_order(loader)
         self._saved_state: dict[str, Any] = position.loader_state
         """The loader's state after the last batch. Empty if it has not been copied yet."""
-        # Key the generators by epoch: torchdata does not restore them for later epochs.
-        for index, (generator, seed) in enumerate(zip(list_generators(loader), seeds, strict=True)):
-            generator.manual_seed(
-                int(np.random.SeedSequence([seed, epoch, index]).generate_state(1)[0])
-            )
+        self._sampler_state = SamplerState(loader, cursor.seeds, epoch)
         self._generators = EpochGenerators(epoch, cursor.epoch_keys[epoch])
-        with self._generators.activate():
-            for component in (*list_components(loader), loader.dataset):
-                if hasattr(component, "set_epoch"):
-                    component.set_epoch(epoch)
+        with self._sampler_state.activate(), self._generators.activate():
+            set_epoch(loader, epoch)
             self._iterator = self._create_iterator(cursor, position)
-
-    @property
-    def has_ended(self) -> bool:
-        return self._iterator is None
+        self.has_ended = False
+        # With persistent_workers, the loop's own iter(loader) would reset and reuse this iterator.
+        self._iterator._reset = _replace_iterator
 
     def read_records(self, may_end: bool) -> Any:
         """Return the next batch, or END."""
         if self.has_ended:
             return END
-        with self._activate_generators():
+        with self._activate_pass():
             if may_end:  # The state of an exhausted loader would resume at the next epoch.
                 self._copy_state()
             records: Any = next(self._iterator, END)
         if records is END:
-            self._iterator = None
+            self.has_ended = True
             self.recent_processes.clear()
             return END
         self._saved_state = {}
@@ -86,29 +75,34 @@ class LoaderEpochReader:
 
     def save_state(self) -> dict[str, Any]:
         if not self._saved_state:
-            with self._activate_generators():
+            with self._activate_pass():
                 self._copy_state()
         return self._saved_state
 
     def compute_digests(self) -> Digests:
         """Return the variables of the loader and of its running iterator, in this process."""
-        reader = self._monitor.read_variables()
-        if not self.has_ended:
-            reader.read_iterator(self._get_user_iterator(), self._seek_index)
-            if self._has_own_order:
-                reader.digests[GLOBAL_GENERATORS_NAME] = compute_value_digest(
-                    self._generators.states
-                )
+        with self._sampler_state.activate():
+            reader = self._monitor.read_variables()
+            if not self.has_ended:
+                reader.read_iterator(self._get_user_iterator(), self._seek_index)
+        if self._has_own_order and not self.has_ended:
+            reader.digests[GLOBAL_GENERATORS_NAME] = compute_value_digest(self._generators.states)
         return reader.digests
 
     def close(self) -> None:
-        if self._loader.num_workers and not self.has_ended:
+        if self._loader.num_workers:
             self._iterator._shutdown_workers()
-        self._iterator = None
+        self._iterator, self.has_ended = None, True
         self._loader.load_state_dict({})  # Releases the loader's reference to the iterator.
 
-    def _activate_generators(self) -> AbstractContextManager[None]:
-        return self._generators.activate() if self._has_own_order else nullcontext()
+    @contextmanager
+    def _activate_pass(self) -> Iterator[None]:
+        self._loader._iterator = self._iterator  # The loop may have iterated over the loader.
+        with (
+            self._sampler_state.activate(),
+            self._generators.activate() if self._has_own_order else nullcontext(),
+        ):
+            yield
 
     def _copy_state(self) -> None:
         self._saved_state = self._saved_state or copy.deepcopy(self._loader.state_dict())
@@ -127,7 +121,7 @@ class LoaderEpochReader:
         required_counts = {
             report.process_index: report.batch_count
             for report in cursor.reports
-            if report.step // cursor.epoch_steps == position.epoch
+            if locate_step(cursor, report.step)[0] == position.epoch
         }
         hooks = ProcessMonitor(loader, self._monitor.process_local, position, required_counts)
         loader.worker_init_fn, loader.collate_fn = hooks.initialize_process, hooks.collate_batch
@@ -135,3 +129,7 @@ class LoaderEpochReader:
             return iter(loader)
         finally:
             loader.worker_init_fn, loader.collate_fn = original_functions
+
+
+def _replace_iterator(loader: Any) -> None:
+    loader._iterator = loader._get_iterator()

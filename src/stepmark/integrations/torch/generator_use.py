@@ -1,4 +1,4 @@
-"""Separates a loader's draws from the global generators from the job's draws.
+"""Separates a loader's draws from the job's draws.
 
 Such draws may decide the order of a whole epoch, so a resume must be able to repeat them without
 repeating the steps.
@@ -6,7 +6,13 @@ repeating the steps.
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Any
 
+import numpy as np
+from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
+
+from stepmark.data.rules import get_rules_version
+from stepmark.integrations.torch.loader_components import list_components, list_generators
 from stepmark.integrations.torch.process_seeds import seed_global_generators
 from stepmark.state.codec.generators import get_global_states, set_global_states
 
@@ -34,3 +40,47 @@ class EpochGenerators:
             set_global_states(self.states)
             yield
             self.states = get_global_states()
+
+
+class SamplerState:
+    """A loader's generators and counters, as one pass sees them.
+
+    The loop may use the same objects between two batches, as an evaluation does that shares a
+    generator or iterates over the loader. It gets another stream from each generator.
+    """
+
+    def __init__(self, loader: Any, seeds: list[int], epoch: int) -> None:
+        generators = list_generators(loader)
+        # Key the generators by epoch: torchdata does not restore them for later epochs.
+        pairs = [
+            np.random.SeedSequence([seed, epoch, index]).generate_state(2).tolist()
+            for index, seed in enumerate(seeds)
+        ]
+        for generator, (pass_seed, _) in zip(generators, pairs, strict=True):
+            generator.manual_seed(pass_seed)
+        self._generators = generators if get_rules_version() > 1 else []
+        self._states = [generator.get_state() for generator in self._generators]
+        for generator, (_, loop_seed) in zip(self._generators, pairs, strict=False):
+            generator.manual_seed(loop_seed)
+        self._samplers = [
+            sampler
+            for sampler in list_components(loader)
+            if isinstance(sampler, StatefulDistributedSampler)
+        ]
+        self._counts = [sampler.yielded for sampler in self._samplers]
+
+    @contextmanager
+    def activate(self) -> Iterator[None]:
+        for sampler, count in zip(self._samplers, self._counts, strict=True):
+            sampler.yielded = count
+        self._swap_states()
+        try:
+            yield
+        finally:
+            self._swap_states()
+            self._counts = [sampler.yielded for sampler in self._samplers]
+
+    def _swap_states(self) -> None:
+        states, self._states = self._states, [g.get_state() for g in self._generators]
+        for generator, state in zip(self._generators, states, strict=True):
+            generator.set_state(state)

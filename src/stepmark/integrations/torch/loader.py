@@ -86,7 +86,8 @@ class TorchLoader:
         }
 
     def get_step_count(self) -> int:
-        return self._epochs * self._epoch_steps
+        step_offset = self._reader.cursor.step_offset if self._reader else 0
+        return step_offset + self._epochs * self._epoch_steps
 
     def start(self, step: int, cursor: Any) -> None:
         if not cursor:
@@ -94,6 +95,7 @@ class TorchLoader:
         reader = self._get_reader()
         if step == 0:
             reader.cursor.seeds = cursor["seeds"]
+            reader.cursor.order_seed = cursor.get("order_seed")
             reader.cursor.discard_count = cursor.get("discard_count", RELEASED_DISCARD_COUNT)
         elif "changes" in cursor:
             LoaderResume(

@@ -1,16 +1,33 @@
 """Inspects a StatefulDataLoader's samplers, generators and `state_dict`."""
 
+from collections.abc import Iterable
 from typing import Any
 
 import torch
-from torch.utils.data import IterableDataset
+from torch.utils.data import Dataset, IterableDataset, Sampler
 
+from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.state.codec.instances import get_class_name, get_package
 
 _STANDARD_PACKAGES = ("torch", "torchdata", "builtins")
+_INJECTION_DEFECT = (
+    "the sampler {} gets a generator in place of None, so that ranks with different seeds may "
+    "skip and repeat records"
+)
 
 
 def list_components(loader: Any) -> list[Any]:
+    """Return the loader, its samplers, and those that they hold as `sampler`."""
+    components = {id(component): component for component in _list_outer_components(loader)}
+    pending = list(components.values()) if get_rules_version() > 1 else []
+    while pending:
+        if id(inner := getattr(pending.pop(0), "sampler", None)) not in components:
+            components[id(inner)] = inner
+            pending.append(inner)
+    return list(components.values())
+
+
+def _list_outer_components(loader: Any) -> list[Any]:
     inner_sampler = getattr(loader.batch_sampler, "sampler", None)
     components = [loader, loader.sampler, loader.batch_sampler, inner_sampler]
     for shard in (loader.sampler, loader.batch_sampler):
@@ -19,28 +36,88 @@ def list_components(loader: Any) -> list[Any]:
     return list({id(component): component for component in components}.values())
 
 
+def set_epoch(loader: Any, epoch: int) -> None:
+    """An outer object is called last, so that it decides the epoch of those inside it."""
+    outer = [*_list_outer_components(loader), loader.dataset]
+    nested = [inner for inner in _list_nested_components(outer) if hasattr(inner, "set_epoch")]
+    names = ", ".join(dict.fromkeys(type(inner).__name__ for inner in nested))
+    if nested and not apply_rule(2, f"TorchLoader never calls set_epoch of the nested {names}"):
+        nested = []
+    for component in (*reversed(nested), *outer):
+        if hasattr(component, "set_epoch"):
+            component.set_epoch(epoch)
+
+
+def _list_nested_components(outer: list[Any]) -> list[Any]:
+    """An object with `set_epoch` is responsible for what it holds, except for its `sampler`."""
+    components, known_ids = outer[1:], set(map(id, outer))
+    for component in components:  # It grows.
+        fields = getattr(component, "__dict__", {})
+        is_responsible = hasattr(component, "set_epoch")
+        for field in [fields.get("sampler")] if is_responsible else fields.values():
+            for inner in _list_items(field):
+                if id(inner) not in known_ids and _is_component(inner):
+                    known_ids.add(id(inner))
+                    components.append(inner)
+    return components[len(outer) - 1 :]
+
+
+def _list_items(value: Any) -> Iterable[Any]:
+    """A container may have millions of records, so its first item stands for the others."""
+    items = value.values() if isinstance(value, dict) else value
+    if isinstance(value, dict | list | tuple) and _is_component(next(iter(items), None)):
+        return list(items)
+    return [value]
+
+
+def _is_component(value: object) -> bool:
+    cls = type(value)
+    is_iterable = hasattr(cls, "__iter__") or hasattr(cls, "__getitem__")
+    return issubclass(cls, Sampler | Dataset) or (is_iterable and hasattr(cls, "set_epoch"))
+
+
 def list_generators(loader: Any) -> list[torch.Generator]:
-    """Give a generator to each component that would otherwise draw from the global one."""
+    """Give a generator to each of PyTorch's components that would draw from the global one.
+
+    For a user's sampler, a `generator` of None may mean something else, such as the epoch's seed.
+    """
     generators = []
     for component in list_components(loader):
-        if getattr(component, "generator", False) is None:
+        if _lacks_generator(component) and not (
+            component is not loader
+            and _has_own_sampler(loader)
+            and apply_rule(2, _INJECTION_DEFECT.format(type(component).__name__))
+        ):
             component.generator = torch.Generator().manual_seed(torch.initial_seed())
         if isinstance(getattr(component, "generator", None), torch.Generator):
             generators.append(component.generator)
     return generators
 
 
+def choose_order_seed(loader: Any) -> int | None:
+    """Return the seed for the global draws of samplers to which list_generators gave none."""
+    return torch.initial_seed() if any(map(_lacks_generator, list_components(loader))) else None
+
+
 def has_own_order(loader: Any) -> bool:
     """Whether the user's code orders the records. It then draws from EpochGenerators."""
-    return isinstance(loader.dataset, IterableDataset) or any(
-        get_package(type(sampler)) not in _STANDARD_PACKAGES
-        for sampler in list_components(loader)[1:]
-    )
+    return isinstance(loader.dataset, IterableDataset) or _has_own_sampler(loader)
+
+
+def _has_own_sampler(loader: Any) -> bool:
+    samplers = list_components(loader)[1:]
+    return any(get_package(type(sampler)) not in _STANDARD_PACKAGES for sampler in samplers)
+
+
+def _lacks_generator(component: object) -> bool:
+    return getattr(component, "generator", False) is None
 
 
 def can_seek(loader_state: Any) -> bool:
     """False if torchdata would itself read batches again, which it miscounts for a stream."""
     state = loader_state
+    if state.get("_iterator_finished"):  # torchdata would begin the next epoch.
+        return False
     if "_snapshot" in state:
         if state["_steps_since_snapshot"]:
             return False

@@ -40,7 +40,7 @@ class LoaderCursor(msgspec.Struct):
 
     Attributes:
         seeds: The initial seeds of the loader's and the samplers' generators.
-        epoch_steps: The steps in one epoch, which relate positions to steps.
+        epoch_steps: The steps in one epoch. With `step_offset`, they relate positions to steps.
         epoch_keys: The seeds of each epoch's global generators.
         origin: Where the recorded history begins: step 0, or the last unverifiable resume.
         epoch_start: The first position in the current epoch.
@@ -56,6 +56,10 @@ class LoaderCursor(msgspec.Struct):
         generator_states: The states of the generators of `seeds`, from which the loop may draw too.
         endless_epoch: The first epoch after whose last step the loader had further batches.
         discard_count: The batches that are discarded there. It is 0 unless 0.2.0 began the job.
+        step_offset: The step of the first position. It is 0 unless earlier batches or epochs had
+            other sizes.
+        batch_size: That of the loader. None also in a cursor of a release up to 0.3.0.
+        order_seed: The result of choose_order_seed. It replaces PyTorch's seed in `epoch_keys`.
     """
 
     seeds: list[int]
@@ -73,6 +77,9 @@ class LoaderCursor(msgspec.Struct):
     generator_states: list[bytes] = []
     endless_epoch: int | None = None
     discard_count: int = RELEASED_DISCARD_COUNT
+    step_offset: int = 0
+    batch_size: int | None = None
+    order_seed: int | None = None
 
 
 def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:
@@ -90,4 +97,9 @@ def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:
 
 
 def compute_step(cursor: LoaderCursor, position: LoaderPosition) -> int:
-    return position.epoch * cursor.epoch_steps + position.index
+    return cursor.step_offset + position.epoch * cursor.epoch_steps + position.index
+
+
+def locate_step(cursor: LoaderCursor, step: int) -> tuple[int, int]:
+    """Return the epoch, and the index in it."""
+    return divmod(step - cursor.step_offset, cursor.epoch_steps)

@@ -20,7 +20,12 @@ from stepmark.errors import MismatchError
 from stepmark.integrations.torch.batch_reader import LoaderBatchReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
 from stepmark.integrations.torch.loader_components import can_seek, list_generators
-from stepmark.integrations.torch.loader_cursor import LoaderCursor, LoaderPosition, compute_step
+from stepmark.integrations.torch.loader_cursor import (
+    LoaderCursor,
+    LoaderPosition,
+    compute_step,
+    locate_step,
+)
 from stepmark.integrations.torch.loader_variables import ITERATOR_NAME, Digests, is_declared
 from stepmark.integrations.torch.trial_process import ReportProgress, run_trial
 from stepmark.integrations.torch.variable_monitors import list_changed_names
@@ -49,6 +54,7 @@ class LoaderResume:
         self._context = context
         self._report_trial = partial(context.report_progress, "verifying the loader's position")
         self._has_used_loader = False
+        self._target = self._map_position()
         self._state_digests = reader.monitor.compute_state_digests()
         self._uses_state = self._state_digests != reader.monitor.initial_state_digests
         """The restore has changed an object that the loader reaches."""
@@ -83,14 +89,35 @@ class LoaderResume:
             "reading changes out of `state`" + self._describe_variables()
         )
 
+    def _map_position(self) -> LoaderPosition:
+        """Return the position after the checkpoint, in batches and epochs of their present sizes.
+
+        Other sizes have passed the comparison of fingerprints, so they are accepted.
+        """
+        saved, current = self._saved, self._reader.cursor
+        epoch, last_index = locate_step(saved, self._step - 1)
+        index = last_index + 1
+        saved_size = str(saved.batch_size or self._context.saved_fingerprint.get("batch_size"))
+        size = current.batch_size
+        is_resized = size and saved_size.isdigit() and int(saved_size) != size
+        if not is_resized and saved.epoch_steps == current.epoch_steps:
+            return LoaderPosition(epoch, index)
+        # A higher max_batches extends the last epoch of an endless loader.
+        is_finished = index == saved.epoch_steps and not self._reader.is_endless
+        if size and is_resized:  # This skips no record, and repeats less than one batch.
+            index = index * int(saved_size) // size
+        if is_finished or index >= current.epoch_steps:
+            return LoaderPosition(epoch + 1)
+        return LoaderPosition(epoch, index)
+
     def _generate_attempts(self) -> Iterator[Attempt]:
-        saved, epoch_steps = self._saved, self._reader.cursor.epoch_steps
-        epoch, last_index = divmod(self._step - 1, epoch_steps)
-        new_epoch = LoaderPosition(epoch, 0, {}, saved.epoch_start.checksum)
-        # Another length of an epoch has passed the comparison of fingerprints, so it is accepted.
-        is_moved = (epoch, last_index) != divmod(self._step - 1, saved.epoch_steps)
+        saved, target = self._saved, self._target
+        new_epoch = LoaderPosition(target.epoch, 0, {}, saved.epoch_start.checksum)
+        is_moved = compute_step(saved, target) != self._step or not target.index
+        if target.epoch and saved.epoch_steps != self._reader.cursor.epoch_steps:
+            is_moved = True
         if not is_moved:
-            end = LoaderPosition(epoch, last_index + 1, saved.loader_state)
+            end = LoaderPosition(target.epoch, target.index, saved.loader_state)
             yield from self._generate_recorded_attempts(new_epoch, end)
         if is_moved or self._context.is_input_changed:
             yield Attempt(new_epoch, compares_batches=False, compares_variables=False)
@@ -187,9 +214,14 @@ class LoaderResume:
     def _prepare_cursor(self, attempt: Attempt) -> LoaderCursor:
         """An attempt that does not compare batches begins a new history."""
         current, position = self._reader.cursor, attempt.position
-        cursor = msgspec.structs.replace(self._saved, epoch_steps=current.epoch_steps)
+        cursor = msgspec.structs.replace(
+            self._saved, epoch_steps=current.epoch_steps, batch_size=current.batch_size
+        )
+        cursor.step_offset += self._step - compute_step(cursor, self._target)
         if len(cursor.seeds) != len(current.seeds):  # Another sampler.
             cursor.seeds, cursor.generator_states = current.seeds, []
+        if cursor.order_seed is None or current.order_seed is None:
+            cursor.order_seed = current.order_seed
         if not attempt.compares_batches:
             cursor.origin, cursor.epoch_start, cursor.samples = position, position, {}
         return cursor
