@@ -224,7 +224,7 @@ class Session:
                 case TakeSnapshot():
                     self._take_snapshot(action)
                 case WaitForDirective(timeout=None):
-                    self._set_activity("holding")
+                    self._set_activity(action.activity)
                     yield from self._wait_until(action.condition)
                     self._set_activity("stepping")
                 case WaitForDirective():

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from stepmark.agent.pacing import MINIMUM_BYTES_PER_SECOND, UploadPacer
 from stepmark.protocol.agent import Snapshot
@@ -36,3 +37,11 @@ def test_unknown_cost_and_held_snapshot_are_not_paced():
 def test_only_a_given_rate_applies_without_a_spare_core(rate):
     pacer = UploadPacer(JobConfig(upload_bytes_per_second=rate), has_spare_core=False)
     assert pacer.choose_rate(0.0, create_snapshot(1.0)) == rate
+
+
+def test_rate_keeps_up_with_the_output_of_a_small_state():
+    pacer = UploadPacer(JobConfig())
+    snapshot = Snapshot(1, 1, 1, 1000, 1000, 500_000_000, 600_000_000, False, False, {})
+    snapshot = replace(snapshot, cost_seconds=1.0)
+    pacer.choose_rate(0.0, snapshot)
+    assert pacer.choose_rate(4.0, snapshot) == pytest.approx(1.25 * 100_001_000 / 0.4)

@@ -112,8 +112,8 @@ class AgentNode:
         self._machine.standby_is_ready = self._workers.prepare_standby(self._machine.part_size)
         if upload := self._running.get("upload"):
             self._machine.transferred_bytes = upload.total_bytes
-            if progress.activity == "holding" or (permit and permit.hold):
-                upload.bytes_per_second = None  # The job's last checkpoint is queued behind it.
+            if progress.activity in ("holding", "throttled") or (permit and permit.hold):
+                upload.bytes_per_second = None  # The ranks wait for its end.
         if archive := self._running.get("archive"):
             self._machine.archive_progress = archive.total_bytes
         if rewrite := self._running.get("rewrite"):

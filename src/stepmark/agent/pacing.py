@@ -32,7 +32,9 @@ class UploadPacer:
         if snapshot.held:  # Every rank is waiting for this commit.
             return None
         if self._is_automatic and interval > 0:
-            rate = WIRE_OVERHEAD * snapshot.part_size / (UPLOAD_FRACTION * interval)
+            output_end = snapshot.output_start + snapshot.output_size - snapshot.output_offset
+            size = max(snapshot.part_size, output_end)
+            rate = WIRE_OVERHEAD * size / (UPLOAD_FRACTION * interval)
             self.bytes_per_second = max(MINIMUM_BYTES_PER_SECOND, rate)
         if limit and config.upload_bytes_per_second is None:
             return min(limit, self.bytes_per_second or limit)

@@ -84,6 +84,13 @@ class RankGroup:
     def list_lagging_ranks(self) -> tuple[int, ...]:
         return tuple(sorted({*self.detector.lagging_ranks, *self.stopped_agents.ranks}))
 
+    def is_throttled(self, minimum_seconds: float = 0.0) -> bool:
+        """Whether the ranks wait for a commit, because one has too much uncommitted output."""
+        return any(
+            report.progress.activity == "throttled" and report.stalled_seconds >= minimum_seconds
+            for report in self.reports
+        )
+
     def advance_checkpoints(
         self, now: float, record: ControlRecord, can_store: bool, due: bool, hold: bool
     ) -> None:
@@ -97,6 +104,8 @@ class RankGroup:
         milestone = self._context.config.find_next_milestone(record.get_committed_step())
         if any(report.progress.step == milestone for report in holding):
             trial.handle_milestone_wait(milestone, record.get_committed_step())
+        if self.is_throttled():
+            trial.handle_throttled_ranks()
         is_length_unknown = self.is_running and self.step_count is None
         trial.update_schedule(
             now - self._start_time,

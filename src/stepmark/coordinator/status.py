@@ -14,6 +14,7 @@ from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.redundancy import compute_voter_redundancy
 
 REPORTED_FAILURE_COUNT = 3
+THROTTLED_MESSAGE = "steps wait for a checkpoint, because a rank has too much uncommitted output"
 
 
 def add_leader_status(
@@ -22,6 +23,8 @@ def add_leader_status(
     """status.message names the missing storage nodes if there is no quorum."""
     group = leader.group
     state, message = _get_state(leader, status.message)
+    if state == "running" and group and group.is_throttled(context.config.failure_timeout):
+        message = "; ".join(filter(None, (THROTTLED_MESSAGE, message)))
     status = leader.drains.add_status(status, leader.record)
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
     quarantines = leader.recorder.create_attribution(leader.record).list_quarantines()
@@ -116,7 +119,8 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         return "waiting", quorum_message
     preparing: JobState = "recovering" if leader.record.checkpoints else "starting"
     if leader.rewrites.import_count:
-        return "starting", f"importing the archive: {leader.rewrites.import_count} objects are left"
+        message = f"importing the archive: {leader.rewrites.import_count} objects are left"
+        return "starting", "; ".join(filter(None, (message, leader.rewrites.last_error)))
     if leader.set_commit.attempt:
         return "recovering", "committing the local snapshots"
     if group is None:

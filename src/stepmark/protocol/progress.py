@@ -5,7 +5,8 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-Activity = Literal["idle", "starting", "stepping", "holding", "finishing", "returned"]
+Activity = Literal["idle", "starting", "stepping", "holding", "finishing", "returned", "throttled"]
+"""A holding rank waits for a checkpoint. So does a throttled one, because of its output."""
 NOT_WAITING = -1
 WAITING_FOR_UNKNOWN_RANK = -2
 

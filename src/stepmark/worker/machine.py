@@ -11,14 +11,19 @@ from msgspec import Struct
 
 from stepmark.protocol.agent import Permit
 from stepmark.protocol.config import JobConfig
+from stepmark.protocol.progress import Activity
 from stepmark.protocol.worker import WorkerDirective
 from stepmark.worker.output import OutputBuffer
 
 NOT_READY, DUE, HOLD, FINISH, NOT_FINISH, REQUESTED, LOCAL = (1 << bit for bit in range(7))
 UNVERIFIED = 1 << 7
 """In the barrier before the first step: the rank has no reference digests."""
+THROTTLE, NO_THROTTLE = 1 << 8, 1 << 9
+"""A rank that has yet to verify its resume could take no snapshot, so it prevents the wait."""
 OUTPUT_CHECKPOINT_BYTES = 64 << 20
 """This much uncommitted output makes a checkpoint due."""
+OUTPUT_LIMIT_BYTES = 256 << 20
+"""With this much on one rank, all ranks wait until they can take a snapshot."""
 PERMIT_WAIT_SECONDS = 1.0
 """A requested checkpoint waits for the previous one until this long after its reference step.
 
@@ -55,6 +60,7 @@ class WaitForDirective(Struct, frozen=True):
 
     condition: Callable[[WorkerDirective], object]
     timeout: float | None = None
+    activity: Activity = "holding"
 
 
 WorkerAction = RunBarrier | TakeSnapshot | WaitForDirective
@@ -123,6 +129,8 @@ class WorkerMachine:
         may_snapshot = (
             self.phase is not WorkerPhase.VERIFYING or self.step + 1 == self._verified_step
         )
+        control |= THROTTLE * (self.output.get_uncommitted_size() >= OUTPUT_LIMIT_BYTES)
+        control |= NO_THROTTLE * (not may_snapshot)
         self._permit = directive.permit if self.has_unused_permit(directive) else None
         if self._permit is None or not may_snapshot:
             return control | NOT_READY
@@ -138,7 +146,7 @@ class WorkerMachine:
         if self.phase is WorkerPhase.REFERENCE:
             yield from self._end_reference()
         self._observe_directive()
-        if self.output.get_size() - self.output.committed_size >= OUTPUT_CHECKPOINT_BYTES:
+        if self.output.get_uncommitted_size() >= OUTPUT_CHECKPOINT_BYTES:
             self.is_requested = True
         if not self.finish_called and (self._control is None or self.step + 1 >= self.step_count):
             yield RunBarrier(NOT_FINISH)
@@ -150,6 +158,9 @@ class WorkerMachine:
         """Call it between two steps. The permit is the one that the last collective saw."""
         while (self._control or 0) & NOT_READY and self._config.is_milestone(self.step):
             yield WaitForDirective(self.has_unused_permit)
+            yield RunBarrier()
+        while (self._control or 0) & (NOT_READY | THROTTLE | NO_THROTTLE) == NOT_READY | THROTTLE:
+            yield WaitForDirective(self.has_unused_permit, activity="throttled")
             yield RunBarrier()
         if (self._control or 0) & NOT_READY and self._is_checkpoint_requested():
             timeout = max(0.0, self._permit_deadline - self._read_clock())

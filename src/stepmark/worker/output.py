@@ -17,6 +17,9 @@ class OutputBuffer:
     def get_size(self) -> int:
         return self.offset + len(self.data)
 
+    def get_uncommitted_size(self) -> int:
+        return self.get_size() - self.committed_size
+
     def is_full_segment(self) -> bool:
         """A shorter tail is saved in the part, so that the next segment can replace it."""
         return len(self.data) >= self._segment_bytes

@@ -1,7 +1,7 @@
 """The replay check: a repeated step must reproduce its batch, collectives, output and state."""
 
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 import msgspec
@@ -54,6 +54,8 @@ class ReplayCheck:
         self._state = state
         self._unverified_keys = unverified_keys
         self._batch_digest = 0
+        self._send_reference: Callable[[dict[str, int]], None] | None = None
+        """Between two steps, if the first has left the state's digests to the background."""
         assignment = session.assignment
         # The references of earlier format versions have the same digest, so they are compared too.
         arguments = {"args": format_arguments(session.config.job.args)}
@@ -94,6 +96,7 @@ class ReplayCheck:
         self._log.open([assignment.rank, own.program, own.input], self._snapshot_generation)
 
     def begin_step(self, batch: object) -> None:
+        self._send_reference = None
         if self._session.config.job.replay_check:
             self._batch_digest = compute_batch_digest(batch)
             self._session.hashers.reset()
@@ -130,6 +133,14 @@ class ReplayCheck:
         if len(self._log.steps) >= LOG_CHECKPOINT_STEPS and not has_open_attempt:
             machine.is_requested = True
 
+    def complete_reference(self, copier: BackgroundCopier) -> None:
+        """Call it before a wait for a commit: no further step would replace voided digests."""
+        if send_reference := self._send_reference:
+            self._send_reference = None
+            copier.end_step()
+            if not any(entry.state for entry in self._next_reference.steps):
+                send_reference(self._digest_state())
+
     def _digest_state(self, version: int = DIGEST_VERSION) -> dict[str, int]:
         thread_count = self._session.config.copy_threads
         return self._state.compute_digests(thread_count, self._unverified_keys, version)
@@ -159,6 +170,8 @@ class ReplayCheck:
         )
         if index or is_last or not copier.digest_in_background(start, send_reference):
             send_reference(self._digest_state())
+        else:
+            self._send_reference = send_reference
         session.cost.add_digests(time.perf_counter() - start_time)
 
     def _compare_step(self, expected: StepDigests, actual: StepDigests, paths: list[str]) -> None:

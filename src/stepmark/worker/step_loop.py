@@ -131,7 +131,8 @@ class StepLoop(Generic[BatchT]):
                 case TakeSnapshot():
                     self._snapshots.take_snapshot(action, self._source.get_cursor())
                 case WaitForDirective(timeout=None):
-                    session.set_activity("holding")
+                    self._replay.complete_reference(self._snapshots.copier)
+                    session.set_activity(action.activity)
                     session.wait_until(action.condition)
                     session.set_activity("stepping")  # A state_dict may hang, and must time out.
                 case WaitForDirective():

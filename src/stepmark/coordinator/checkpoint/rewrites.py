@@ -59,6 +59,7 @@ class Rewrites:
         self._failure_counts: Counter[ObjectKey] = Counter()
         self._stall_counts: Counter[ObjectKey] = Counter()
         self._agent_failure_times: dict[int, float] = {}
+        self._successful_agents: set[int] = set()
 
     def plan_tasks(
         self, record: ControlRecord, storage: StorageMap, recently_absent: Collection[int]
@@ -105,7 +106,7 @@ class Rewrites:
         """spares and ranks are the process ids that may get a task, in order of preference."""
         for process_id, task in list(self.tasks.items()):
             if error := self._advance_task(now, record, process_id, task):
-                self._record_failure(now, process_id, error)
+                self._record_failure(now, record, process_id, error)
         if self.tasks:
             self._cancel_stalled_task(now, [*spares, *ranks])
         if not self._plans or not storage.can_store():
@@ -192,6 +193,7 @@ class Rewrites:
             if (stored := report.rewrite.stored) is None:
                 return report.rewrite.error
             task.stored = stored
+            self._successful_agents.add(process_id)
             task.confirmation = HolderConfirmation(self._context, *key[:2], [stored])
         task.is_ready = task.confirmation.confirm_objects(now, record)
         return task.confirmation.error
@@ -208,17 +210,28 @@ class Rewrites:
         self.last_error = error
         self._context.log_event("rewrite_failed", rank=task.rewrite.key.rank, message=error)
 
-    def _record_failure(self, now: float, process_id: int, error: str) -> None:
+    def _record_failure(
+        self, now: float, record: ControlRecord, process_id: int, error: str
+    ) -> None:
         source = self.tasks[process_id].rewrite.sources[0]
         self._end_failed_task(now, process_id, error)
         if source.key not in self._live_keys:
             return
-        self._failure_counts[source.key] += 1
+        if source.holders or self._is_archive_at_fault(record, process_id):
+            self._failure_counts[source.key] += 1
         failure_count = self._failure_counts[source.key]
         delay = self._context.config.retry_seconds * 2 ** min(failure_count, 8)
         self._retry_times[source.key] = now + delay
         if not source.holders and failure_count >= IMPORT_FAILURE_LIMIT:
-            raise StepmarkError(f"cannot import the archive: {error}")
+            raise StepmarkError(f"cannot import the archive: {self.last_error}")
+
+    def _is_archive_at_fault(self, record: ControlRecord, process_id: int) -> bool:
+        """An agent that has imported nothing may lack disk space, or a route to the store."""
+        agents = self._context.registry.agents
+        have_all_failed = agents.keys() <= self._agent_failure_times.keys()
+        return process_id in self._successful_agents or (
+            have_all_failed and len(agents) >= record.world_size
+        )
 
 
 def _resolve_holders(

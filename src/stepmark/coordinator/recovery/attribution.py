@@ -83,6 +83,34 @@ class Attribution:
         is_over_limit = count >= RESTART_LIMIT_FACTOR * self._config.restart_limit
         return f"{count} failures without a new checkpoint" if is_over_limit else None
 
+    def get_retry_delay(self) -> float:
+        """Return the seconds until a failed step may run again. Its cause may be a short outage.
+
+        The attempts span one failure timeout for each of restart_limit. The first retry has no
+        delay, and neither has any retry of a job that has never completed a step.
+        """
+        if not self._entries or (newest := self._entries[-1]).cause not in RETRIED_CAUSES:
+            return 0.0
+        if not any(other.step for entry in self._retried for other in entry.ranks):
+            return 0.0
+        failed, config = newest.ranks[0], self._config
+        key = (failed.step, failed.error_type)
+        entries = [e for e in self._retried if any((f.step, f.error_type) == key for f in e.ranks)]
+        ranks = {other.rank for entry in entries for other in entry.ranks}
+        if len(count_failures(entries)) == 1 < len(ranks) and self._can_swap_ranks():
+            return 0.0  # The failures stay on one machine, and lead to its quarantine instead.
+        limit = self._get_attempt_limit(newest.cause, failed)
+        fraction = min(1.0, (len(entries) - 1) / (limit - 2)) if limit > 2 else 1.0
+        span_seconds = fraction * config.restart_limit * config.failure_timeout
+        return max(0.0, entries[0].elapsed_seconds + span_seconds - self._log.elapsed_seconds)
+
+    def describe_retry_delay(self) -> str:
+        failed, config = self._entries[-1].ranks[0], self._config
+        return (
+            f"rank {failed.rank} failed at step {failed.step}: {failed.error_type}; "
+            f"retrying within {config.restart_limit * config.failure_timeout:g} s"
+        )
+
     def list_quarantines(self) -> dict[str, Quarantine]:
         quarantines = {}
         for machine, entries in self._find_bad_machines().items():
@@ -132,6 +160,12 @@ class Attribution:
         )
         return list(filter(None, attempts))
 
+    def _get_attempt_limit(self, cause: str, failed: FailedRank) -> int:
+        limit, can_swap = self._config.restart_limit, self._can_swap_ranks()
+        if failed.error_type == EXTERNAL_KILL or (cause == "exit" and not can_swap):
+            limit *= EXIT_LIMIT_FACTOR
+        return max(2, limit) if can_swap else limit
+
     def _is_reproducible(
         self,
         cause: str,
@@ -139,12 +173,9 @@ class Attribution:
         attempts: list[dict[int, str]],
         rank_machines: Collection[str],
     ) -> bool:
-        limit, can_swap = self._config.restart_limit, self._can_swap_ranks()
-        if failed.error_type == EXTERNAL_KILL or (cause == "exit" and not can_swap):
-            limit *= EXIT_LIMIT_FACTOR
-        if not can_swap:
+        limit = self._get_attempt_limit(cause, failed)
+        if not self._can_swap_ranks():
             return len(attempts) >= limit
-        limit = max(2, limit)
         last = attempts[-limit:]
         machines = {attempt.get(failed.rank) for attempt in last}
         follows_rank = None not in machines and len(machines) > 1

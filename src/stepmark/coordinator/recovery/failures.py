@@ -294,5 +294,5 @@ def _is_blocked(report: AgentReport) -> bool:
     """Whether the rank depends on a peer or on a commit for its progress."""
     progress = report.progress
     return not progress.suspended and (
-        _is_waiting(report) or progress.activity in ("holding", "returned")
+        _is_waiting(report) or progress.activity in ("holding", "throttled", "returned")
     )

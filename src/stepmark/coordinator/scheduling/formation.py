@@ -67,6 +67,10 @@ class GroupFormation:
     ) -> dict[int, Assignment]:
         """Return the assignments by process id in rank order; none if agents are lacking."""
         config, history = self._context.config, self._history
+        attribution = self._recorder.create_attribution(record)
+        if attribution.get_retry_delay():
+            self.message = attribution.describe_retry_delay()
+            return {}
         candidates = self._find_candidates(record, excluded)
         agents, requirements, refusals, usable, quarantines = candidates
         eligible_agents = [report for report in usable if report.environment is not None]

@@ -72,6 +72,11 @@ class TrialRestore:
         else:
             self.phase, self._start_step = TrialPhase.CHECKPOINT, committed_step
 
+    def handle_throttled_ranks(self) -> None:
+        """The ranks run no further step without a snapshot, so the trial ends here."""
+        if self.phase is TrialPhase.STEPPING:
+            self.phase = TrialPhase.HOLDING
+
     def mark_complete(self) -> None:
         """Call once every rank has reported the digests of the step after the held snapshot."""
         self.phase = TrialPhase.COMPLETE

@@ -1,0 +1,54 @@
+"""An import fails the job only if the error is the archive's, and not one machine's."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.checkpoint.rewrites import Rewrites
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.registry import Registry
+from stepmark.errors import StepmarkError
+from stepmark.protocol.agent import RewriteResult
+from stepmark.protocol.config import JobConfig
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ControlRecord, ObjectKey, OutputSegment, StoredObject, Version
+
+STORED = StoredObject(ObjectKey(0, 0, 0, "output"), 1, b"", 1, holders=())
+
+
+def run_import(agent_count, failing_count, world_size):
+    """The first failing_count agents fail each task. Return the agents that have a task."""
+    info = NodeInfo(1, 1, "coordinator", "host", "host", ("host", 1))
+    context = CoordinatorContext(info, JobConfig(), Registry(5.0))
+    agents = context.registry.agents
+    for key in range(agent_count):
+        agent_info = SimpleNamespace(name=f"agent-{key}")
+        agents[key] = SimpleNamespace(info=agent_info, rewrite=None, rewrite_progress=0)
+    record = ControlRecord(
+        1, Version(1, 1), world_size, (1,), outputs={0: (OutputSegment(0, 1, STORED),)}
+    )
+    storage, attempts = StorageMap({}, (), 1, 1), iter(range(1000))
+    storage.domain_count = 3
+    rewrites = Rewrites(context, 1, lambda: next(attempts))
+    rewrites.plan_tasks(record, storage, ())
+    for now in range(25):
+        rewrites.advance_tasks(now, record, storage, list(agents), ())
+        for key, task in rewrites.tasks.items():
+            if key < failing_count:
+                agents[key].rewrite = RewriteResult(task.rewrite.key, None, "No space left")
+    return list(rewrites.tasks)
+
+
+@pytest.mark.parametrize("failing_count", [1, 4])
+def test_import_goes_to_the_agent_that_can_do_it(failing_count):
+    assert run_import(5, failing_count, world_size=4) == [failing_count]
+
+
+def test_import_waits_for_agents_that_start_later():
+    assert run_import(1, 1, world_size=4) in ([], [0])
+
+
+def test_error_on_every_agent_fails_the_job_and_names_one():
+    with pytest.raises(StepmarkError, match=r"cannot import the archive: agent-\d: No space"):
+        run_import(5, 5, world_size=4)
