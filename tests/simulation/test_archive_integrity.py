@@ -4,10 +4,10 @@ import pytest
 
 from stepmark.coordinator.archive import checkpoint_copy
 from stepmark.parts.archive import get_object_name, parse_copy_id
+from stepmark.protocol.control import Command
 from tests.simulation.scenario_steps import list_holders
 from tests.simulation.test_archive_scenarios import (
     create_cluster,
-    delay_next_request,
     get_status,
     wait_for_final_status,
 )
@@ -53,7 +53,7 @@ def test_damaged_output_is_written_again(archive_seconds, monkeypatch):
 
 
 def test_commits_do_not_delete_the_output_that_a_slow_copy_reads():
-    cluster = create_cluster({"step_count": 200}, checkpoint_steps=1)
+    cluster = create_cluster({"step_count": 200, "segment_bytes": 1 << 20}, checkpoint_steps=1)
     cluster.archive_store.get_delay = lambda *_: 1.0
     cluster.run_until(lambda: cluster.archive_store.record or cluster.list_events("archive_failed"))
     assert not get_status(cluster).archive.error and not cluster.checker.newest.finished
@@ -87,13 +87,24 @@ def test_copies_of_one_record_in_two_clusters_have_different_ids():
     assert get_first_id(0) != get_first_id(1)
 
 
-def test_paused_writer_deletes_its_superseded_record():
-    cluster = create_cluster()
-    delay_next_request(cluster, "write", "record", 30.0)
-    cluster.crash_node(cluster.find_leader())
+def test_new_launch_of_a_finished_job_is_not_finished_until_its_own_outcome():
+    cluster = create_cluster(archive_seconds=1000.0)
     cluster.run_to_end()
-    cluster.run_for(40)
-    assert sum(name.startswith("record") for name in cluster.archive_store.files) == 1
+    cluster.shut_down()
+    cluster.relaunch_job()
+    cluster.run_until(lambda: not cluster.checker.newest.outcome)
+    assert not cluster.checker.newest.finished
+
+
+def test_first_commit_of_a_new_launch_replaces_the_archived_outcome():
+    cluster = create_cluster(archive_seconds=1000.0)
+    cluster.run_until_step(10)
+    cluster.send_command(Command("stop"))
+    wait_for_final_status(cluster)
+    cluster.shut_down()
+    cluster.relaunch_job()
+    cluster.run_until_step(30)
+    assert cluster.archive_store.record.outcome is None
 
 
 @pytest.mark.parametrize("is_archived", [True, False])

@@ -294,7 +294,7 @@ class Leader:
         self._get_committer().abort_if_stored_on(now, self.drains.drained_nodes)
         outcome = self.get_outcome() or self._outcome
         if outcome != record.outcome:
-            finished = record.finished or (outcome is not None and outcome.state == "finished")
+            finished = outcome is not None and outcome.state == "finished"
             record = replace(record, outcome=outcome, finished=finished, running_generation=0)
             record = (
                 withdraw_refused_trial(record) if outcome else start_launch(self._context, record)

@@ -106,6 +106,7 @@ def test_writer_that_pauses_before_its_record_prunes_nothing_that_is_reused(dire
     with pytest.raises(UsageError, match="newer writer"):
         publish()
     assert list_steps(directory) == [2, 4]
+    assert [name for name in directory.list_sizes() if "record" in name] == ["record.1-7-1-4"]
 
 
 def test_only_a_job_created_from_the_newest_checkpoint_continues_an_archive(directory):

@@ -67,6 +67,7 @@ def test_missing_parent_does_not_hide_the_files_of_a_destination(tmp_path, prefi
 
 @pytest.mark.parametrize("path", ["bucket//run", "/bucket/run", "bucket/./run", "bucket/a/../run"])
 @pytest.mark.parametrize("protocol", ["s3", "simplecache::s3"])
-def test_destination_that_a_store_may_normalize_is_refused(path, protocol):
+def test_destination_that_a_store_may_normalize_is_refused(path, protocol, monkeypatch):
+    monkeypatch.setattr("stepmark.export.destination.open_external_directory", pytest.fail)
     with pytest.raises(UsageError, match=f"use {protocol}://bucket/run$"):
         open_destination(f"{protocol}://{path}", overwrite=False)
