@@ -27,9 +27,11 @@ class Disk:
     unreadable: set[FragmentId] = field(default_factory=set)
     sync_seconds: float = 0.01
     capacity_bytes: int = 1 << 30
+    is_copy: bool = False
+    """It is from another copy of the job."""
 
     def create_image(self) -> "Disk":
-        return Disk(self.state, dict(self.fragments), set(self.corrupt))
+        return Disk(self.state, dict(self.fragments), set(self.corrupt), is_copy=self.is_copy)
 
     def is_intact(self, fragment: FragmentId) -> bool:
         return fragment in self.fragments and fragment not in self.corrupt
@@ -48,6 +50,10 @@ class Host:
     buffer_index: Any = None
     """With the buffers, it outlives an agent, but not a power loss."""
     slowness: float = 1.0
+    failure_domain: str | None = None
+
+    def get_domain(self) -> str:
+        return self.failure_domain or self.name
 
     def find_acceptor(self) -> Any:
         """Return the live process that uses the disk, if there is one."""

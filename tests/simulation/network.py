@@ -65,7 +65,7 @@ class Node(Process, ABC):
             launch_id=cluster.launch_id,
             name=f"{host.name}-{role}",
             machine=host.name,
-            failure_domain=host.name,
+            failure_domain=host.get_domain(),
             address=(host.name, PORTS[role]),
         )
         self.coordinator_addresses = host.seed_addresses

@@ -13,6 +13,7 @@ from tests.simulation.archive_model import ARCHIVE_URL
 from tests.simulation.checker import require
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.disk_faults import DiskFaults
+from tests.simulation.domain_faults import DOMAIN_SIZES, DomainFaults
 from tests.simulation.event_loop import Disk, Host
 from tests.simulation.late_damage import LateDamage
 from tests.simulation.machine_faults import MachineFaults, adapt_settings
@@ -39,6 +40,8 @@ ARCHIVE_SEEDS = range(37_000_000, 38_000_000)
 """With these seeds, jobs keep milestones, and archive to a slow store that has outages."""
 DISK_FAULT_SEEDS = range(41_000_000, 42_000_000)
 """With these seeds, disks also fail reads, hang and fill up, some or all at once."""
+DOMAIN_SEEDS = range(43_000_000, 44_000_000)
+"""These seeds add uneven domains, a copied disk, and the losses that the status allows."""
 OPERATOR_DELAY_SECONDS = 2 * FAILURE_TIMEOUT
 TRIGGERS = (None, None, WriteRecord, WriteRecord, ConfirmFragments, RecordContent, AgentDirective)
 """A fault starts at once, or just after the next message of one of these types."""
@@ -125,13 +128,21 @@ def create_faulty_cluster(seed: int) -> Cluster:
             milestone_steps=rng.choice((1, 3, 7)),
         )
         settings = replace(settings, has_common_content=settings.workers > 1 and rng.random() < 0.3)
+    if seed in DOMAIN_SEEDS:
+        sizes = rng.choice(DOMAIN_SIZES)
+        settings.options["checkpoint_steps"] = rng.choice((1, 2, 5))
+        settings = replace(settings, storage_nodes=sum(sizes), step_count=rng.randint(40, 70))
     cluster = Cluster(settings, seed)
+    if seed in DOMAIN_SEEDS:
+        domain_faults = DomainFaults(cluster, rng, sizes, FAULT_SECONDS)
     if seed in ARCHIVE_SEEDS:
         add_store_faults(cluster, rng)
     for delay in (0.0, rng.uniform(0, FAULT_SECONDS)) if seed in MOVING_SEEDS else ():
         host = rng.choice(cluster.list_hosts("agent")[: settings.workers])
         cluster.loop.schedule(delay, None, setattr, host, "slowness", rng.uniform(2, 5))
     faults = RandomFaults(cluster, rng)
+    if seed in DOMAIN_SEEDS:
+        domain_faults.has_old_image = faults.has_old_image
     if seed in LATE_DAMAGE_SEEDS:
         LateDamage(cluster, rng, FAULT_SECONDS, faults.stop_job)
     if seed in BAD_MACHINE_SEEDS:
@@ -161,6 +172,7 @@ class RandomFaults:
         self._rolled_back: Host | None = None
         self._command: Command | None = None
         self._progress_time = 0.0
+        self._end_time = cluster.loop.now + FAULT_SECONDS
         self._may_hang = cluster.settings.workers > 1
         kinds = [getattr(self, name) for name in FAULT_KINDS]
         kinds = rng.sample(kinds, rng.randint(2, len(kinds)))
@@ -250,7 +262,7 @@ class RandomFaults:
     def roll_back_disk(self, host: Host | None = None) -> None:
         cluster, host = self._cluster, host or self._draw_storage_host()
         disk, image = host.disk, self._images.get(host.disk.state.node_id)
-        if image is None or cluster.config.accept_bare_majority or self._has_old_image():
+        if image is None or cluster.config.accept_bare_majority or self.has_old_image():
             return
         lost = [fragment for fragment in disk.fragments if fragment not in image.fragments]
         if keeps_quorum(cluster, None, True) and can_lose_fragments(cluster, disk, lost):
@@ -338,7 +350,7 @@ class RandomFaults:
             fault()
 
         def observe_message(_source, _target, message) -> None:
-            is_late = cluster.loop.now > FAULT_SECONDS
+            is_late = cluster.loop.now > self._end_time
             if is_late or isinstance(message, trigger):
                 cluster.network.filters.remove(observe_message)
                 self._call_later(0.02 * self._rng.random() ** 2, inject_fault)
@@ -353,13 +365,13 @@ class RandomFaults:
         if node and node.machine.acceptor.confirmed:
             self._rolled_back = None
 
-    def _has_old_image(self) -> bool:
+    def has_old_image(self) -> bool:
         return self._rolled_back is not None
 
     def _can_lose(self, host: Host) -> bool:
         return (
             host is not self._rolled_back
-            and keeps_quorum(self._cluster, host.disk, self._has_old_image())
+            and keeps_quorum(self._cluster, host.disk, self.has_old_image())
             and can_lose_fragments(self._cluster, host.disk, host.disk.fragments)
         )
 
@@ -403,7 +415,7 @@ class RandomFaults:
                 self._relaunch_job()
             elif status.state == "failed":
                 require(False, "liveness", f"the job failed: {status.message}")
-            elif self._command and self._command.machine in status.drained:
+            elif self._command and self._command.machine in status.drained + status.needed_machines:
                 self._replace_drained_host(self._command.machine)
             else:
                 continue
@@ -412,7 +424,7 @@ class RandomFaults:
     def _needs_bare_majority(self) -> bool:
         cluster = self._cluster
         return (
-            not self._has_old_image()
+            not self.has_old_image()
             and keeps_quorum(cluster, None, False)
             and not keeps_quorum(cluster, None, True)
         )

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 
+from stepmark.protocol.control import Command
 from stepmark.quorum.messages import WriteRecord
 from tests.simulation.checker import get_step
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
@@ -16,6 +17,13 @@ def start_cluster(seed: int = 0, **settings: object) -> Cluster:
     cluster = Cluster(Settings(**settings), seed)
     cluster.run_until_step(4)
     return cluster
+
+
+def stop_and_shut_down(cluster: Cluster) -> None:
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.shut_down()
 
 
 def drop_writes_to(cluster: Cluster, hosts: Collection[Host]) -> None:

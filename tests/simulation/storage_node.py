@@ -147,7 +147,8 @@ class StorageNode(Node):
         self._execute_actions(self.machine.handle_persisted(self.read_clock(), result))
 
     def _write_state(self, state: AcceptorState) -> None:
-        self.cluster.checker.observe_sync(self.disk.state, state)
+        if not self.disk.is_copy:
+            self.cluster.checker.observe_sync(self.disk.state, state)
         self.disk.state = state
 
     def _delete_fragments(self, fragments) -> None:

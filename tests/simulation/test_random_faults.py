@@ -25,6 +25,7 @@ from tests.simulation.random_faults import (
     ARCHIVE_SEEDS,
     BAD_MACHINE_SEEDS,
     DISK_FAULT_SEEDS,
+    DOMAIN_SEEDS,
     FAULT_KINDS,
     FIRST_TWO_LEVEL_SEED,
     GATED_SEEDS,
@@ -220,6 +221,14 @@ def test_job_keeps_every_promise_while_disks_fail_reads_hang_and_fill_up():
     assert {result.seed: result.error for result in results if result.error} == {}
     names = {event.name for result in results for event in result.events}
     assert {*DISK_FAULT_KINDS, "rewrite", "rewrite_failed"} <= names
+
+
+def test_job_in_uneven_domains_survives_a_copied_disk_and_the_losses_that_it_reports():
+    results = [run_seed(seed) for seed in DOMAIN_SEEDS[: SEEDS_PER_TEST // 2]]
+    assert {result.seed: result.error for result in results if result.error} == {}
+    events = [event for result in results for event in result.events]
+    assert any(event.name == "copied_disk_mounted" for event in events)
+    assert {len(e.fields["domains"]) for e in events if e.name == "domains_lost"} == {1, 2}
 
 
 def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():

@@ -2,7 +2,6 @@
 
 import pytest
 
-from stepmark.protocol.control import Command
 from stepmark.quorum.acceptor import AcceptorState
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.event_loop import Disk
@@ -12,16 +11,10 @@ from tests.simulation.scenario_steps import (
     drop_writes_to,
     heal_network,
     start_cluster,
+    stop_and_shut_down,
 )
 
 each_size = pytest.mark.parametrize("node_count", [3, 5])
-
-
-def stop_job(cluster):
-    cluster.send_command(Command("stop"))
-    cluster.run_until(lambda: cluster.checker.newest.outcome)
-    cluster.run_for(FAILURE_TIMEOUT)
-    cluster.shut_down()
 
 
 def wipe_minority(cluster):
@@ -61,7 +54,7 @@ def test_witnesses_allow_a_restart_without_a_minority(node_count):
 @each_size
 def test_orderly_shutdown_allows_a_restart_without_a_minority(node_count):
     cluster = start_cluster(storage_nodes=node_count, colocated=True)
-    stop_job(cluster)
+    stop_and_shut_down(cluster)
     step = cluster.get_committed_step()
     wipe_minority(cluster)
     cluster.relaunch_job()
@@ -115,7 +108,7 @@ def test_crash_without_a_witness_needs_an_operator_also_after_a_later_shutdown(n
 def test_image_of_a_shutdown_cannot_hide_a_later_run():
     cluster = start_cluster(has_witnesses=False, options={"data_fragments": 1}, step_count=90)
     a, b, c = cluster.list_hosts("storage")
-    stop_job(cluster)
+    stop_and_shut_down(cluster)
     image = b.disk.create_image()
     cluster.launch_id += 1
     cluster.start(*(host for host in cluster.hosts if host is not c))

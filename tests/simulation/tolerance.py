@@ -14,7 +14,8 @@ from tests.simulation.event_loop import Disk
 
 
 def _index_disks(cluster: Cluster) -> dict[int, Disk]:
-    return {host.disk.state.node_id: host.disk for host in cluster.hosts if host.disk}
+    disks = (host.disk for host in cluster.hosts if host.disk)
+    return {disk.state.node_id: disk for disk in disks if not disk.is_copy}
 
 
 def can_lose_fragments(cluster: Cluster, disk: Disk, fragments: Collection[FragmentId]) -> bool:

@@ -5,6 +5,7 @@ import random
 from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.placement import choose_parity_count
+from stepmark.coordinator.copied_disks import CopiedDisks
 from stepmark.coordinator.live_timeline import import_timeline
 from stepmark.coordinator.registry import Registry
 from stepmark.protocol.archive import create_origin_state
@@ -41,6 +42,7 @@ class Campaign:
         self._proposer = proposer
         self._rng = rng
         self._archived = archived
+        self._copied_disks = CopiedDisks(proposer, config.failure_timeout)
         self._may_create = config.create
         self._start_time: float | None = None
         self._contested_time: float | None = None
@@ -56,6 +58,8 @@ class Campaign:
         )
         if known := proposer.known:
             registry.named_witnesses = known.witnesses + known.next_witnesses
+        excluded = self._copied_disks.choose_excluded_nodes(now, registry.list_job_disks())
+        registry.set_excluded_nodes(excluded)
         nodes = registry.get_acceptors()
         if proposer.phase is not ProposerPhase.STANDBY:
             self._check_other_candidates(now, nodes)
@@ -72,6 +76,16 @@ class Campaign:
             now - (self._unrecoverable_time or now) > self._config.failure_timeout
         )
         self.message = problem or self.message
+
+    def describe_copied_disks(self) -> str:
+        reports = self._registry.excluded.values()
+        names = [r.info.name for r in reports if r.node_id in self._copied_disks.proven]
+        if not names:
+            return ""
+        return (
+            f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
+            "restart with the right directory, or with an empty one"
+        )
 
     def describe_missing_quorum(self) -> str:
         record, nodes = self._proposer.known, self._registry.get_acceptors()
@@ -93,6 +107,8 @@ class Campaign:
         if is_behind:
             return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"
         message = f"waiting for a quorum of storage nodes; missing: {names}"
+        if self._registry.excluded and not self._copied_disks.proven:
+            return f"{message}; the records of some nodes are far ahead of the others'"
         if has_majority(record, nodes) and record.version != NO_VERSION:
             return f"{message}; if they are gone for good, and {BARE_MAJORITY_ADVICE}"
         return message

@@ -21,6 +21,7 @@ from stepmark.coordinator.status import add_leader_status, get_profile, list_nod
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import (
+    FINAL_STATES,
     Command,
     CoordinatorList,
     CoordinatorReport,
@@ -151,6 +152,20 @@ class CoordinatorMachine:
         )
 
     def get_status(self, now: float, include_nodes: bool) -> JobStatus:
+        status = self._create_status(now, include_nodes)
+        if (warning := self._campaign.describe_copied_disks()) and status.state not in FINAL_STATES:
+            return replace(status, message="; ".join(filter(None, (status.message, warning))))
+        return status
+
+    def start_probe(self, now: float) -> int | None:
+        """Return the probe that confirms a claim of a quorum, or None if there is no such claim."""
+        self._observe_clock(now)
+        return self.proposer.request_probe() if self._has_quorum(now) else None
+
+    def is_probe_confirmed(self, probe: int) -> bool:
+        return self.proposer.is_probe_confirmed(probe, self.registry.get_acceptors())
+
+    def _create_status(self, now: float, include_nodes: bool) -> JobStatus:
         self._observe_clock(now)
         context, record, campaign = self.context, self.proposer.committed, self._campaign
         checkpoint = record.get_newest_checkpoint() if record else None
@@ -190,9 +205,9 @@ class CoordinatorMachine:
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
 
     def _has_quorum(self, now: float) -> bool:
-        """Whether it leads a quorum that reported too recently to have elected a successor.
+        """Whether it leads a quorum that has recently reported. No commit depends on it.
 
-        This only tells clients whether to wait for other replies; no commit depends on it.
+        Nodes whose connection was reset may have elected a successor, which only a probe rules out.
         """
         proposer, registry, context = self.proposer, self.registry, self.context
         max_silence_seconds = context.config.failure_timeout / 2

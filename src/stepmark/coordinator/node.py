@@ -32,6 +32,8 @@ from stepmark.transport.streams import Channel, CoordinatorLinks, serve_channels
 ADVANCE_GAP_FACTOR = 3
 """The wait after each advance(), as a multiple of its duration, so that reports are batched."""
 TICK_SECONDS = 0.1
+PROBE_TIMEOUT_SECONDS = 0.8
+"""Below the time for which a command waits for the leader once a standby has answered."""
 READ_BATCH_SECONDS = 0.02
 READ_BATCH_MINIMUM_WORKERS = 64
 GC_THRESHOLD = 50_000
@@ -57,6 +59,7 @@ class CoordinatorNode:
         self._machine = CoordinatorMachine(info, config.job, priority, random.Random(), archived)
         self._channels: dict[int, Channel] = {}
         self._wake = asyncio.Event()
+        self._tick_ended = asyncio.Event()
         self._is_idle = False
         self._polled_status: JobStatus | None = None
         self._status_deadline = 0.0
@@ -86,6 +89,8 @@ class CoordinatorNode:
             self._wake.clear()
             start_time = time.monotonic()
             self._handle_tick(start_time)
+            self._tick_ended.set()
+            self._tick_ended.clear()
             self._is_idle = self._machine.is_idle(start_time)
             await asyncio.sleep(min(0.05, ADVANCE_GAP_FACTOR * (time.monotonic() - start_time)))
             with suppress(TimeoutError):
@@ -149,14 +154,35 @@ class CoordinatorNode:
                     stopped.handle_acknowledgement(key, now - channel.read_acknowledgement_age())
                     channel.send(self._machine.get_coordinator_list())
 
-    def _get_status(self, now: float, include_nodes: bool) -> JobStatus:
+    def _get_polled_status(self, now: float) -> JobStatus:
         """A status takes linear time, and every launcher polls. A pause expires the cached one."""
-        if include_nodes:
-            return self._machine.get_status(now, include_nodes)
         if self._polled_status is None or now > self._status_deadline:
-            self._polled_status = self._machine.get_status(now, include_nodes)
+            self._polled_status = self._machine.get_status(now, include_nodes=False)
             self._status_deadline = now + self._config.job.heartbeat_seconds / 2
         return self._polled_status
+
+    async def _answer_command(
+        self, channel: Channel, request: StatusRequest | RecordRequest
+    ) -> None:
+        """The reply claims a quorum only if one has answered since the request."""
+        is_confirmed, now = await self._confirm_quorum(), time.monotonic()
+        reply = (
+            self._machine.get_status(now, include_nodes=True)
+            if isinstance(request, StatusRequest)
+            else self._machine.get_record(now)
+        )
+        channel.send(msgspec.structs.replace(reply, has_quorum=reply.has_quorum and is_confirmed))
+
+    async def _confirm_quorum(self) -> bool:
+        if (probe := self._machine.start_probe(time.monotonic())) is None:
+            return False
+        self._wake.set()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                while not self._machine.is_probe_confirmed(probe):
+                    await self._tick_ended.wait()
+                return True
+        return False
 
     async def _serve_channel(self, channel: Channel) -> None:
         machine = self._machine
@@ -165,10 +191,10 @@ class CoordinatorNode:
         def handle_request(message: Request) -> None:
             nonlocal process_id
             now = time.monotonic()
-            if isinstance(message, StatusRequest):
-                channel.send(self._get_status(now, message.include_nodes))
-            elif isinstance(message, RecordRequest):
-                channel.send(machine.get_record(now))
+            if isinstance(message, StatusRequest) and not message.include_nodes:
+                channel.send(self._get_polled_status(now))
+            elif isinstance(message, StatusRequest | RecordRequest):
+                self._tasks.create_task(self._answer_command(channel, message))
             else:
                 if process_id is None and isinstance(message, Report):
                     process_id = message.info.process_id

@@ -19,6 +19,8 @@ class Registry:
         self.storage: dict[int, StorageReport] = {}
         """By node identity. Nodes that hold another job are left out."""
         self.witnesses: dict[int, StorageReport] = {}
+        self.excluded: dict[int, StorageReport] = {}
+        """By process id: the storage nodes and witnesses that may hold another copy of the job."""
         self.named_witnesses: tuple[int, ...] = ()
         """Those of the highest known record. On an old disk image, one may hold no job."""
         self.agents: dict[int, AgentReport] = {}
@@ -70,6 +72,7 @@ class Registry:
             self._remove_from_stage(agent)
             self.agent_exit_time = max(self.agent_exit_time, report_time)
         self.coordinators.pop(process_id, None)
+        self.excluded.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
             del self.storage[report.node_id]
             self.storage_revision += 1
@@ -83,6 +86,22 @@ class Registry:
         unused = [r for r in reports if not r.job_id and r.disk_is_healthy]
         missing_count = MAX_WITNESSES - sum(report.disk_is_healthy for report in used)
         return self.storage | {r.node_id: r for r in used + unused[: max(0, missing_count)]}
+
+    def list_job_disks(self) -> dict[int, StorageReport]:
+        """Return the storage nodes and witnesses of this job, or of none, also if excluded."""
+        reports = (*self.excluded.values(), *self.witnesses.values(), *self.storage.values())
+        return {report.node_id: report for report in reports if report.job_id in (0, self.job_id)}
+
+    def set_excluded_nodes(self, node_ids: Collection[int]) -> None:
+        admitted = [report for report in self.excluded.values() if report.node_id not in node_ids]
+        for report in admitted:
+            del self.excluded[report.info.process_id]
+            if report.node_id not in self.storage and report.node_id not in self.witnesses:
+                self._add_storage_report(report)
+        for node_id in node_ids:
+            if removed := self.storage.pop(node_id, None) or self.witnesses.pop(node_id, None):
+                self.excluded[removed.info.process_id] = removed
+                self.storage_revision += 1
 
     def remove_silent_processes(self, now: float, awaited: Collection[int] = ()) -> None:
         deadline = now - self._failure_timeout
@@ -138,6 +157,7 @@ class Registry:
         counts = Counter(report.job_id for report in reports if report.job_id)
         if counts and counts[self.job_id] < max(counts.values()):
             self.job_id = counts.most_common(1)[0][0]
+            self.excluded = {}
             self.storage = {r.node_id: r for r in reports if r.job_id in (0, self.job_id)}
             self.storage_revision += 1
 
@@ -169,6 +189,9 @@ class Registry:
         return not self._stage_counts[stage]
 
     def _add_storage_report(self, report: StorageReport) -> bool:
+        if report.info.process_id in self.excluded:
+            self.excluded[report.info.process_id] = report
+            return False
         if report.is_witness:
             known, self.witnesses[report.node_id] = self.witnesses.get(report.node_id), report
             return known is None or _get_vote(known) != _get_vote(report)

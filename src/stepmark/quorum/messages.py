@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from stepmark.quorum.lineage import NO_LINEAGE, Lineage
 from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, Version
 from stepmark.transport.sockets import Address
 
@@ -50,6 +51,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     """The disk is full, or has recently failed to store a fragment."""
     wiped_fragments: tuple[tuple[int, ObjectKey], ...] = ()
     """An earlier identity of this disk and a key, for each of its fragments that is gone."""
+    lineage: Lineage = NO_LINEAGE
+    """Of the last commit that the node has applied, or of the record that it started with."""
 
     @property
     def disk_is_healthy(self) -> bool:

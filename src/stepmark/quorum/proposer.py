@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.lineage import create_lineage
 from stepmark.quorum.messages import (
     ReadRecord,
     RecordContent,
@@ -27,6 +28,8 @@ from stepmark.quorum.shutdown import find_shutdown_quorum, find_wiped_members
 from stepmark.transport.sockets import Address
 
 LiveNodes = Mapping[int, StorageReport]
+MAX_PROBE_MESSAGES_PER_SECOND = 4000
+"""Of the probes for commands, which share a round."""
 
 
 class ProposerPhase(enum.Enum):
@@ -59,7 +62,8 @@ class Proposer:
         self._send = send
         self._probe = 0
         self._probe_rounds: list[tuple[int, set[int]]] = []
-        self._probe_time = self._read_time = float("-inf")
+        self._requested_probe = self._leader_probe = 0
+        self._next_leader_probe_time = self._probe_time = self._read_time = float("-inf")
         self._encoded_record = self._patch = b""
         """Both hold `known`."""
         self._base_versions: tuple[Version, ...] = ()
@@ -80,12 +84,14 @@ class Proposer:
     def fetch_highest_record(self, now: float, nodes: LiveNodes) -> ControlRecord | None:
         """Return the highest record that nodes hold, or request it and return None."""
         highest = max((report.accepted for report in nodes.values()), default=NO_VERSION)
+        holders = [report for report in nodes.values() if report.accepted == highest]
         if self.known and self.known.version == highest:
-            return self.known
+            lineage = create_lineage(self.known)  # A copy of the job may have the same version.
+            if not any(lineage.diverges_from(report.lineage) for report in holders[:1]):
+                return self.known
         if highest != NO_VERSION and now - self._read_time >= self._retry_seconds / 4:
             self._read_time = now
             self._probe += 1
-            holders = [report for report in nodes.values() if report.accepted == highest]
             self._send(holders[self._probe % len(holders)].info.process_id, ReadRecord())
         return None
 
@@ -162,6 +168,22 @@ class Proposer:
         sequence = self.committed.version.sequence if self.committed else 0
         return self.is_incumbent and sequence >= self._proof_sequence
 
+    def request_probe(self) -> int:
+        """Return a probe number that no node has received yet."""
+        self._requested_probe = self._probe + 1
+        return self._requested_probe
+
+    def is_probe_confirmed(self, probe: int, nodes: LiveNodes) -> bool:
+        """Whether no other leader had committed when probe was requested."""
+        promise = (self.generation, self._id)
+        followers = {
+            node: report
+            for node, report in nodes.items()
+            if (report.promised_generation, report.promised_to) == promise and report.probe >= probe
+        }
+        record = self.committed if self.phase is ProposerPhase.LEADING else None
+        return record is not None and self.has_quorum(record, followers)
+
     def needs_confirming_write(self, nodes: LiveNodes) -> bool:
         return not (
             self.is_proven() and self._get_unconfirmed_processes(nodes) <= self._confirmable
@@ -186,6 +208,10 @@ class Proposer:
         followers = {n: r for n, r in nodes.items() if r.promised_generation <= self.generation}
         leading = self.phase is ProposerPhase.LEADING
         committed = self.committed.version if leading and self.committed else NO_VERSION
+        is_requested = self._requested_probe > self._leader_probe
+        if leading and is_requested and now >= self._next_leader_probe_time:
+            self._leader_probe = self._probe = self._probe + 1
+            self._next_leader_probe_time = now + len(nodes) / MAX_PROBE_MESSAGES_PER_SECOND
         self._send_directives(now, followers, self.known, committed)
         if self.phase is not ProposerPhase.ELECTING:
             self._send_writes(now, followers, self.known, committed)
@@ -258,7 +284,7 @@ class Proposer:
             record.job_id,
             self.generation,
             self._id,
-            probe=self._probe_rounds[-1][0] if self._probe_rounds else 0,
+            probe=max(self._leader_probe, self._probe_rounds[-1][0] if self._probe_rounds else 0),
             active=self.has_quorum(record, nodes),
             committed=committed,
             coordinators=self.coordinators,

@@ -9,6 +9,7 @@ from stepmark.parts.messages import Refusal
 from stepmark.protocol.actions import Publish, Reply
 from stepmark.quorum.acceptor import Acceptor, AcceptorState
 from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.lineage import NO_LINEAGE, create_lineage
 from stepmark.quorum.messages import (
     ConfirmFragments,
     FragmentsConfirmed,
@@ -90,6 +91,9 @@ class StorageMachine:
         self._expected: set[FragmentId] = set()
         self._wiped_fragments: tuple[tuple[int, ObjectKey], ...] = ()
         self._announced_commit = self._applied = NO_VERSION
+        self._lineage = NO_LINEAGE
+        if state.encoded_record:
+            self._lineage = create_lineage(decode_envelope(state.encoded_record, ControlRecord))
         self._leader_time = float("-inf")
         self._persisting = False
         self._report_count = 0
@@ -236,6 +240,7 @@ class StorageMachine:
             return []
         self._applied = durable.accepted
         record = decode_envelope(durable.encoded_record, ControlRecord)
+        self._lineage = create_lineage(record)
         live_keys = set(record.archive.source_keys)
         self._expected = set()
         for stored in record.iterate_objects():
@@ -294,5 +299,6 @@ class StorageMachine:
                 unreadable_keys=tuple(sorted(f.key for f in self._expected & self.unreadable)),
                 refuses_fragments=self.health.is_refusing_fragments(),
                 wiped_fragments=self._wiped_fragments,
+                lineage=self._lineage,
             )
         )

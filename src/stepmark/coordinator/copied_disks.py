@@ -1,0 +1,95 @@
+"""Finds the disks that belong to another copy of the job, before an election can adopt one.
+
+Their record would be written to all other nodes, which would then delete their fragments.
+To ignore a node is always safe: the quorum rule treats it as unreachable.
+"""
+
+from collections import Counter
+from itertools import pairwise
+
+from stepmark.protocol.config import ABSENCE_TIMEOUTS
+from stepmark.quorum.proposer import LiveNodes, Proposer
+from stepmark.quorum.record import NO_VERSION, ControlRecord
+from stepmark.quorum.shutdown import find_wiped_members
+
+
+class CopiedDisks:
+    def __init__(self, proposer: Proposer, failure_timeout: float) -> None:
+        self.proven: set[int] = set()
+        """The nodes that cannot belong to the history of the others."""
+        self._proposer = proposer
+        self._timeout = ABSENCE_TIMEOUTS * failure_timeout
+        self._seen: set[int] = set()
+        self._deadline: float | None = None
+        self._is_admitted = False
+
+    def choose_excluded_nodes(self, now: float, reports: LiveNodes) -> set[int]:
+        """reports has the job's storage nodes and witnesses, also those that are excluded."""
+        nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
+        self.proven = _find_diverged_nodes(nodes)
+        nodes = {node: report for node, report in nodes.items() if node not in self.proven}
+        ahead = _find_nodes_ahead(nodes)
+        if not ahead or not self._seen >= nodes.keys():
+            self._seen, self._deadline, self._is_admitted = set(nodes), None, False
+        if not ahead or self._is_admitted:
+            return self.proven
+        others = {node: report for node, report in nodes.items() if node not in ahead}
+        record = self._proposer.known
+        highest = max(report.accepted for report in others.values())
+        if record is None or record.version not in (highest, self._get_pending_version()):
+            return self.proven | ahead  # The proposer fetches the highest record of the others.
+        if self._rules_out_later_commits(record, others):
+            self.proven |= ahead
+            return self.proven
+        self._deadline = self._deadline or now + self._timeout
+        missing = record.get_members() - reports.keys() - find_wiped_members(record, reports)
+        self._is_admitted = not missing or now > self._deadline
+        return self.proven if self._is_admitted else self.proven | ahead
+
+    def _get_pending_version(self) -> tuple[int, int] | None:
+        return self._proposer.pending.version if self._proposer.pending else None
+
+    def _rules_out_later_commits(self, record: ControlRecord, nodes: LiveNodes) -> bool:
+        """Whether more than one of nodes would have to be an old image to lack a later commit.
+
+        The first commit after an orderly shutdown reaches two disks of each majority that shut
+        down, or one of them and every witness.
+        """
+        if record.version.sequence < self._proposer.minimum_sequence:
+            return False
+        if self._proposer.has_quorum(record, nodes):
+            return True
+        stopped = [n for n, r in nodes.items() if r.shutdown_version == record.version]
+        return all(
+            electorate.has_majority(stopped)
+            and (not electorate.witnesses or not nodes.keys().isdisjoint(electorate.witnesses))
+            for electorate in record.list_electorates()
+        )
+
+
+def _find_diverged_nodes(nodes: LiveNodes) -> set[int]:
+    """Compare with the confirmed nodes, or else with the history that most nodes have."""
+    unconfirmed = {node: report.lineage for node, report in nodes.items() if not report.confirmed}
+    if not unconfirmed:
+        return set()
+    lineages = [report.lineage for report in nodes.values() if report.confirmed]
+    if not lineages:
+        counts = Counter(lineage.get_committed_writer() for lineage in unconfirmed.values())
+        writer = max(counts, key=lambda launch_id: (counts[launch_id], launch_id))
+        lineages = [each for each in unconfirmed.values() if each.get_committed_writer() == writer]
+    reference = max(lineages)
+    return {node for node, lineage in unconfirmed.items() if lineage.diverges_from(reference)}
+
+
+def _find_nodes_ahead(nodes: LiveNodes) -> set[int]:
+    """Return unconfirmed nodes, at most half of all, that know of a commit which the rest lack."""
+    if all(report.confirmed for report in nodes.values()):
+        return set()
+    sequences = sorted(report.accepted.sequence for report in nodes.values())
+    confirmed_sequence = max(
+        (r.accepted.sequence for r in nodes.values() if r.confirmed), default=0
+    )
+    for lower, higher in pairwise(sequences[(len(sequences) - 1) // 2 :]):
+        if higher > lower + 1 and lower >= confirmed_sequence:
+            return {node for node, report in nodes.items() if report.accepted.sequence >= higher}
+    return set()

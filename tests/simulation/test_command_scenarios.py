@@ -1,0 +1,89 @@
+"""Commands that meet a deposed leader, or whose messages arrive late."""
+
+import pytest
+
+from stepmark.protocol.control import Command
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    drop_writes_to,
+    heal_network,
+    start_cluster,
+)
+
+STEP = 4
+
+
+def start_cluster_with_pin():
+    cluster = start_cluster(step_count=200)
+    cluster.checker._keep_count += 1
+    edit_record(cluster, "pin")
+    return cluster
+
+
+def create_edit(cluster, action):
+    previous_id = cluster.checker.newest.get_last_edit_id()
+    edit_id = 1 + cluster.rng.getrandbits(62)
+    return Command(action, STEP, edit_id=edit_id, previous_edit_id=previous_id)
+
+
+def edit_record(cluster, action):
+    edit = create_edit(cluster, action)
+    cluster.send_command(edit)
+    cluster.run_until(lambda: edit.edit_id in cluster.checker.newest.edit_ids)
+
+
+def list_pinned_steps(cluster):
+    return [c.step for c in cluster.checker.newest.checkpoints if c.pinned]
+
+
+def test_unpin_that_arrives_after_a_later_pin_has_no_effect():
+    cluster = start_cluster_with_pin()
+    delayed = create_edit(cluster, "unpin")
+    edit_record(cluster, "pin")
+    cluster.send_command(delayed)
+    cluster.run_for(FAILURE_TIMEOUT)
+    assert list_pinned_steps(cluster) == [STEP]
+
+
+def test_last_of_the_edits_that_wait_for_a_quorum_is_applied():
+    cluster = start_cluster_with_pin()
+    drop_writes_to(cluster, cluster.hosts)
+    cluster.run_until(lambda: cluster.find_leader().machine.proposer.pending)
+    for action in ("pin", "unpin", "pin"):
+        cluster.send_command(create_edit(cluster, action))
+        cluster.run_for(0.1)
+    heal_network(cluster)
+    cluster.run_for(FAILURE_TIMEOUT)
+    assert list_pinned_steps(cluster) == [STEP]
+
+
+def test_uncommitted_unpin_ends_with_the_term_of_its_leader():
+    cluster = start_cluster_with_pin()
+    first = cluster.find_leader()
+    cluster.run_until(lambda: first.machine.proposer.pending)
+    cluster.partition_network([first.host])
+    first.receive(None, create_edit(cluster, "unpin"))
+    cluster.run_until(lambda: cluster.find_leader() not in (None, first))
+    heal_network(cluster)
+    cluster.run_until(lambda: not first.machine.leader)
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader() is first
+    assert list_pinned_steps(cluster) == [STEP]
+
+
+@pytest.mark.parametrize("is_deposed", [False, True])
+def test_probe_confirms_a_quorum_only_if_no_successor_was_elected(is_deposed):
+    """After a reset, the nodes elect a successor at once, while the leader sees only silence."""
+    cluster = start_cluster()
+    first = cluster.find_leader()
+    if is_deposed:
+        cluster.partition_network([first.host])
+        for node in cluster.list_nodes("storage") + cluster.list_nodes("witness"):
+            node.call_later(0.01, node.handle_disconnect, first)
+        cluster.run_until(lambda: cluster.find_leader() not in (None, first))
+    probe = first.machine.start_probe(first.read_clock())
+    assert probe and not first.machine.is_probe_confirmed(probe)
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    assert first.machine.is_probe_confirmed(probe) != is_deposed

@@ -1,0 +1,115 @@
+"""One machine starts with a directory from a copy of the job."""
+
+import pytest
+
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.job_copies import mount_copied_disk, run_copy
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    assert_no_commit,
+    drop_writes_to,
+    heal_network,
+    start_cluster,
+    stop_and_shut_down,
+)
+
+
+def start_stopped_cluster(node_count, has_witnesses=False):
+    cluster = start_cluster(storage_nodes=node_count, has_witnesses=has_witnesses, step_count=80)
+    stop_and_shut_down(cluster)
+    return cluster
+
+
+def assert_copy_is_named(cluster, host):
+    expected = f"ignoring {host.name}-storage, whose --dir is from another copy"
+    assert all(expected in status.message for status in cluster.list_statuses())
+
+
+@pytest.mark.parametrize("node_count", [4, 5, 7])
+@pytest.mark.parametrize("has_witnesses", [False, True])
+def test_disk_of_a_copy_that_has_continued_is_ignored(node_count, has_witnesses):
+    cluster = start_stopped_cluster(node_count, has_witnesses)
+    host = cluster.list_hosts("storage")[-1]
+    mount_copied_disk(cluster, host, copied := run_copy(cluster, 8.0)[host.name])
+    before = copied.create_image()
+    cluster.relaunch_job()
+    cluster.run_until_step(20)
+    assert_copy_is_named(cluster, host)
+    cluster.crash_node(cluster.find_leader())
+    cluster.run_to_end()
+    assert copied.state.encoded_record == before.state.encoded_record
+    assert copied.fragments == before.fragments
+
+
+@pytest.mark.parametrize("copy_seconds", [1.5, 2.0, 2.5, 3.0, 3.5, 8.0])
+def test_disk_of_a_copy_is_ignored_after_both_have_continued(copy_seconds):
+    """The copy's sequence is lower, about equal, or higher."""
+    cluster = start_stopped_cluster(5)
+    host = cluster.list_hosts("storage")[-1]
+    copied = run_copy(cluster, copy_seconds)[host.name]
+    cluster.relaunch_job()
+    cluster.run_for(2.5)
+    cluster.cut_power(*cluster.hosts)
+    mount_copied_disk(cluster, host, copied)
+    cluster.relaunch_job()
+    cluster.run_until_step(30)
+    assert_copy_is_named(cluster, host)
+    cluster.run_to_end()
+
+
+def test_running_leader_does_not_yield_to_the_disk_of_a_copy():
+    cluster = start_cluster(storage_nodes=5, step_count=40)
+    host = cluster.list_hosts("storage")[-1]
+    mount_copied_disk(cluster, host, run_copy(cluster, 8.0)[host.name])
+    cluster.start(host)
+    cluster.run_to_end()
+    assert cluster.checker.start_steps == {1: 0}
+
+
+@pytest.mark.parametrize(("node_count", "copied_count"), [(3, 1), (5, 2)])
+def test_job_without_a_quorum_of_its_own_disks_waits_for_the_right_directory(
+    node_count, copied_count
+):
+    cluster = start_stopped_cluster(node_count)
+    disks = run_copy(cluster, 8.0)
+    originals = {host: host.disk for host in cluster.list_hosts("storage")[:copied_count]}
+    for host in originals:
+        host.disk = disks[host.name]
+        host.disk.is_copy = True
+    cluster.relaunch_job()
+    assert_no_commit(cluster)
+    assert all("from another copy" in status.message for status in cluster.list_statuses())
+    cluster.cut_power(*cluster.hosts)
+    for host, disk in originals.items():
+        host.disk = disk
+    cluster.relaunch_job()
+    cluster.run_to_end()
+
+
+def test_election_waits_for_the_late_node_that_exposes_the_copy():
+    cluster = start_cluster(storage_nodes=5, has_witnesses=False, step_count=40)
+    late, *_, host = cluster.list_hosts("storage")
+    cluster.cut_power(*cluster.hosts)
+    mount_copied_disk(cluster, host, run_copy(cluster, 8.0)[host.name])
+    cluster.relaunch_job()
+    cluster.cut_power(late)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.start(late)
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize("missing_count", [0, 1])
+def test_only_current_disk_is_trusted_if_one_old_image_explains_the_others(missing_count):
+    cluster = start_cluster(storage_nodes=5, has_witnesses=False, step_count=40)
+    hosts = cluster.list_hosts("storage")
+    image = hosts[2].disk.create_image()
+    drop_writes_to(cluster, hosts[:2])
+    cluster.run_until_step(10)
+    cluster.cut_power(*cluster.hosts)
+    heal_network(cluster)
+    image.fragments |= hosts[2].disk.fragments
+    cluster.replace_disk(hosts[2], image)
+    cluster.relaunch_job()
+    cluster.cut_power(*hosts[3 : 3 + missing_count])
+    cluster.run_until(lambda: cluster.get_committed_step() > 10, LONG_WAIT_SECONDS)
+    cluster.run_to_end()
