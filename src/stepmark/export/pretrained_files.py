@@ -7,7 +7,13 @@ import msgspec
 
 from stepmark.export.earlier_files import is_inside_destination
 from stepmark.reader.modules import ModuleWeights
-from stepmark.state.torch.pretrained import PretrainedFiles, format_configs
+from stepmark.state.torch.pretrained import (
+    ADAPTER_CONFIG_NAME,
+    ADAPTER_WEIGHTS_NAME,
+    PretrainedFiles,
+    format_configs,
+    format_json,
+)
 
 
 def read_pretrained_files(weights: ModuleWeights) -> PretrainedFiles:
@@ -18,10 +24,26 @@ def read_pretrained_files(weights: ModuleWeights) -> PretrainedFiles:
         for name in (*files.texts, *files.adapters):
             if not is_inside_destination(name):
                 return PretrainedFiles(refusal=f"{name!r} is outside the destination")
+        for name, keys in files.adapters.items():
+            files.adapters[name] = {_unwrap_key(key): _unwrap_key(keys[key]) for key in keys}
+            _correct_rank_pattern(files, name, weights)
         return files
     if "<export>.config" in attributes:
         return _migrate_config(weights)
     return PretrainedFiles()
+
+
+def _unwrap_key(key: str) -> str:
+    return key.replace("_orig_mod.", "")
+
+
+def _correct_rank_pattern(files: PretrainedFiles, name: str, weights: ModuleWeights) -> None:
+    """With a rank_pattern, PEFT expects sliced AdaLoRA tensors. Training only masks them."""
+    config_name = name.removesuffix(ADAPTER_WEIGHTS_NAME) + ADAPTER_CONFIG_NAME
+    config = json.loads(files.texts.get(config_name, "{}"))
+    ranks = {len(weights[key]) for key in files.adapters[name].values() if ".lora_E." in key}
+    if config.get("peft_type") == "ADALORA" and ranks == {config["init_r"]}:
+        files.texts[config_name] = format_json(config | {"rank_pattern": None})
 
 
 def _migrate_config(weights: ModuleWeights) -> PretrainedFiles:

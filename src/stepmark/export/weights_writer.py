@@ -41,7 +41,7 @@ def export_weights(
             "and save it with its library"
         )
     tensor_files = {
-        name: {saved: weights[source.replace("_orig_mod.", "")] for saved, source in keys.items()}
+        name: {saved: weights[source] for saved, source in keys.items()}
         for name, keys in files.adapters.items()
     } or {WEIGHTS_NAME: weights}
     contents = {name: text.encode() for name, text in files.texts.items()}

@@ -36,7 +36,7 @@ from stepmark.state.snapshot.paths import is_subpath, list_children
 _BRANCH_KINDS = {*MAPPINGS, *STATE_DICT_KINDS, "list", "tuple", "namedtuple", "deque", "instance"}
 DIGEST_VERSION = 2
 """Version 1, up to release 0.3.0, depends on the addresses of a set's members, omits a datetime's
-fold, reads a container through its subclass's methods, and lists every key path."""
+fold and the types of containers, reads those through a subclass's methods, and lists all paths."""
 MAX_PATH_COUNT = 100_000
 """Shared objects can have exponentially many key paths. A value with more is one leaf."""
 BLOCK_BYTES = 4 << 20
@@ -74,7 +74,7 @@ def start_state_digests(
     version: int = DIGEST_VERSION,
 ) -> Callable[[], dict[str, int]]:
     """Read all of state that defer does not take. The result completes the digests."""
-    graph, leaves, subtrees = _list_leaves(state, excluded_paths, version, may_pack=True)
+    graph, leaves, subtrees, types = _list_leaves(state, excluded_paths, version, may_pack=True)
     large = _hash_large_arrays(graph, set(leaves.values()), thread_count, defer)
     compute_digest = functools.partial(_compute_digest, graph, {}, version)
     compute_subtree_digest = functools.partial(_compute_subtree_digest, graph, {}, compute_digest)
@@ -86,24 +86,27 @@ def start_state_digests(
 
     def complete_digests() -> dict[str, int]:
         hashed = {v: _hash_fields(n.dtype, n.shape, *blocks) for v, (n, blocks) in large.items()}
-        return {path: small[path] if path in small else hashed[v] for path, v in leaves.items()}
+        digests = {path: small[path] if path in small else hashed[v] for path, v in leaves.items()}
+        return digests | {path: _hash_fields(types[path], digests[path]) for path in types}
 
     return complete_digests
 
 
 def _list_leaves(
     state: object, excluded_paths: Collection[str], version: int, *, may_pack: bool
-) -> tuple[Graph, dict[str, Value], set[str]]:
-    """Return the graph, its leaves, and the paths of those that stand for too many key paths.
+) -> tuple[Graph, dict[str, Value], set[str], dict[str, int]]:
+    """Return the graph, its leaves, the paths of those that stand for too many key paths, and a
+    digest of the types above each leaf that has other ancestors than dicts and lists.
 
     The plain contents of a large container are one leaf, unless some of them are excluded.
     """
     graph = Graph("digest", may_pack=may_pack, is_released=version == 1)
     prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
-    leaves, subtrees, pending = {}, set(), [("", graph.add_root("state", state))]
+    leaves, subtrees, types = {}, set(), {}
+    pending = [("", graph.add_root("state", state), 0 if version > 1 else None)]
     path_counts = _count_paths(graph) if version > 1 else {}
     while pending:
-        path, value = pending.pop()
+        path, value, type_digest = pending.pop()
         if path in excluded_paths or path.startswith(prefixes):
             continue
         node = graph.nodes[value[0]] if type(value) is tuple else None
@@ -114,15 +117,27 @@ def _list_leaves(
         )
         if is_packed and has_exclusion:
             return _list_leaves(state, excluded_paths, version, may_pack=False)
-        if is_too_large and not has_exclusion:
-            leaves[path] = value
+        if is_subtree := is_too_large and not has_exclusion:
             subtrees.add(path)
-            continue
-        if is_packed or not _is_branch(node):
+        if is_subtree or is_packed or not _is_branch(node):
             leaves[path] = value
-        if node is not None and (_is_branch(node) or (type(node) is Array and node.grad)):
-            pending += reversed(list(list_children(graph.nodes, node, path)))
-    return graph, leaves, subtrees
+            if type_digest:
+                types[path] = type_digest
+        if node and not is_subtree and (_is_branch(node) or (type(node) is Array and node.grad)):
+            type_digest = _add_type(type_digest, graph, node)
+            children = list(list_children(graph.nodes, node, path))
+            pending += [(*child, type_digest) for child in reversed(children)]
+    return graph, leaves, subtrees, types
+
+
+def _add_type(digest: int | None, graph: Graph, node: Node) -> int | None:
+    """Types in a state_dict do not count, because `load_state_dict` may convert them."""
+    if digest is None or node.kind in STATE_DICT_KINDS:
+        return None
+    if type(node) is not Composite or node.kind in ("dict", "list"):
+        return digest
+    detail = None if node.kind in MAPPINGS else graph.get_object(node.detail)
+    return _hash_fields(digest, node.kind, detail)
 
 
 def _is_branch(node: Node | None) -> bool:

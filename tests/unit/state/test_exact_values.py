@@ -189,6 +189,14 @@ def test_digest_of_a_set_is_independent_of_addresses():
     assert compute_digests(range(20)) == compute_digests(range(20)) != compute_digests(range(1, 21))
 
 
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [([1], (1,)), (deque([1], 2), deque([1], 3)), (Rule(1), type("Other", (Rule,), {})(1))],
+)
+def test_digest_covers_the_type_of_a_container(first, second):
+    assert compute_state_digests({"key": first}) != compute_state_digests({"key": second})
+
+
 def create_pedigree(first_number):
     generation = [Person(first_number), Person(1)]
     for _ in range(60):

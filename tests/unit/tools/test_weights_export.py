@@ -1,5 +1,6 @@
 """`from_pretrained` loads from exported weights what it loads after `save_pretrained`."""
 
+import importlib
 import json
 from contextlib import nullcontext
 from types import SimpleNamespace
@@ -29,6 +30,28 @@ FAMILIES = {
     "bert": ("AutoModelForSequenceClassification", {"num_labels": 3}),
 }
 TOKENS = torch.tensor([[1, 5, 9, 30]])
+CUSTOM_MODEL_SOURCE = """
+import torch
+import transformers
+
+from .sizes import WIDTH
+
+class CustomConfig(transformers.PretrainedConfig):
+    model_type = "custom"
+
+class CustomModel(transformers.PreTrainedModel):
+    config_class = CustomConfig
+
+    def __init__(self, config):
+        super().__init__(config)
+        self.layer = torch.nn.Linear(WIDTH, WIDTH)
+        self.post_init()
+
+def create_model():
+    CustomConfig.register_for_auto_class()
+    CustomModel.register_for_auto_class("AutoModel")
+    return CustomModel(CustomConfig())
+"""
 
 
 def load_model(directory, family="llama"):
@@ -86,6 +109,47 @@ def test_model_loads_as_after_save_pretrained(tmp_path, family):
     if model.can_generate():
         assert actual.generation_config == expected.generation_config
         assert actual.generation_config.eos_token_id == [2, 36]
+
+
+def assert_adapter_loads(tmp_path, model):
+    expected = model.eval()(input_ids=TOKENS).logits
+    directory = export_model(model, tmp_path / "actual")
+    loaded = peft.PeftModel.from_pretrained(load_model(tmp_path / "base"), directory).eval()
+    assert_equal(loaded(input_ids=TOKENS).logits, expected)
+
+
+def test_adapter_in_compiled_layers_loads(tmp_path):
+    model = train_model(peft.get_peft_model(create_model(tmp_path), peft.LoraConfig(r=2)))
+    layers = model.get_base_model().model.layers
+    layers[0] = torch.compile(layers[0], backend="eager")
+    with torch.compiler.set_stance("force_eager"):
+        assert_adapter_loads(tmp_path, model)
+
+
+@pytest.mark.parametrize("has_early_snapshot", [False, True])
+def test_pruned_adalora_adapter_loads(tmp_path, has_early_snapshot):
+    config = peft.AdaLoraConfig(init_r=4, target_r=2, total_step=6, tinit=1, tfinal=2)
+    model = train_model(peft.get_peft_model(create_model(tmp_path), config))
+    if has_early_snapshot:
+        export_model(model, tmp_path / "early")
+    for step in range(6):
+        model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+        model.base_model.update_and_allocate(step)
+    pattern = dict(model.peft_config["default"].rank_pattern)
+    assert_adapter_loads(tmp_path, model)
+    assert model.peft_config["default"].rank_pattern == pattern
+
+
+def test_model_with_custom_code_loads(tmp_path, monkeypatch):
+    monkeypatch.setattr("transformers.dynamic_module_utils.HF_MODULES_CACHE", str(tmp_path / "hub"))
+    monkeypatch.syspath_prepend(tmp_path)
+    (package := tmp_path / "custom_model").mkdir()
+    (package / "sizes.py").write_text("WIDTH = 3\n")
+    (package / "modeling.py").write_text(CUSTOM_MODEL_SOURCE)
+    model = importlib.import_module("custom_model.modeling").create_model()
+    directory = export_model(model, tmp_path / "actual")
+    loaded = transformers.AutoModel.from_pretrained(directory, trust_remote_code=True)
+    assert_equal(loaded.state_dict(), model.state_dict())
 
 
 def add_second_adapter(model):

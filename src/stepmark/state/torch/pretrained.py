@@ -5,8 +5,11 @@ It changes no model, calls no collective and uses no network. See journal/export
 
 import functools
 import json
+import sys
 import weakref
-from typing import Any
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, cast
 
 import msgspec
 
@@ -49,20 +52,37 @@ def format_configs(
     config: dict[str, Any], dtype: object, generation_config: dict[str, Any] | None
 ) -> PretrainedFiles:
     config.pop("transformers_weights", None)  # It names the file that the model was loaded from.
-    texts = {CONFIG_NAME: _format_json(config | {"dtype": str(dtype).removeprefix("torch.")})}
+    texts = {CONFIG_NAME: format_json(config | {"dtype": str(dtype).removeprefix("torch.")})}
     if generation_config is not None:
         generation_config.pop("compile_config", None)
-        texts[GENERATION_CONFIG_NAME] = _format_json(generation_config)
+        texts[GENERATION_CONFIG_NAME] = format_json(generation_config)
     return PretrainedFiles(texts)
 
 
 def _describe_model(model: Any) -> PretrainedFiles:
     config = json.loads(model.config.to_json_string(use_diff=False))
     if not hasattr(model, "can_generate"):  # Another library's model with the same interface.
-        return PretrainedFiles({CONFIG_NAME: _format_json(config)})
+        return PretrainedFiles({CONFIG_NAME: format_json(config)})
     config["architectures"] = [_get_model_class(model).__name__]
     text = model.generation_config.to_json_string() if model.can_generate() else "null"
-    return format_configs(config, model.dtype, json.loads(text))
+    sources: dict[str, str] = {}
+    for cls in (type(model.config), _get_model_class(model)):
+        if auto_class := getattr(cls, "_auto_class", None):
+            name = f"{cls.__module__.rpartition('.')[2]}.{cls.__name__}"
+            config["auto_map"] = (config.get("auto_map") or {}) | {auto_class: name}
+            sources |= _read_source_files(cls.__module__)
+    return PretrainedFiles(format_configs(config, model.dtype, json.loads(text)).texts | sources)
+
+
+@functools.cache
+def _read_source_files(module_name: str) -> dict[str, str]:
+    """Return a module of a model with custom code and its relative imports, by file name."""
+    from transformers.dynamic_module_utils import get_relative_import_files
+
+    file = str(sys.modules[module_name].__file__)
+    paths = map(Path, get_relative_import_files(file))
+    files = {f"{module_name.rpartition('.')[2]}.py": Path(file)} | {p.name: p for p in paths}
+    return {name: path.read_text("utf-8") for name, path in files.items()}
 
 
 def _get_model_class(model: Any) -> type:
@@ -95,7 +115,7 @@ def _describe_adapters(model: Any) -> PretrainedFiles:
             cls = _get_model_class(base_model)
             mapping = {"base_model_class": cls.__name__, "parent_library": cls.__module__}
             fields["auto_mapping"] = mapping
-        files.texts[directory + ADAPTER_CONFIG_NAME] = _format_json(fields)
+        files.texts[directory + ADAPTER_CONFIG_NAME] = format_json(fields)
     if not is_wrapper and (text := _describe_model(model).texts.get(GENERATION_CONFIG_NAME)):
         files.texts[GENERATION_CONFIG_NAME] = text
     # PEFT loads the base model's unfrozen parameters from an adapter, but does not save them.
@@ -117,9 +137,14 @@ def _map_adapter_keys(
     """
     import peft
 
-    return peft.get_peft_model_state_dict(
-        model(), {key: key for key in keys}, adapter_name, save_embedding_layers=has_embeddings
-    )
+    config = cast(Any, model()).peft_config[adapter_name]
+    with ExitStack() as cleanup:
+        if config.peft_type == "ADALORA":  # It would slice the tensors, and change the pattern.
+            cleanup.callback(setattr, config, "rank_pattern", config.rank_pattern)
+            config.rank_pattern = None
+        return peft.get_peft_model_state_dict(
+            model(), {key: key for key in keys}, adapter_name, save_embedding_layers=has_embeddings
+        )
 
 
 def _may_have_new_embeddings(base_model: Any, base_name: str | None) -> bool:
@@ -140,5 +165,5 @@ def _read_vocabulary_size(config_class: Any, name: str | None) -> Any:
     return fields.get("vocab_size")
 
 
-def _format_json(fields: dict[str, Any]) -> str:
+def format_json(fields: dict[str, Any]) -> str:
     return json.dumps(fields, indent=2, sort_keys=True, default=sorted) + "\n"
