@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from stepmark.errors import StepmarkError
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.record import Checkpoint, ControlRecord
 
 
 class History(NamedTuple):
@@ -18,6 +18,8 @@ class History(NamedTuple):
             return
         earlier, later = sorted((self.record, other), key=lambda record: record.version.sequence)
         if earlier.job_id != later.job_id or not later.archive.is_descendant_of(earlier.archive):
+            if self._has_common_checkpoint(other):  # A job from this archive has continued it.
+                return
             raise StepmarkError(
                 "the job was replaced by another job, or by a copy of its run directories, "
                 "while it was being read"
@@ -27,6 +29,14 @@ class History(NamedTuple):
                 raise StepmarkError(
                     f"the job was rolled back to step {step} while step {self.step} was being read"
                 )
+
+    def _has_common_checkpoint(self, other: ControlRecord) -> bool:
+        own = [_get_identity(c) for c in self.record.checkpoints if c.step >= self.step]
+        return any(_get_identity(checkpoint) in own for checkpoint in other.checkpoints)
+
+
+def _get_identity(checkpoint: Checkpoint) -> tuple[object, ...]:
+    return checkpoint.step, checkpoint.unix_time, [part.digest for part in checkpoint.parts]
 
 
 def get_newest_history(record: ControlRecord) -> History:

@@ -100,6 +100,15 @@ def test_rollback_before_the_read_or_after_its_step_does_not_end_it(tmp_path, ro
     assert b"".join(iterate_job_output(job, record, [0])) == b"a1a2"
 
 
+def test_read_continues_when_a_job_that_was_created_from_the_archive_takes_it_over(tmp_path):
+    write_archive(tmp_path, [b"a1", b"a2"])
+    job = ArchiveJob(str(tmp_path))
+    reader = CheckpointReader(job, None)
+    write_archive(tmp_path, [b"a1", b"a2"], job_id=8, sequence=2, state=ArchiveState())
+    job.get_view(refresh=True)
+    assert b"".join(reader.iterate_output(0)) == b"a1a2"
+
+
 def test_verify_reads_the_objects_that_replace_pruned_ones(tmp_path):
     write_archive(tmp_path, [b"a1"])
     job = ArchiveJob(str(tmp_path))
