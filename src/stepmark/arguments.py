@@ -1,13 +1,23 @@
-"""The fingerprint of a job's arguments. They may hold secrets, so no value is stored or shown."""
+"""The fingerprint of a job's arguments. They may hold secrets, so no value is stored or shown.
 
+Whoever has a fingerprint can test guesses against it. So it has only one digest, of all arguments
+together, and that digest is slow to compute.
+"""
+
+import functools
+import hashlib
 import json
 import re
 from itertools import zip_longest
 
 import xxhash
 
+SCRYPT_COST = 1 << 16
+_SALT = b"stepmark arguments"
+"""Constant, because machines compare fingerprints before the job has an id."""
 _JSON_STRING = re.compile(r'"((?:[^"\\]|\\.)*)"')
 _OPTION_NAME = re.compile(r"--[a-z][a-z_.-]*(?==|$)")
+_VERSION_3_FINGERPRINT = re.compile(r"([0-9a-f]{16})\[.*\]")
 
 
 def format_arguments(args: tuple[str, ...]) -> str:
@@ -16,31 +26,46 @@ def format_arguments(args: tuple[str, ...]) -> str:
     return f"{text[:160]}... ({_hash_text(text)})" if len(text) > 200 else text
 
 
+@functools.cache
 def digest_arguments(text: str) -> str:
-    """Convert the result of format_arguments to a fingerprint. A fingerprint is returned as it is.
+    """Convert the result of format_arguments, or a fingerprint of any version, to a fingerprint.
 
-    It has a digest of the whole, and each argument's option name and a short digest for messages.
+    It has the digest, and each argument's option name for messages.
     """
-    if not text.startswith("["):
+    if text.startswith("["):
+        fast_digest = _hash_text(text)
+    elif match := _VERSION_3_FINGERPRINT.fullmatch(text):
+        fast_digest = match[1]
+    else:
         return text
-    items = [
-        f"{match[0] if (match := _OPTION_NAME.match(item)) else ''}={_hash_text(item)[:3]}"
-        for item in _JSON_STRING.findall(text)
-    ]
-    return _hash_text(text) + json.dumps(items, separators=(",", ":"))
+    if fast_digest == _hash_text("[]"):  # There is no argument to protect.
+        return f"{fast_digest}[]"
+    digest = hashlib.scrypt(
+        fast_digest.encode(),
+        salt=_SALT,
+        n=SCRYPT_COST,
+        r=8,
+        p=1,
+        maxmem=2048 * SCRYPT_COST,
+        dklen=16,
+    )
+    return f"scrypt:{digest.hex()}{json.dumps(_list_option_names(text), separators=(',', ':'))}"
 
 
 def describe_argument_difference(expected: str, actual: str) -> str:
     """Both are fingerprints. Those of long arguments list only the first ones."""
-    pairs = zip_longest(_JSON_STRING.findall(expected), _JSON_STRING.findall(actual))
-    previous = ""
+    pairs = zip_longest(_list_option_names(expected), _list_option_names(actual))
     for position, (old, new) in enumerate(pairs, 1):
         if old != new:
-            matches = (_OPTION_NAME.match(text or "") for text in (new, old, previous))
-            option = next((f" ({match[0]})" for match in matches if match), "")
+            option = f" ({new or old})" if new or old else ""
             return f"args differ at argument {position}{option}"
-        previous = new
-    return "args differ"
+    return "args differ in a value"
+
+
+def _list_option_names(text: str) -> list[str]:
+    """Return one for each argument; an empty one if the argument is not an option."""
+    matches = map(_OPTION_NAME.match, _JSON_STRING.findall(text))
+    return [match[0] if match else "" for match in matches]
 
 
 def _hash_text(text: str) -> str:

@@ -12,6 +12,7 @@ from pathlib import Path
 import tenacity
 from msgspec.structs import replace
 
+from stepmark.arguments import digest_arguments, format_arguments
 from stepmark.errors import UsageError
 from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
@@ -99,8 +100,14 @@ class LaunchPlan:
         cores_per_worker = len(os.sched_getaffinity(0)) // max(1, agent_count)
         copy_threads = max(1, min(MAX_COPY_THREADS, cores_per_worker))
         self.coordinators = coordinators
+        args_fingerprint = digest_arguments(format_arguments(self.job.args))
         self.nodes = [
-            replace(node, coordinators=coordinators, copy_threads=copy_threads)
+            replace(
+                node,
+                coordinators=coordinators,
+                copy_threads=copy_threads,
+                args_fingerprint=args_fingerprint,
+            )
             for node in self.nodes
         ]
         is_local = self.machine is None

@@ -141,6 +141,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     gate: GateDescriptors | None = None
     witnesses: tuple[tuple[str, str], ...] = ()
     """The name and the data directory of each witness that this process also runs."""
+    args_fingerprint: str = ""
+    """The launcher computes it once for all workers, because that is slow."""
 
     def list_shared_descriptors(self) -> tuple[int, ...]:
         """Return those that a node and an agent's workers inherit, apart from `memory`."""

@@ -65,7 +65,9 @@ def main() -> None:
     assert job.target
     try:
         with _freeze_loaded_objects(), forbid_rank_reads(job.workers), explain_missing_group():
-            program = Program(job.target, job.args, job.allowed_changes)
+            program = Program(
+                job.target, job.args, job.allowed_changes, setup.config.args_fingerprint
+            )
             for library in PRELOADED_MODULES.keys() & sys.modules.keys():
                 importlib.import_module(PRELOADED_MODULES[library])
     except (Exception, SystemExit) as error:

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import xxhash
 
-from stepmark.arguments import digest_arguments, format_arguments
 from stepmark.errors import MismatchError
 from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
@@ -29,11 +28,17 @@ class Program:
     differ between ranks, so each rank stores them in its snapshots and compares them itself.
     """
 
-    def __init__(self, target: str, args: tuple[str, ...], allowed_changes: Collection[str]):
+    def __init__(
+        self,
+        target: str,
+        args: tuple[str, ...],
+        allowed_changes: Collection[str],
+        args_fingerprint: str,
+    ):
         self._log = os.fdopen(create_memory_file("stepmark-imports"), "rb")
         os.environ[user_code.IMPORT_LOG_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._log.fileno()}"
         self.function, entry_file = user_code.load_function(target, args)
-        self.environment = _describe_environment(target, args, entry_file)
+        self.environment = _describe_environment(target, args_fingerprint, entry_file)
         self.environment[ARITHMETIC_SETTING] = compute_arithmetic_digest()
         self.has_changed = False
         """Whether an import differs from the checkpoint's, and --allow-change accepted that."""
@@ -95,9 +100,9 @@ class Program:
             )
 
 
-def _describe_environment(target: str, args: tuple[str, ...], entry_file: Path) -> dict[str, str]:
+def _describe_environment(target: str, args_fingerprint: str, entry_file: Path) -> dict[str, str]:
     return {
-        "args": digest_arguments(format_arguments(args)),
+        "args": args_fingerprint,
         "code": f"{split_target(target)[1]}@{_compute_code_digest(entry_file)}",
         "python": ".".join(platform.python_version_tuple()[:2]),
         **{name: str(sys.modules[name].__version__) for name in LIBRARIES if name in sys.modules},

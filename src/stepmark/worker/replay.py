@@ -10,6 +10,7 @@ import xxhash
 from stepmark.arguments import format_arguments
 from stepmark.data.digests import compute_batch_digest, compute_released_batch_digest
 from stepmark.errors import ReplayError
+from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
 from stepmark.protocol.text import join_names
 from stepmark.protocol.worker import ReferenceDigests
 from stepmark.state.digests import DIGEST_VERSION
@@ -46,6 +47,18 @@ def _hash_settings(settings: dict[str, str]) -> int:
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(settings, order="sorted"))
 
 
+def _list_earlier_program_digests(session: Session) -> list[int]:
+    """Return what Reference.program is for this program in a format before version 4.
+
+    Those digests cover the text of the arguments, so none may be stored.
+    """
+    settings = session.assignment.environment | {"args": format_arguments(session.config.job.args)}
+    digests = [_hash_settings(settings)]
+    if ARITHMETIC_SETTING in session.accepted_changes:
+        settings.pop(ARITHMETIC_SETTING, None)
+    return [*digests, _hash_settings(settings)]
+
+
 class ReplayCheck:
     def __init__(
         self, session: Session, state: LoopState, unverified_keys: Collection[str]
@@ -57,10 +70,8 @@ class ReplayCheck:
         self._send_reference: Callable[[dict[str, int]], None] | None = None
         """Between two steps, if the first has left the state's digests to the background."""
         assignment = session.assignment
-        # The references of earlier format versions have the same digest, so they are compared too.
-        arguments = {"args": format_arguments(session.config.job.args)}
         self._next_reference = own = reference = Reference(
-            _hash_settings(assignment.environment | arguments),
+            _hash_settings(assignment.environment),
             _hash_settings(assignment.input_fingerprint),
             [],
             session.generation,
@@ -79,7 +90,10 @@ class ReplayCheck:
         self._saved_input = reference.input
         self.is_rolled_back = not self.has_input(assignment.input_fingerprint)
         """A newer checkpoint, which a rollback has deleted, had other input."""
-        self._is_program_changed = "code" in accepted or reference.program != own.program
+        self._is_program_changed = "code" in accepted or reference.program not in (
+            own.program,
+            *_list_earlier_program_digests(session),
+        )
         is_checked = session.config.job.replay_check and "replay" not in accepted
         applies = is_checked and not self.is_input_changed
         self.reference_steps = {entry.step: entry for entry in reference.steps if applies}

@@ -17,7 +17,7 @@ from stepmark.worker.program import Program
 
 record = Path(sys.argv[1])
 try:
-    program = Program("job/job.py:train", (), sys.argv[2:])
+    program = Program("job/job.py:train", (), sys.argv[2:], "")
     program.function(lambda: record.exists() and program.restore_record(record.read_bytes()))
     record.write_bytes(program.capture_record())
     print("accepted" if program.has_changed else "unchanged")
