@@ -24,6 +24,7 @@ from stepmark.protocol.agent import (
 )
 from stepmark.protocol.archive import ArchiveResult
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
+from stepmark.protocol.file_lists import FileListRequest
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -58,6 +59,7 @@ class AgentMachine:
         self.transferred_bytes = self.archive_progress = self.rewrite_progress = self.part_size = 0
         self.standby_is_ready = False
         self.idle_seconds = math.inf
+        self.file_list_requests: tuple[FileListRequest, ...] = ()
         self._info = info
         self._failure_timeout = failure_timeout
         self._options = options or LaunchOptions()
@@ -70,7 +72,7 @@ class AgentMachine:
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
         self._archive = ArchiveSlot()
-        self._first_generation = self._killed_import_count = 0
+        self._killed_import_count = 0
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
         self._variables: VariableReport | None = None
@@ -90,7 +92,6 @@ class AgentMachine:
         if self._index.job_id not in (0, directive.job_id):
             self.buffers = BufferState([BufferContent()] * len(self._index.contents))
         self.directive = directive
-        self._first_generation = self._first_generation or directive.generation
         if directive.restore:
             self.part_size = directive.restore.part.size
         if directive.generation > current.generation:
@@ -241,7 +242,6 @@ class AgentMachine:
             buffers.free_index,
             directive.committed_attempt,
             directive.spare_buffer_size,
-            self._first_generation,
             self._cost_seconds,
             directive.local_attempt,
             directive.lost_variables,
@@ -324,6 +324,7 @@ class AgentMachine:
             archive_progress=self.archive_progress,
             next_upload=next_upload,
             options=self._options,
+            file_list_requests=self.file_list_requests,
             rewrite_progress=self.rewrite_progress,
         )
         return [Publish(report)]

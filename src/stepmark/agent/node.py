@@ -67,7 +67,9 @@ class AgentNode:
             extract_options(config.job),
         )
         self._transfers = Transfers(config, self._buffers)
-        self._workers = WorkerSupervisor(config, tasks, self._handle_worker_message)
+        self._workers = WorkerSupervisor(
+            config, tasks, self._handle_worker_message, self._handle_tick
+        )
         # One thread for each kind of task, because a lowered priority cannot be raised again.
         self._executors = {
             task: ThreadPoolExecutor(1)
@@ -110,6 +112,7 @@ class AgentNode:
     def _handle_tick(self) -> None:
         progress, permit = self._workers.read_progress(), self._machine.directive.permit
         self._machine.standby_is_ready = self._workers.prepare_standby(self._machine.part_size)
+        self._machine.file_list_requests = self._workers.answer_requests(self._machine.directive)
         if upload := self._running.get("upload"):
             self._machine.transferred_bytes = upload.total_bytes
             if progress.activity in ("holding", "throttled") or (permit and permit.hold):
@@ -134,6 +137,7 @@ class AgentNode:
         for task in (directive.archive_task, directive.restore, directive.rewrite):
             source.update_holders(task.holders if task else ())
         self._execute_actions(actions)
+        self._machine.file_list_requests = self._workers.answer_requests(directive)
         self._links.update_addresses(directive.coordinators)
         if directive.spare_buffer_size:
             prefault_in_background(self._buffers[:2], directive.spare_buffer_size)

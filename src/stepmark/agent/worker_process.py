@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from stepmark.protocol.file_lists import FileListReply, FileListRequest
 from stepmark.protocol.process import PYTHON_COMMAND
 from stepmark.protocol.worker import WorkerDirective, WorkerLoaded, WorkerMessage, WorkerSetup
 from stepmark.system_calls import open_pidfd
@@ -23,7 +24,8 @@ DEFAULT_ENVIRONMENT = {
     "PYTHONHASHSEED": "0",
 }
 MAX_LINE_BYTES = 64 << 10
-_DECODER: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
+_Message = WorkerMessage | FileListRequest
+_DECODER: msgspec.msgpack.Decoder[_Message] = msgspec.msgpack.Decoder(_Message)
 
 
 class WorkerProcess:
@@ -31,7 +33,7 @@ class WorkerProcess:
         self,
         setup: WorkerSetup,
         delay_seconds: float,
-        handle_message: Callable[["WorkerProcess", WorkerMessage], None],
+        handle_message: Callable[["WorkerProcess", _Message], None],
         tasks: asyncio.TaskGroup,
     ) -> None:
         """Start the process now, so that it can be killed. It loads the job after the delay."""
@@ -57,11 +59,11 @@ class WorkerProcess:
             self._run_process(parent_socket, delay_seconds, handle_message)
         )
 
-    def send(self, directive: WorkerDirective) -> None:
-        if directive.assignment:
-            self._log_name = f"rank-{directive.assignment.rank}"
+    def send(self, message: WorkerDirective | FileListReply) -> None:
+        if isinstance(message, WorkerDirective) and message.assignment:
+            self._log_name = f"rank-{message.assignment.rank}"
         if self._channel:
-            self._channel.send(directive)
+            self._channel.send(message)
 
     def read_private_bytes(self) -> int:
         """Return the resident memory, without files and shared buffers."""
@@ -75,7 +77,7 @@ class WorkerProcess:
         self,
         connection: socket.socket,
         delay_seconds: float,
-        handle_message: Callable[["WorkerProcess", WorkerMessage], None],
+        handle_message: Callable[["WorkerProcess", _Message], None],
     ) -> int:
         loop = asyncio.get_running_loop()
 
@@ -84,7 +86,7 @@ class WorkerProcess:
             if connection.fileno() >= 0:
                 connection.shutdown(socket.SHUT_RD)
 
-        def forward_message(message: WorkerMessage) -> None:
+        def forward_message(message: _Message) -> None:
             if isinstance(message, WorkerLoaded):
                 self.loaded = message
             handle_message(self, message)

@@ -7,8 +7,11 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from stepmark.agent.file_lists import FileListRelay
 from stepmark.agent.worker_process import WorkerProcess
+from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.file_lists import FileListRequest
 from stepmark.protocol.process import adopt_orphans, is_suspended, list_children
 from stepmark.protocol.progress import Progress
 from stepmark.protocol.progress_page import ProgressPage
@@ -27,10 +30,14 @@ class WorkerSupervisor:
         config: NodeConfig,
         tasks: asyncio.TaskGroup,
         handle_message: Callable[[WorkerMessage], None],
+        handle_request: Callable[[], None],
     ) -> None:
+        """handle_request must call answer_requests."""
         adopt_orphans()
         self._tasks = tasks
         self._handle_message = handle_message
+        self._handle_request = handle_request
+        self._relay = FileListRelay[WorkerProcess]()
         self._page = ProgressPage(create_memory_file("stepmark-progress"))
         self._page.set_activity(0, "idle")
         self._setup = WorkerSetup(config, self._page.descriptor)
@@ -73,6 +80,14 @@ class WorkerSupervisor:
             standby.send(WorkerDirective(spare_buffer_size=buffer_size))
         return True
 
+    def answer_requests(self, directive: AgentDirective) -> tuple[FileListRequest, ...]:
+        """Return the requests for file lists that wait for a later directive."""
+        relay = self._relay
+        relay.requests = {s: r for s, r in relay.requests.items() if not s.exit_code.done()}
+        for sender, reply in relay.collect_replies(directive).items():
+            sender.send(reply)
+        return tuple(relay.requests.values())
+
     def read_progress(self) -> Progress:
         return self._page.read(is_suspended(self.worker.process.pid))
 
@@ -83,8 +98,13 @@ class WorkerSupervisor:
     def _start_process(self, delay_seconds: float = 0.0) -> WorkerProcess:
         return WorkerProcess(self._setup, delay_seconds, self._forward_message, self._tasks)
 
-    def _forward_message(self, sender: WorkerProcess, message: WorkerMessage) -> None:
-        if sender is self.worker:
+    def _forward_message(
+        self, sender: WorkerProcess, message: WorkerMessage | FileListRequest
+    ) -> None:
+        if isinstance(message, FileListRequest):
+            self._relay.requests[sender] = message
+            self._handle_request()
+        elif sender is self.worker:
             self._handle_message(message)
 
     def _is_unusable(self, standby: WorkerProcess) -> bool:

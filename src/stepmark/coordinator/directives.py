@@ -21,6 +21,7 @@ from stepmark.protocol.agent import (
     SharingPlan,
 )
 from stepmark.protocol.launch import LaunchRequirements
+from stepmark.quorum.file_lists import FileList
 from stepmark.quorum.record import ControlRecord, SharedContent, StoredObject
 from stepmark.transport.sockets import Address
 
@@ -53,13 +54,25 @@ class Directives:
         self._context = context
         self._inputs: DirectiveInputs | None = None
         self._sequence = 0
+        self._requested_lists: list[tuple[int, str]] = []
+        """The process id and the key of each request for the sizes of a file list."""
         self._directives: dict[int, AgentDirective] = {}
         self._send_times: dict[int, float] = {}
         """Of the directives that their agents have not reported yet."""
 
     def send(self, now: float, inputs: DirectiveInputs) -> None:
         context, agents = self._context, self._context.registry.agents
-        if inputs != self._inputs or agents.keys() != self._directives.keys():
+        previous, self._requested_lists = (
+            self._requested_lists,
+            [
+                (process_id, request.key)
+                for process_id, report in agents.items()
+                for request in report.file_list_requests
+                if request.needs_sizes
+            ],
+        )
+        is_changed = inputs != self._inputs or self._requested_lists != previous
+        if is_changed or agents.keys() != self._directives.keys():
             self._rebuild_directives(inputs)
         retry_seconds = 2 * context.config.heartbeat_seconds
         timeout = context.config.failure_timeout
@@ -81,6 +94,12 @@ class Directives:
         bases = _choose_delta_bases(inputs.record, inputs.storage)
         restores, plans = _build_restores(inputs), _add_share_bases(inputs)
         requirements = get_requirements(self._context, inputs.record)
+        file_lists = inputs.record.launch_file_lists if requirements else {}
+        digests = {key: file_list.omit_sizes() for key, file_list in file_lists.items()}
+        requested: dict[int, dict[str, FileList]] = {}
+        for process_id, key in self._requested_lists:
+            if key in file_lists:
+                requested.setdefault(process_id, dict(digests))[key] = file_lists[key]
         previous, self._directives = self._directives, {}
         for process_id, report in self._context.registry.agents.items():
             built = _build_directive(
@@ -92,6 +111,7 @@ class Directives:
                 plans,
                 restores.get(process_id),
                 requirements,
+                requested.get(process_id, digests),
             )
             directive = previous.get(process_id)
             if directive is None or replace(built, sequence=directive.sequence) != directive:
@@ -167,6 +187,7 @@ def _build_directive(
     sharing_plans: Mapping[int, SharingPlan],
     restore: Restore | None,
     requirements: LaunchRequirements | None,
+    file_lists: dict[str, FileList],
 ) -> AgentDirective:
     record, storage = inputs.record, inputs.storage
     assignment, rewrite = inputs.assignments.get(process_id), inputs.rewrites.get(process_id)
@@ -206,4 +227,5 @@ def _build_directive(
         lost_variables=tuple(variable.name for variable in record.lost_variables),
         next_permit=inputs.next_permit if assignment else None,
         requirements=requirements,
+        file_lists=file_lists,
     )

@@ -6,12 +6,22 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from stepmark.data.order.sampler_version import get_sampler_version
+from stepmark.quorum.file_lists import FileList
 
 BatchT = TypeVar("BatchT", covariant=True)
 
 UNKNOWN_STEP_COUNT = 2**62
 FindOrigin = Callable[[object], str | None]
 """Returns the initial key path of an object of the state that a restore refills, or else None."""
+
+
+class FileListStore(Protocol):
+    """The file lists that the control record fixes for a launch."""
+
+    def find_list(self, key: str, needs_sizes: bool = False) -> FileList | None: ...
+
+    def add_list(self, key: str, file_list: FileList) -> FileList:
+        """Return the list that is committed for key, which is file_list unless it had one."""
 
 
 @dataclass(frozen=True)
@@ -27,13 +37,14 @@ class InputContext:
         is_input_changed: The user has accepted input that differs from the checkpoint's, so
             digests in the cursor may no longer apply.
         saved_dataset: The "dataset" fingerprint of the checkpoint. Empty for a new job.
-        is_recovery: This machine has run an earlier generation since it was started.
+        is_recovery: An earlier generation of this launch has opened a file dataset.
         is_local: The input is opened outside worker.steps, so indexing uses no collective.
         sampler_version: The version of the record order with which the job started.
         saved_fingerprint: The checkpoint's result of get_fingerprint. Empty for a new job.
         accepted_changes: The arguments of --allow-change that apply to the checkpoint.
         create_origin_finder: Its result is valid until the state changes.
         job_ranks: The job's rank for each `rank`, if only some of its ranks take part.
+        file_lists: None outside a worker.
     """
 
     rank: int
@@ -51,6 +62,7 @@ class InputContext:
     accepted_changes: Collection[str] = ()
     create_origin_finder: Callable[[], FindOrigin] | None = None
     job_ranks: tuple[int, ...] = ()
+    file_lists: FileListStore | None = None
 
 
 class BatchSource(Protocol[BatchT]):

@@ -13,8 +13,10 @@ from stepmark.protocol.archive import (
     ArchiveTaskId,
     ArchiveWork,
 )
+from stepmark.protocol.file_lists import FileListRequest
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
+from stepmark.quorum.file_lists import FileList
 from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import (
@@ -72,6 +74,8 @@ class Assignment(Struct, frozen=True, array_like=True):
     may_precede_input: bool = False
     """The checkpoint is not known to have input_fingerprint, as after a rollback."""
     options: LaunchOptions = LaunchOptions()
+    has_file_lists: bool = False
+    """An earlier generation of this launch has opened a dataset."""
 
 
 class Restore(Struct, frozen=True, array_like=True):
@@ -181,6 +185,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """For a snapshot during the upload of permit. It is uploaded only once it replaces permit."""
     requirements: LaunchRequirements | None = None
     """None until the launch has fixed them."""
+    file_lists: dict[str, FileList] = {}
+    """Of the launch. Only those whose sizes the agent has requested have them."""
 
     def is_permitted(self, snapshot: "Snapshot") -> bool:
         attempts = [permit.attempt for permit in (self.permit, self.next_permit) if permit]
@@ -349,6 +355,7 @@ class AgentReport(Struct, frozen=True, tag=True):
     """It changes while the rewrite makes progress."""
     options: LaunchOptions = LaunchOptions()
     """Of the agent's command."""
+    file_list_requests: tuple[FileListRequest, ...] = ()
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

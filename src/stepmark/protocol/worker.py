@@ -46,8 +46,6 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     free_buffer_index: int = 0
     committed_attempt: int = 0
     spare_buffer_size: int | None = None
-    first_generation: int = 0
-    """The first that the agent has heard of."""
     cost_seconds: tuple[float, float] = (0.0, 0.0)
     """The last estimates on this machine of a checkpoint's cost and a local snapshot's."""
     local_attempt: int = 0

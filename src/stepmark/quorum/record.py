@@ -17,6 +17,7 @@ from msgspec.structs import force_setattr, replace
 from stepmark.arguments import digest_arguments
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.failure_log import FailureLog
+from stepmark.quorum.file_lists import FileList
 from stepmark.quorum.launch_options import MAX_KEEP_COUNT, MIN_KEEP_COUNT, LaunchOptions
 from stepmark.quorum.speeds import Speeds
 
@@ -279,6 +280,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     """Of the newest launch that has fixed its options."""
     launch_environment: dict[str, str] | None = None
     """The fingerprints of the newest launch. None until it has fixed them and its options."""
+    launch_file_lists: dict[str, FileList] = field(default_factory=dict)
+    """Of the datasets that the newest launch has opened."""
 
     def __post_init__(self) -> None:
         """Convert a record of a format before version 4."""

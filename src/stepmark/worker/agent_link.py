@@ -1,5 +1,6 @@
 """The worker's connection to its agent."""
 
+import queue
 import socket
 import threading
 from collections.abc import Callable
@@ -8,7 +9,9 @@ from contextlib import suppress
 
 import msgspec
 
+from stepmark.protocol.file_lists import FileListReply, FileListRequest
 from stepmark.protocol.worker import WorkerDirective, WorkerMessage
+from stepmark.quorum.file_lists import FileList
 from stepmark.transport.sockets import receive_message, send_message
 
 CLOSED = WorkerDirective(generation=2**62)
@@ -21,6 +24,8 @@ class AgentLink:
         self._connection = connection
         self._changed = threading.Condition()
         self._send_lock = threading.Lock()
+        self._request_lock = threading.Lock()
+        self._replies: queue.SimpleQueue[FileList | None] = queue.SimpleQueue()
         self._closed: Future[None] = Future()
 
     def start(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
@@ -32,9 +37,17 @@ class AgentLink:
     def call_when_closed(self, callback: Callable[[], None]) -> None:
         self._closed.add_done_callback(lambda _: callback())
 
-    def send(self, message: WorkerMessage) -> None:
+    def send(self, message: WorkerMessage | FileListRequest) -> None:
         with self._send_lock, suppress(ConnectionError):  # The receiving thread sees it too.
             send_message(self._connection, message)
+
+    def request_file_list(self, request: FileListRequest) -> FileList | None:
+        """Return the agent's reply, or None if it has closed the connection."""
+        with self._request_lock:
+            if self.directive is CLOSED:
+                return None
+            self.send(request)
+            return self._replies.get()
 
     def wait_until(
         self, condition: Callable[[WorkerDirective], object], timeout: float | None = None
@@ -47,14 +60,18 @@ class AgentLink:
             return self.directive
 
     def _receive_directives(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
-        decoder = msgspec.msgpack.Decoder(WorkerDirective)
+        decoder = msgspec.msgpack.Decoder(WorkerDirective | FileListReply)
         while self.directive is not CLOSED:
             try:
                 directive = receive_message(self._connection, decoder)
             except OSError:
                 directive = CLOSED
+            if isinstance(directive, FileListReply):
+                self._replies.put(directive.file_list)
+                continue
             with self._changed:
                 self.directive = directive
                 self._changed.notify_all()
             handle_directive(directive)
+        self._replies.put(None)
         self._closed.set_result(None)

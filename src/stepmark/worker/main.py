@@ -20,6 +20,7 @@ import numpy  # noqa: F401
 # isort: split
 import msgspec
 
+from stepmark.data.index.contexts import begin_job_import, confirm_imported_indexes
 from stepmark.data.order.sampler_version import select_sampler_version
 from stepmark.data.rules import select_rules_version
 from stepmark.errors import DataError, StepmarkError
@@ -31,11 +32,12 @@ from stepmark.protocol.worker import ProgressMessage, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.error_text import describe_error, is_usage_exit
+from stepmark.worker.file_lists import LaunchFileLists
 from stepmark.worker.finalization import finalize_globals_at_exit
 from stepmark.worker.program import Program
 from stepmark.worker.rank_variables import explain_missing_group, forbid_rank_reads, set_rank
 from stepmark.worker.replay import StepReplayError
-from stepmark.worker.session import Session
+from stepmark.worker.session import Session, get_cache_directory
 from stepmark.worker.store_outages import start_outage_reports
 from stepmark.worker.worker import run_function
 
@@ -62,6 +64,8 @@ def main() -> None:
         )
     )
     preload_encryption(setup.config.credentials)
+    file_lists = LaunchFileLists(link)
+    begin_job_import(get_cache_directory(setup.config), file_lists)
     assert job.target
     try:
         with _freeze_loaded_objects(), forbid_rank_reads(job.workers), explain_missing_group():
@@ -79,7 +83,7 @@ def main() -> None:
     directive = link.wait_until(lambda directive: directive.assignment)
     if directive.assignment is None:
         os._exit(0)  # The job's exit handlers would see the initial state.
-    _run_generation(Session(setup, link, buffers, directive, program))
+    _run_generation(Session(setup, link, buffers, directive, program, file_lists))
     finalize_globals_at_exit()
 
 
@@ -106,6 +110,7 @@ def _run_generation(session: Session) -> None:
             saved_fingerprint = session.assignment.input_fingerprint if is_resume else None
             select_sampler_version(saved_fingerprint)
             select_rules_version(saved_fingerprint)
+            confirm_imported_indexes(session.index_exchange)
             with explain_missing_group():
                 run_function(session.program.function, session)
         except BaseException as error:

@@ -20,6 +20,7 @@ from stepmark.exchange.group import ExchangeGroup
 from stepmark.exchange.listener import ExchangeListener
 from stepmark.parts.shared_buffer import SharedBuffer
 from stepmark.protocol.agent import Failure
+from stepmark.protocol.config import NodeConfig
 from stepmark.protocol.gate import Gate
 from stepmark.protocol.launch import apply_options
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Activity
@@ -27,6 +28,7 @@ from stepmark.protocol.progress_page import ProgressPage
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerSetup
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.cost import CostEstimator
+from stepmark.worker.file_lists import LaunchFileLists
 from stepmark.worker.hashers import StepHashers
 from stepmark.worker.machine import WorkerMachine
 from stepmark.worker.program import Program
@@ -37,6 +39,10 @@ ResultT = TypeVar("ResultT")
 PROGRESS_MESSAGE_SECONDS = 0.2
 
 
+def get_cache_directory(config: NodeConfig) -> Path:
+    return Path(config.run_dir) / "cache"
+
+
 class Session:
     def __init__(
         self,
@@ -45,6 +51,7 @@ class Session:
         buffers: list[SharedBuffer],
         directive: WorkerDirective,
         program: Program,
+        file_lists: LaunchFileLists,
     ) -> None:
         assert directive.assignment
         job = apply_options(setup.config.job, directive.assignment.options)
@@ -52,6 +59,7 @@ class Session:
         self.link = link
         self._process_id = os.getpid()
         self.program = program
+        self._file_lists, file_lists.generation = file_lists, directive.generation
         self.buffers = buffers
         self.generation = directive.generation
         self.assignment = assignment = directive.assignment
@@ -89,7 +97,7 @@ class Session:
     @cached_property
     def input_context(self) -> InputContext:
         """It is created on first use, after the sampler version has been selected."""
-        assignment, first_generation = self.assignment, self.link.directive.first_generation
+        assignment = self.assignment
         return InputContext(
             assignment.rank,
             assignment.world_size,
@@ -97,7 +105,8 @@ class Session:
             self.run_all_gather,
             self._report_progress,
             saved_dataset=assignment.input_fingerprint.get("dataset", ""),
-            is_recovery=assignment.is_recovery or self.generation > first_generation,
+            is_recovery=assignment.has_file_lists,
+            file_lists=self._file_lists,
         )
 
     @cached_property
@@ -109,7 +118,7 @@ class Session:
 
     @property
     def cache_directory(self) -> Path:
-        return Path(self.config.run_dir) / "cache"
+        return get_cache_directory(self.config)
 
     @property
     def step(self) -> int:

@@ -26,3 +26,14 @@ def test_other_floating_point_results_need_allow_change(cluster, tmp_path):
     log = cluster.start(target, **options).wait(exit_code=1).read_log()
     assert "--allow-change arithmetic accepts this" in log
     cluster.start(target, allow_change=["arithmetic"], **options).wait()
+
+
+def test_allowed_change_does_not_cover_the_next_launch(cluster, tmp_path):
+    path, options = tmp_path / "job.py", {"workers": 1, "storage_nodes": 3}
+    path.write_text(JOB)
+    cluster.run(f"{path}:train", **options)
+    path.write_text(JOB.replace("batch_size=1", "batch_size=1, epochs=2"))
+    changes = {"allow_change": ["arithmetic", "code"], "environment": {"OTHER_KERNEL": "1"}}
+    cluster.run(f"{path}:train", **changes, **options)
+    log = cluster.run(f"{path}:train", exit_code=1, **options).read_log()
+    assert "--allow-change arithmetic accepts this" in log

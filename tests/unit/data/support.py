@@ -43,6 +43,19 @@ def create_context(cache_directory, rank=0, world_size=1):
     )
 
 
+class MemoryFileLists:
+    """The file lists of one launch."""
+
+    def __init__(self):
+        self.lists = {}
+
+    def find_list(self, key, needs_sizes=False):
+        return self.lists.get(key)
+
+    def add_list(self, key, file_list):
+        return self.lists.setdefault(key, file_list)
+
+
 class ThreadGroup:
     """Opens one loader per rank with a real all_gather, and records calls and progress."""
 

@@ -10,8 +10,10 @@ import pytest
 from stepmark.data import JsonlDataset, Loader, PackedDataset
 from stepmark.data.formats import file_dataset
 from stepmark.data.index import index_exchange
+from stepmark.data.index.indexing import get_cache_name, get_list_key
 from stepmark.errors import DataError, UsageError
 from tests.unit.data.support import (
+    MemoryFileLists,
     ThreadGroup,
     create_context,
     simulate_process_restart,
@@ -47,7 +49,9 @@ def run_ranks(tmp_path, monkeypatch):
     monkeypatch.setattr(
         file_dataset,
         "open_outside_steps",
-        lambda *arguments: local.exchange.open_dataset(*arguments),
+        lambda name, files, open_dataset: local.exchange.open_dataset(
+            get_cache_name(name, files), open_dataset, get_list_key(name, files)
+        ),
     )
 
     def run_rank(function, context):
@@ -67,11 +71,12 @@ def run_ranks(tmp_path, monkeypatch):
 @pytest.fixture
 def recovery(tmp_path, run_ranks, get_sizes):
     """Return the context's fields after rank 0 has moved to a spare and a file was added."""
-    [fingerprint] = set(run_ranks(lambda _: JsonlDataset(tmp_path / "a/*.jsonl").get_fingerprint()))
+    file_lists = MemoryFileLists()
+    run_ranks(lambda _: get_sizes("a"), file_lists=file_lists)
     (tmp_path / "a/added.jsonl").write_text("1\n")
     shutil.rmtree(tmp_path / "cache-0")
     simulate_process_restart()
-    return {"is_recovery": True, "saved_dataset": fingerprint}
+    return {"is_recovery": True, "file_lists": file_lists}
 
 
 @pytest.mark.parametrize(
@@ -141,16 +146,14 @@ def test_pending_round_blocks_the_rank_only_at_its_next_collective(tmp_path, mon
     exchange.close()
 
 
-def test_spare_that_has_used_other_files_after_the_timeout_fails(tmp_path, recovery):
+def test_spare_that_opens_alone_after_the_timeout_has_the_files_of_its_peers(tmp_path, recovery):
     def open_alone_and_in_group(context):
         dataset = JsonlDataset(tmp_path / "a/*.jsonl")
-        dataset.open(replace(create_context(context.cache_directory), **recovery))
-        with pytest.raises(DataError, match=r"added\.jsonl' has 2 bytes on rank 0") as error:
-            dataset.open(replace(context, **recovery))
-        return error.value.is_from_peer
+        alone = dataset.open(replace(create_context(context.cache_directory), **recovery))
+        return alone.record_count, dataset.open(replace(context, **recovery)).record_count
 
     group = ThreadGroup([tmp_path / f"cache-{rank}" for rank in range(3)])
-    assert group.run_ranks(open_alone_and_in_group) == [False, True, True]
+    assert group.run_ranks(open_alone_and_in_group) == [(sum(SHARD_SIZES["a"]),) * 2] * 3
 
 
 def test_ranks_may_catch_the_error_of_a_missing_dataset(run_ranks, get_sizes):

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-from dataclasses import replace
 
 import pytest
 
@@ -11,7 +10,6 @@ from stepmark.data.index.shard_index import load_changes
 from stepmark.errors import DataError, MismatchError, UsageError
 from tests.unit.data.support import (
     ThreadGroup,
-    create_context,
     open_loader,
     read_batches,
     read_records,
@@ -126,17 +124,6 @@ def test_renamed_shard_changes_the_fingerprint_with_the_order(tmp_path, pattern)
     assert compute_fingerprint(pattern, tmp_path)["dataset"] != original["dataset"]
     assert "004.jsonl' was removed" in load_changes(tmp_path)
     assert "009.jsonl' was added" in load_changes(tmp_path)
-
-
-def test_running_job_keeps_its_file_list(tmp_path, pattern):
-    original = compute_fingerprint(pattern, tmp_path)
-    (pattern.parent / "new.jsonl").write_text("1\n")
-    context = replace(create_context(tmp_path), saved_dataset=original["dataset"])
-    for is_recovery in (True, False):
-        simulate_process_restart()
-        loader = Loader(JsonlDataset(pattern), 7)
-        loader.open(replace(context, is_recovery=is_recovery))
-        assert (loader.get_fingerprint() == original) == is_recovery
 
 
 def test_damaged_or_unwritable_cache_does_not_stop_the_job(tmp_path, pattern, caplog):

@@ -11,6 +11,7 @@ from stepmark.coordinator.recovery.attribution import Quarantine, is_single_host
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import apply_moves, assign_ranks
+from stepmark.coordinator.scheduling.file_lists import record_file_lists
 from stepmark.coordinator.scheduling.launches import is_recovery, list_accepted_changes
 from stepmark.coordinator.scheduling.requirements import (
     allow_mixed_arithmetic,
@@ -51,7 +52,8 @@ class GroupFormation:
         self._unrecorded_requirements: LaunchRequirements | None = None
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
-        """Fix the requirements once enough agents meet them. The caller must propose it."""
+        """Add what the launch has fixed since the last write. The caller must propose it."""
+        record = record_file_lists(record, self._context.registry.agents.values())
         requirements, self._unrecorded_requirements = self._unrecorded_requirements, None
         if requirements is None and (fixed := get_requirements(self._context, record)):
             agents = self._context.registry.agents.values()
@@ -115,6 +117,7 @@ class GroupFormation:
                 checkpoint_generation=checkpoint.generation if checkpoint else None,
                 reference=checkpoint.parts[rank].reference if checkpoint else b"",
                 is_recovery=recovers,
+                has_file_lists=bool(record.launch_file_lists),
                 may_lose_variables=recovers and not is_test,
                 accepted_changes=accepted_changes,
                 may_precede_input=bool(checkpoint and checkpoint.step < record.input_step),

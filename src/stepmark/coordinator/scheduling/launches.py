@@ -39,6 +39,7 @@ def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlR
         launch_ids=list_launcher_ids(context),
         allowed_changes=context.config.allowed_changes,
         launch_environment=None,
+        launch_file_lists={},
     )
 
 

@@ -15,7 +15,7 @@ from stepmark.data.files.shard_files import DirectoryMatcher, Paths, Ranges
 from stepmark.data.formats.block_readers import RandomAccessReader, WindowReader
 from stepmark.data.index.contexts import open_outside_steps, wrapper_scope
 from stepmark.data.index.file_lists import compare_file_lists
-from stepmark.data.index.indexing import Indexer, get_cache_name
+from stepmark.data.index.indexing import Indexer
 from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
 from stepmark.data.layout import DatasetLayout, IntArray
 from stepmark.data.order.sampler_version import get_sampler_version
@@ -93,7 +93,7 @@ class FileDataset(ABC, Generic[WindowT]):
             or self._opened[0].min_sampler_version > get_sampler_version()
             or self._opened[0].rules_version != get_rules_version()
         ):
-            open_outside_steps(get_cache_name(self._format_name, self._files), self.open)
+            open_outside_steps(self._format_name, self._files, self.open)
         assert self._opened is not None
         return self._opened
 

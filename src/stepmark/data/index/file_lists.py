@@ -50,8 +50,8 @@ def compare_file_lists(
         if sizes and (differences := sizes.items() ^ expected.items()):
             name, job_ranks = min(differences)[0], context.job_ranks or range(context.world_size)
             raise DataError(
-                f"{get_path(os.fsdecode(name))!r} {_describe_size(sizes.get(name))} on rank "
-                f"{job_ranks[context.rank]}, but {_describe_size(expected.get(name))} on rank "
+                f"{get_path(os.fsdecode(name))!r} {describe_size(sizes.get(name))} on rank "
+                f"{job_ranks[context.rank]}, but {describe_size(expected.get(name))} on rank "
                 f"{job_ranks[reference_rank]}. Give every machine the same files."
             )
         return True
@@ -60,5 +60,5 @@ def compare_file_lists(
     raise AssertionError("the lists have different digests but equal entries")
 
 
-def _describe_size(size: int | None) -> str:
+def describe_size(size: int | None) -> str:
     return "is missing" if size is None else f"has {size} bytes"

@@ -12,7 +12,7 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 
-from stepmark.data.index.indexing import is_saved_index
+from stepmark.data.index.launch_lists import find_launch_list, is_launch_index
 from stepmark.data.index.shard_index import ShardIndex, load_index, save_index
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
@@ -29,7 +29,7 @@ class IndexExchange:
     """Create it in the thread that runs the job's function."""
 
     def __init__(self, context: InputContext) -> None:
-        self._context = context
+        self.context = context
         self._owner = os.getpid(), threading.get_ident()
         self._executor = ThreadPoolExecutor(1, "stepmark-index")
         self._unfinished: list[Future[None]] = []
@@ -37,7 +37,7 @@ class IndexExchange:
         self.is_in_background = False
         """The job's thread continues during the pending rounds, so their waits do not block it."""
 
-    def open_dataset(self, cache_name: str, open_dataset: OpenDataset) -> None:
+    def open_dataset(self, cache_name: str, open_dataset: OpenDataset, list_key: str = "") -> None:
         """Call open_dataset with a context of the ranks that pass the same `cache_name`."""
         if not self.is_open or self._owner != (os.getpid(), threading.get_ident()):
             self._open_locally(open_dataset, lambda *_: None)
@@ -48,12 +48,12 @@ class IndexExchange:
         def report_until_joined(label: str, done: int, total: int) -> None:
             if joined.is_set():
                 raise CancelledError
-            self._context.report_progress(label, done, total)
+            self.context.report_progress(label, done, total)
 
         # A rank may be waiting for this one elsewhere, such as in torch.distributed.
-        if not self._wait_for_peers(cache_name, joined):
+        if not self._wait_for_peers(cache_name, list_key, joined):
             self.is_in_background = True
-            self._context.report_progress("Opening a dataset without the other ranks", 0, 1)
+            self.context.report_progress("Opening a dataset without the other ranks", 0, 1)
             with suppress(CancelledError):
                 self._open_locally(open_dataset, report_until_joined)
                 self._unfinished.append(future)
@@ -75,14 +75,15 @@ class IndexExchange:
         self.is_open = False
         self._executor.shutdown()
 
-    def _wait_for_peers(self, cache_name: str, joined: threading.Event) -> bool:
+    def _wait_for_peers(self, cache_name: str, list_key: str, joined: threading.Event) -> bool:
         """A rank that has the job's index needs no peer, so it waits for only one second."""
-        context = self._context
+        context = self.context
         cache_path = context.cache_directory / cache_name
         for seconds in range(1, ARRIVAL_TIMEOUT_SECONDS + 1):
             if joined.wait(1):
                 return True
-            if seconds == 1 and is_saved_index(load_index(cache_path), context):
+            file_list = find_launch_list(context, list_key) if seconds == 1 else None
+            if file_list and is_launch_index(load_index(cache_path), file_list):
                 break
             label = "Waiting for the other ranks to index shards, second"
             context.report_progress(label, seconds, ARRIVAL_TIMEOUT_SECONDS)
@@ -90,16 +91,16 @@ class IndexExchange:
 
     def _run_round(self, message: bytes) -> list[bytes]:
         """In a recovery, the members of a new group may all be spares, which have no cache."""
-        messages = self._context.all_gather(message)
+        messages = self.context.all_gather(message)
         distinct_messages = set(messages)
-        if self._context.is_recovery and len(distinct_messages) > 1:
+        if self.context.is_recovery and len(distinct_messages) > 1:
             for request in sorted(other for other in distinct_messages if other.startswith(_JOIN)):
                 self._share_cached_index(request[1:].decode())
         return messages
 
     def _share_cached_index(self, cache_name: str) -> None:
         """Copy the cache file from the first rank that has it to those that lack it."""
-        context = self._context
+        context = self.context
         path = context.cache_directory / cache_name
         has_file = list(map(bool, context.all_gather(b"1" if os.path.exists(path) else b"")))
         if any(has_file) and not all(has_file):
@@ -111,13 +112,13 @@ class IndexExchange:
     def _open_locally(
         self, open_dataset: OpenDataset, report_progress: Callable[[str, int, int], None]
     ) -> None:
-        context = replace(self._context, rank=0, world_size=1, all_gather=lambda value: [value])
+        context = replace(self.context, rank=0, world_size=1, all_gather=lambda value: [value])
         open_dataset(replace(context, report_progress=report_progress))
 
     def _open_in_group(
         self, cache_name: str, open_dataset: OpenDataset, joined: threading.Event
     ) -> None:
-        context, request = self._context, _JOIN + cache_name.encode()
+        context, request = self.context, _JOIN + cache_name.encode()
         try:
             messages = self._run_round(request)
         finally:

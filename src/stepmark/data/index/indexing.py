@@ -4,6 +4,7 @@ Each branch that contains an all_gather depends only on gathered values, so all 
 """
 
 import functools
+import os
 import shutil
 import threading
 from collections.abc import Callable
@@ -18,6 +19,13 @@ from stepmark.data.files.file_reader import FileReader
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.gathering import gather_results
+from stepmark.data.index.launch_lists import (
+    create_change_error,
+    find_launch_list,
+    is_launch_index,
+    list_launch_files,
+    record_index,
+)
 from stepmark.data.index.scanning import Scanner, assign_files
 from stepmark.data.index.shard_index import (
     BlockRule,
@@ -29,6 +37,7 @@ from stepmark.data.index.shard_index import (
     save_index,
 )
 from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
+from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
@@ -40,6 +49,7 @@ _SAMPLE_FILE_COUNT = 16
 
 _ROUND_COUNT = 8  # A collective holds several copies of its payload, so the shards go in rounds.
 _MAX_LISTED_CHANGES = 10
+_INITIAL_DIRECTORY = os.path.join(os.getcwd(), "")
 
 # The indexes in use by this process, by cache path.
 active_indexes: dict[Path, ShardIndex] = {}
@@ -51,6 +61,9 @@ class _Status(msgspec.Struct, array_like=True):
     checksum: bytes | None
     is_active: bool
     is_saved: bool
+    """The rank has the index of the launch's file list."""
+    has_list: bool
+    list_key: str
 
 
 class _Plan(msgspec.Struct, array_like=True):
@@ -71,15 +84,28 @@ class Indexer(msgspec.Struct, frozen=True):
 
     def obtain_index(self) -> ShardIndex:
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
-        definition, cache_path = (
-            _get_definition(self.format_name, self.files),
-            self._get_cache_path(),
-        )
+        cache_path = self._get_cache_path()
         known = active_indexes.get(cache_path) or load_index(cache_path)
-        checksum = known.checksum if known else None
-        is_saved = is_saved_index(known, self.context)
-        is_active = is_saved or cache_path in active_indexes
-        status = _Status(definition, checksum, is_active, is_saved)
+        index = self._obtain_launch_index(known)
+        if index is not known:
+            save_index(cache_path, index)
+            shutil.rmtree(self._get_results_directory(), ignore_errors=True)
+        active_indexes[cache_path] = index
+        return index
+
+    def _obtain_launch_index(self, known: ShardIndex | None) -> ShardIndex:
+        key = get_list_key(self.format_name, self.files)
+        file_list = find_launch_list(self.context, key)
+        is_saved = is_launch_index(known, file_list)
+        is_active = is_saved if file_list else self._get_cache_path() in active_indexes
+        status = _Status(
+            _get_definition(self.format_name, self.files),
+            known.checksum if known else None,
+            is_active,
+            is_saved,
+            file_list is not None,
+            key,
+        )
         statuses = gather_results(self.context, lambda: status, _Status)
         for rank, other in enumerate(statuses):
             if other.definition != statuses[0].definition:
@@ -89,11 +115,15 @@ class Indexer(msgspec.Struct, frozen=True):
                     "divides it."
                 )
         index = self._agree_on_index(known, statuses)
-        if index is not known:
-            save_index(cache_path, index)
-            shutil.rmtree(self._get_results_directory(), ignore_errors=True)
-        active_indexes[cache_path] = index
-        return index
+        is_recorded = all(s.is_saved and s.checksum == statuses[0].checksum for s in statuses)
+        if is_recorded or self.context.file_lists is None:
+            return index
+        is_proposer = [other.list_key for other in statuses].index(key) == self.context.rank
+        if record_index(self.context, key, index, is_proposer):
+            return index
+        if any(other.has_list for other in statuses):
+            raise create_change_error(self.files)
+        return self._obtain_launch_index(known)  # Other ranks have fixed the list meanwhile.
 
     def _get_cache_path(self) -> Path:
         return self.context.cache_directory / get_cache_name(self.format_name, self.files)
@@ -103,7 +133,8 @@ class Indexer(msgspec.Struct, frozen=True):
 
     def _agree_on_index(self, known: ShardIndex | None, statuses: list[_Status]) -> ShardIndex:
         preferences = [
-            (status.is_saved, status.is_active, bool(status.checksum)) for status in statuses
+            (status.is_saved, status.has_list, status.is_active, bool(status.checksum))
+            for status in statuses
         ]
         source_rank = preferences.index(max(preferences))
         source = statuses[source_rank]
@@ -147,11 +178,11 @@ class Indexer(msgspec.Struct, frozen=True):
                 return []
             if known and statuses[rank].is_active:
                 return [shard.file for shard in known.data.shards]
-            files = self.files.list_files()
+            files = list_launch_files(self.context, statuses[rank].list_key, self.files)
             self.files.check_aliases(files, self._has_records)
             return files
 
-        reference_rank = source_rank if source.is_saved else None
+        reference_rank = source_rank if source.has_list else None
         return compare_file_lists(self.context, list_files, self.files.get_path, reference_rank)
 
     def _has_records(self, file: ShardFile) -> bool:
@@ -258,16 +289,19 @@ def get_cache_name(format_name: str, files: ShardFiles) -> str:
     key: list[object] = [_get_definition(format_name, files), path]
     if _first_stores.setdefault(_hash_value(key), store) != store:
         apply_rule(2, f"the datasets at {path!r} share one index despite their storage_options")
-    if (version := get_rules_version()) > 1:
-        key += [version, store]
-    return f"shards-{_hash_value(key)}.index"
+    return f"shards-{_hash_value(key + _list_versioned_keys(files))}.index"
 
 
-def is_saved_index(index: ShardIndex | None, context: InputContext) -> bool:
-    """A recovery keeps the file list that the job started with. Block digests detect changes."""
-    return (
-        context.is_recovery and index is not None and index.content_digest in context.saved_dataset
-    )
+def get_list_key(format_name: str, files: ShardFiles) -> str:
+    """Return the name of the launch's file list. Machines may differ in their working directory."""
+    path = files.get_path("").removeprefix(_INITIAL_DIRECTORY)
+    key = [_get_definition(format_name, files), path, get_sampler_version()]
+    return _hash_value(key + _list_versioned_keys(files))
+
+
+def _list_versioned_keys(files: ShardFiles) -> list[object]:
+    version = get_rules_version()
+    return [version, files.describe_store()] if version > 1 else []
 
 
 def _get_definition(format_name: str, files: ShardFiles) -> str:
@@ -286,7 +320,7 @@ def _select_compared_ranks(statuses: list[_Status], source: _Status) -> set[int]
         if not (
             status.is_saved or status.checksum == source.checksum
             if status.is_active
-            else source.is_saved
+            else source.has_list
         )
     }
 

@@ -1,0 +1,23 @@
+"""Records the first file list that a rank proposes for each dataset of a launch."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from stepmark.protocol.agent import AgentReport
+from stepmark.quorum.file_lists import MAX_PACKED_BYTES
+from stepmark.quorum.record import ControlRecord
+
+
+def record_file_lists(record: ControlRecord, reports: Iterable[AgentReport]) -> ControlRecord:
+    """Return record itself unless a proposal is new. The caller must propose another."""
+    for request in (request for report in reports for request in report.file_list_requests):
+        file_list, file_lists = request.proposal, record.launch_file_lists
+        is_current = request.generation == record.version.generation
+        if file_list is None or not is_current or request.key in file_lists:
+            continue
+        size = sum(len(other.packed_sizes or b"") for other in (file_list, *file_lists.values()))
+        if size > MAX_PACKED_BYTES:
+            file_list = replace(file_list, packed_sizes=b"")
+        record = replace(record, launch_file_lists=file_lists | {request.key: file_list})
+    return record

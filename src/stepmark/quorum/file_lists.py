@@ -1,0 +1,19 @@
+"""The files of a dataset, as a launch found them when it first opened the dataset."""
+
+from msgspec import Struct
+
+MAX_PACKED_BYTES = 1 << 20
+"""Of all lists in a record. Beyond it, only their digests are stored."""
+
+
+class FileList(Struct, frozen=True, array_like=True):
+    listing_digest: bytes
+    """Of the names and sizes."""
+    content_digest: bytes
+    packed_sizes: bytes | None = None
+    """The size of each name, as zlib of MessagePack. Empty if the record has no room for it, and
+    None in a message that omits it.
+    """
+
+    def omit_sizes(self) -> "FileList":
+        return FileList(self.listing_digest, self.content_digest)

@@ -1,0 +1,53 @@
+"""Recoveries read the files that their launch first found, on real processes."""
+
+import json
+
+import pytest
+
+JOB = """
+import hashlib, json, os, shutil, signal
+from pathlib import Path
+import stepmark
+
+ROOT = Path(__file__).parent
+MODULE_COUNT = sum(stepmark.JsonlDataset(ROOT / "module/*.jsonl").get_shard_sizes())
+
+
+class Wrapper:
+    def __init__(self, inner):
+        self.get_shard_sizes, self.read_records = inner.get_shard_sizes, inner.read_records
+        self._inner = inner
+
+    def get_fingerprint(self):
+        return hashlib.sha256(self._inner.get_fingerprint().encode()).hexdigest()
+
+
+def train(worker):
+    loader = stepmark.Loader(Wrapper(stepmark.JsonlDataset(ROOT / "train/*.jsonl")), batch_size=1)
+    for batch in worker.steps({}, loader):
+        count = sum(stepmark.JsonlDataset(ROOT / "validation/*.jsonl").get_shard_sizes())
+        worker.emit(json.dumps([batch.records[0], count, MODULE_COUNT]).encode() + b"\\n")
+        worker.all_reduce(0)
+        if batch.step == int(worker.args[0]) and worker.rank == 0 and not (ROOT / "done").exists():
+            (ROOT / "done").touch()
+            for name in ("train", "validation", "module"):
+                (ROOT / name / "added.jsonl").write_text("100\\n101\\n")
+            shutil.rmtree(ROOT / "run/cache")
+            os.kill(os.getppid(), signal.SIGKILL)
+            signal.pause()
+"""
+
+
+@pytest.mark.parametrize(("kill_step", "checkpoint_steps"), [(0, 100), (4, 1)])
+def test_recovery_without_any_cache_ignores_added_files(
+    cluster, tmp_path, kill_step, checkpoint_steps
+):
+    for name, count in (("train", 12), ("validation", 5), ("module", 7)):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "0.jsonl").write_text("".join(f"{n}\n" for n in range(count)))
+    (tmp_path / "job.py").write_text(JOB)
+    options = {"workers": 2, "storage_nodes": 3, "checkpoint_steps": checkpoint_steps}
+    cluster.run(f"{tmp_path}/job.py:train", kill_step, **options)
+    assert cluster.read_events("failure")
+    rows = sorted(map(json.loads, cluster.read_output().splitlines()))
+    assert rows == [[number, 5, 7] for number in range(12)]

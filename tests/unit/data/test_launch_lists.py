@@ -1,0 +1,107 @@
+"""A launch keeps the files that it found when it first opened a dataset."""
+
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from stepmark.data import JsonlDataset
+from stepmark.data.index import indexing
+from stepmark.errors import DataError
+from tests.unit.data.support import (
+    MemoryFileLists,
+    ThreadGroup,
+    simulate_process_restart,
+    write_jsonl_shards,
+)
+
+SIZES = [3, 4, 5]
+
+
+class Launch:
+    def __init__(self, directory):
+        self.directory = directory
+        self.file_lists = MemoryFileLists()
+
+    def open_dataset(self, *machines, pattern="data/*.jsonl"):
+        """Return the names and record counts that each rank of a new generation has."""
+
+        def open_rank(context):
+            dataset = JsonlDataset(self.directory / pattern)
+            dataset.open(replace(context, file_lists=self.file_lists))
+            index = dataset._opened[1].index
+            return [shard.file.name for shard in index.data.shards], dataset.get_shard_sizes()
+
+        simulate_process_restart()
+        first, *others = ThreadGroup([self.directory / m for m in machines]).run_ranks(open_rank)
+        assert all(other == first for other in others)
+        return first
+
+
+@pytest.fixture
+def launch(tmp_path):
+    write_jsonl_shards(tmp_path / "data", SIZES)
+    launch = Launch(tmp_path)
+    assert launch.open_dataset("a", "b")[1] == SIZES
+    return launch
+
+
+@pytest.mark.parametrize("machines", [["a", "b"], ["spare", "b"], ["spare"], ["spare", "other"]])
+def test_added_file_is_ignored_until_the_next_launch(tmp_path, launch, machines):
+    (tmp_path / "data/new.jsonl").write_text("1\n")
+    assert launch.open_dataset(*machines)[1] == SIZES
+    assert Launch(tmp_path).open_dataset(*machines)[1] == [*SIZES, 1]
+
+
+def test_cache_of_an_earlier_launch_does_not_outrank_the_list(tmp_path, launch):
+    (tmp_path / "data/002.jsonl").rename(tmp_path / "data/renamed.jsonl")
+    resume = Launch(tmp_path)
+    expected = (["000.jsonl", "001.jsonl", "renamed.jsonl"], SIZES)
+    assert resume.open_dataset("c") == expected
+    assert resume.open_dataset("a", "c") == resume.open_dataset("b") == expected
+
+
+@pytest.mark.parametrize(
+    ("edit", "message"),
+    [
+        (lambda path: path.unlink(), "001.jsonl' is missing, but had"),
+        (lambda path: path.write_text("1\n"), "001.jsonl' has 2 bytes, but had"),
+        (lambda path: path.write_text(path.read_text().replace("4", "7")), "differ from those"),
+    ],
+)
+def test_machine_with_other_files_is_refused(tmp_path, launch, edit, message):
+    edit(tmp_path / "data/001.jsonl")
+    with pytest.raises(DataError, match=message):
+        launch.open_dataset("spare")
+    assert launch.open_dataset("a")[1] == SIZES
+
+
+def test_list_without_sizes_is_compared_by_its_digest(tmp_path, launch):
+    lists = launch.file_lists.lists
+    lists |= {key: msgspec.structs.replace(lists[key], packed_sizes=b"") for key in lists}
+    assert launch.open_dataset("spare")[1] == SIZES
+    (tmp_path / "data/new.jsonl").write_text("1\n")
+    with pytest.raises(DataError, match="differ from those"):
+        launch.open_dataset("other")
+
+
+def test_rank_that_loses_the_race_for_the_list_adopts_the_recorded_one(tmp_path, launch):
+    (tmp_path / "data/new.jsonl").write_text("1\n")
+    recorded, add_list = launch.file_lists.lists, launch.file_lists.add_list
+    launch.file_lists.lists = {}
+
+    def add_list_late(key, file_list):
+        launch.file_lists.lists = recorded
+        return add_list(key, file_list)
+
+    launch.file_lists.add_list = add_list_late
+    assert launch.open_dataset("spare", "other")[1] == SIZES
+
+
+def test_machine_with_another_working_directory_has_the_same_list(tmp_path, monkeypatch):
+    launch = Launch(tmp_path)
+    for name, sizes in (("first", SIZES), ("second", [*SIZES, 1])):
+        (tmp_path / name).mkdir()
+        write_jsonl_shards(tmp_path / name / "data", sizes)
+        monkeypatch.setattr(indexing, "_INITIAL_DIRECTORY", f"{tmp_path / name}/")
+        assert launch.open_dataset(name, pattern=f"{name}/data/*.jsonl")[1] == SIZES
