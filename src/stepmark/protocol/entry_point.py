@@ -11,3 +11,6 @@ if __name__ == "__main__":
     gc.freeze()
     gc.enable()
     module.main()
+elif __name__ == "__mp_main__":
+    # multiprocessing runs this in each child of a worker that it spawns, before it unpickles.
+    importlib.import_module("stepmark.worker.user_code").prepare_child_process()

@@ -5,8 +5,25 @@ from collections.abc import Collection, Mapping
 from stepmark.arguments import describe_argument_difference
 
 ARITHMETIC_SETTING = "arithmetic"
+VERSION_3_CODE_SETTING = "version 3 code"
+"""A worker reports it if format version 3 would have had another `code`."""
 MIXED_ARITHMETIC = "mixed"
 """Its value in a job whose machines may differ in it."""
+
+
+def select_code_fingerprint(
+    environment: Mapping[str, str], expected: Mapping[str, str]
+) -> Mapping[str, str]:
+    """Return a worker's environment with one `code`: that of version 3, if it is the expected one.
+
+    A stored job keeps that value, because its snapshots have it too.
+    """
+    if VERSION_3_CODE_SETTING not in environment:
+        return environment
+    selected = dict(environment)
+    if selected.pop(VERSION_3_CODE_SETTING) == expected.get("code"):
+        selected["code"] = expected["code"]
+    return selected
 
 
 def describe_differences(

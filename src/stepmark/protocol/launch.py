@@ -6,7 +6,12 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from stepmark.protocol.config import JobConfig
-from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, MIXED_ARITHMETIC, describe_differences
+from stepmark.protocol.fingerprint import (
+    ARITHMETIC_SETTING,
+    MIXED_ARITHMETIC,
+    describe_differences,
+    select_code_fingerprint,
+)
 from stepmark.quorum.launch_options import LaunchOptions
 
 _COMPARED_OPTIONS = {
@@ -36,6 +41,7 @@ class LaunchRequirements(Struct, frozen=True, array_like=True):
         )
 
     def describe_environment_differences(self, environment: Mapping[str, str]) -> str:
+        environment = select_code_fingerprint(environment, self.environment)
         if environment == self.environment:
             return ""
         is_mixed = self.environment.get(ARITHMETIC_SETTING) == MIXED_ARITHMETIC

@@ -30,7 +30,7 @@ def get_module_file(module: object) -> str:
 
 @functools.cache
 def resolve_uninstalled_source(file: str) -> Path | None:
-    if not file.endswith(".py") or "-packages/" in file:
+    if not file.endswith(".py") or "/site-packages/" in f"/{file}" or "/dist-packages/" in file:
         return None
     if os.path.islink(file) or not os.path.isabs(file):
         file = os.path.realpath(file)

@@ -4,14 +4,14 @@ import json
 import os
 import platform
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import xxhash
 
 from stepmark.errors import MismatchError
 from stepmark.protocol.config import split_target
-from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
+from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, VERSION_3_CODE_SETTING
 from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 from stepmark.system_calls import create_memory_file
 from stepmark.worker import user_code
@@ -101,22 +101,30 @@ class Program:
 
 
 def _describe_environment(target: str, args_fingerprint: str, entry_file: Path) -> dict[str, str]:
+    name = split_target(target)[1]
+    code = f"{name}@{_combine_digests(user_code.list_module_digests(entry_file))}"
+    earlier_code = f"{name}@{_compute_version_3_code_digest(entry_file)}"
     return {
         "args": args_fingerprint,
-        "code": f"{split_target(target)[1]}@{_compute_code_digest(entry_file)}",
+        "code": code,
+        **({VERSION_3_CODE_SETTING: earlier_code} if earlier_code != code else {}),
         "python": ".".join(platform.python_version_tuple()[:2]),
         **{name: str(sys.modules[name].__version__) for name in LIBRARIES if name in sys.modules},
         **{name: os.environ[name] for name in _THREAD_VARIABLES if name in os.environ},
     }
 
 
-def _compute_code_digest(entry_file: Path) -> str:
-    """Digest entry_file, and the job's files below its directory or the working directory."""
+def _combine_digests(digests: Iterable[str]) -> str:
+    return xxhash.xxh3_64_hexdigest(bytes.fromhex("".join(sorted(digests))))
+
+
+def _compute_version_3_code_digest(entry_file: Path) -> str:
+    """Digest entry_file, and the uninstalled files below its directory or the working directory."""
     roots = (entry_file.parent, Path.cwd())
     files = {entry_file}
     for module in list(sys.modules.values()):
-        path = resolve_uninstalled_source(get_module_file(module))
+        file = get_module_file(module)
+        path = None if "-packages/" in file else resolve_uninstalled_source(file)
         if path and any(map(path.is_relative_to, roots)) and path.is_file():
             files.add(path)
-    digests = sorted(xxhash.xxh3_64_digest(path.read_bytes()) for path in files)
-    return xxhash.xxh3_64_hexdigest(b"".join(digests))
+    return _combine_digests(map(user_code.get_imported_digest, files))

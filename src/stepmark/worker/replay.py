@@ -90,9 +90,14 @@ class ReplayCheck:
         self._saved_input = reference.input
         self.is_rolled_back = not self.has_input(assignment.input_fingerprint)
         """A newer checkpoint, which a rollback has deleted, had other input."""
-        self._is_program_changed = "code" in accepted or reference.program not in (
-            own.program,
-            *_list_earlier_program_digests(session),
+        self._is_program_changed = (
+            "code" in accepted
+            or (bool(accepted)
+            and reference.program
+            not in (
+                own.program,
+                *_list_earlier_program_digests(session),
+            ))
         )
         is_checked = session.config.job.replay_check and "replay" not in accepted
         applies = is_checked and not self.is_input_changed

@@ -27,12 +27,18 @@ SCRIPT_MODULE_NAME = "stepmark_job"
 JOB_FILE_VARIABLE = "STEPMARK_JOB_FILE"
 IMPORT_LOG_VARIABLE = "STEPMARK_IMPORT_LOG"
 """Names the file to which a worker and its child processes append their imports."""
+TARGET_PACKAGE_VARIABLE = "STEPMARK_TARGET_PACKAGE"
+"""Tells a child process that is not forked the package of a MODULE:FUNCTION target."""
 LIBRARIES = ("numpy", "scipy", "torch", "jax")
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 _INITIAL_DIRECTORY = Path.cwd()
 _target_packages: list[str] = []
 _job_files: dict[str, str] = {}
 """By module name. A module that was loaded by path need not be in sys.modules."""
+_imported_digests: dict[Path, str] = {}
+"""Of each source file of the job, when it was imported."""
+_searched_files: set[Path] = set()
+"""Those of them that an import statement finds, unlike a file that is loaded by its path."""
 
 
 class Import(NamedTuple):
@@ -49,6 +55,7 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
     location, name = split_target(target)
     sys.argv = [location, *args]
     install_import_hook()
+    os.environ.pop(TARGET_PACKAGE_VARIABLE, None)
     _target_packages.clear()  # The wrapper with which `stepmark check` loads it is not job code.
     if location.endswith(".py"):
         os.environ[JOB_FILE_VARIABLE] = str(Path(location).absolute())
@@ -58,6 +65,7 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
     else:
         depth = 2 if location.startswith("stepmark.") else 1
         _target_packages.append(".".join(location.split(".")[:depth]))
+        os.environ[TARGET_PACKAGE_VARIABLE] = _target_packages[-1]
         sys.path.insert(0, os.getcwd())
         module = importlib.import_module(location)
     function = getattr(module, name, None)
@@ -70,6 +78,28 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
             f"{target} must take one argument, the stepmark.Worker: def {name}(worker)"
         ) from None
     return function, Path(module.__file__ or location).resolve()
+
+
+def prepare_child_process() -> None:
+    """Log the imports of a child that multiprocessing has started without a fork."""
+    _target_packages[:] = filter(None, [os.environ.get(TARGET_PACKAGE_VARIABLE)])
+    install_import_hook()
+
+
+def get_imported_digest(path: Path) -> str:
+    """Return the digest of a resolved path as it was imported, or else as it is now."""
+    return _imported_digests.get(path) or xxhash.xxh3_64_hexdigest(path.read_bytes())
+
+
+def list_module_digests(entry_file: Path) -> list[str]:
+    """Return the digests of entry_file and of the job's loaded source files.
+
+    A file that is loaded by path counts only below entry_file's directory. Elsewhere, libraries
+    generate such files for each machine or process.
+    """
+    paths = (Path(_job_files[name]).resolve() for name in _job_files.keys() & sys.modules.keys())
+    files = {p for p in paths if p in _searched_files or p.is_relative_to(entry_file.parent)}
+    return [get_imported_digest(path) for path in {entry_file, *filter(Path.is_file, files)}]
 
 
 def is_job_module(module_name: str) -> bool:
@@ -109,8 +139,12 @@ def install_import_hook() -> None:
             path = Path(self.path).absolute()
             _job_files[self.name] = str(path)
             relative_path = os.path.relpath(path, _get_job_directory())
-            key = _create_module_key(self.name, path) or f"./{relative_path}"
-            _log_import(key, _compute_file_digest(path), relative_path)
+            key, digest = _create_module_key(self.name, path), _compute_file_digest(path)
+            _log_import(key or f"./{relative_path}", digest, relative_path)
+            if digest:
+                _imported_digests[path.resolve()] = digest
+            if key:
+                _searched_files.add(path.resolve())
             if not _prepare_bytecode(self):
                 return self.source_to_code(self.get_data(self.path), self.path)
         return get_code(self, fullname)

@@ -12,7 +12,11 @@ from msgspec.structs import replace
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.launches import is_launch_recorded, list_accepted_changes
 from stepmark.protocol.agent import AgentReport
-from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, MIXED_ARITHMETIC
+from stepmark.protocol.fingerprint import (
+    ARITHMETIC_SETTING,
+    MIXED_ARITHMETIC,
+    select_code_fingerprint,
+)
 from stepmark.protocol.launch import LaunchRequirements, extract_options, inherit_options
 from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.record import ControlRecord
@@ -96,7 +100,7 @@ def _choose_environment(
 ) -> dict[str, str]:
     """Return the checkpoint's environment; where it is free, that of most agents."""
     counts = Counter(
-        tuple(sorted(report.environment.items()))
+        tuple(sorted(select_code_fingerprint(report.environment, record.environment).items()))
         for report in agents
         if report.environment is not None and report.load_error is None
     )

@@ -1,0 +1,114 @@
+"""Which files the `code` fingerprint covers, and that a stored job keeps its value."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from stepmark.protocol.launch import LaunchRequirements
+from stepmark.quorum.launch_options import LaunchOptions
+
+PRINT_ENVIRONMENT = """
+import json, sys
+from stepmark.worker.program import Program
+print(json.dumps(Program(sys.argv[1], (), (), "").environment))
+"""
+JOB = "import model\n\ndef train(worker):\n    pass\n"
+RELEASED_CODE = {"ml-packages": "train@13da66ce9ecd9d80", "project": "train@624083eba560651c"}
+"""What release 0.3.0 computed in the directory `scripts` of write_project's project."""
+CHILD_JOB = """
+import multiprocessing
+from helper import read_rate
+
+
+def train(worker):
+    with multiprocessing.get_context(worker.args[0]).Pool(1) as pool:
+        pool.apply(read_rate)
+    for _ in worker.steps({}, range(1)):
+        pass
+"""
+
+
+def write_files(directory, files):
+    for name, text in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+
+
+def write_project(directory):
+    job = f"import schedule\n{JOB}"
+    files = {"scripts/train.py": job, "scripts/schedule.py": "A = 1", "src/model.py": "B = 2"}
+    write_files(directory, files)
+    return f"{directory}/scripts/train.py:train"
+
+
+def load_environment(target, working_directory, search_path):
+    output = subprocess.check_output(
+        [sys.executable, "-P", "-c", PRINT_ENVIRONMENT, target],
+        cwd=working_directory,
+        env=os.environ | {"PYTHONPATH": str(search_path)},
+    )
+    return json.loads(output)
+
+
+def describe_difference(code, environment):
+    expected = {name: value for name, value in environment.items() if "code" not in name}
+    requirements = LaunchRequirements(LaunchOptions(), expected | {"code": code})
+    return requirements.describe_environment_differences(environment)
+
+
+def test_code_does_not_depend_on_the_working_directory(tmp_path):
+    target, search_path = write_project(tmp_path), tmp_path / "src"
+    code = load_environment(target, tmp_path, search_path)["code"]
+    assert not describe_difference(code, load_environment(target, "/usr", search_path))
+    write_files(tmp_path, {"src/model.py": "B = 3"})
+    assert "code is" in describe_difference(code, load_environment(target, "/usr", search_path))
+
+
+def test_code_covers_the_installed_package_of_the_target(tmp_path):
+    directory = tmp_path / "site-packages"
+    job = JOB.replace("import model", "from trainer import model")
+    write_files(directory, {"trainer/train.py": job, "trainer/model.py": "RATE = 1"})
+    code = load_environment("trainer.train:train", "/usr", directory)["code"]
+    write_files(directory, {"trainer/model.py": "RATE = 2"})
+    assert load_environment("trainer.train:train", "/usr", directory)["code"] != code
+
+
+def test_code_covers_a_project_below_a_directory_named_packages(tmp_path):
+    directory = tmp_path / "ml-packages"
+    target = write_project(directory)
+    code = load_environment(target, directory, directory / "src")["code"]
+    write_files(directory, {"scripts/schedule.py": "A = 2"})
+    assert load_environment(target, directory, directory / "src")["code"] != code
+
+
+def test_code_is_that_of_the_files_as_they_were_imported(tmp_path):
+    target = write_project(tmp_path)
+    code = load_environment(target, tmp_path, tmp_path / "src")["code"]
+    reverted_edit = "import pathlib; A = 2; pathlib.Path(__file__).write_text('A = 1')"
+    write_files(tmp_path, {"scripts/schedule.py": reverted_edit})
+    assert describe_difference(code, load_environment(target, tmp_path, tmp_path / "src"))
+
+
+@pytest.mark.parametrize("name", RELEASED_CODE)
+def test_code_that_a_release_stored_is_accepted(tmp_path, name):
+    directory = tmp_path / name
+    target = write_project(directory)
+    environment = load_environment(target, directory / "scripts", directory / "src")
+    assert environment["code"] != RELEASED_CODE[name]
+    assert not describe_difference(RELEASED_CODE[name], environment)
+
+
+@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
+def test_import_in_a_child_that_does_not_load_the_target_is_compared(
+    cluster, tmp_path, start_method
+):
+    helper = "def read_rate():\n    import rates\n"
+    write_files(tmp_path, {"job.py": CHILD_JOB, "helper.py": helper, "rates.py": "RATE = 1"})
+    target, options = f"{tmp_path}/job.py:train", {"workers": 1, "storage_nodes": 3}
+    cluster.run(target, start_method, **options)
+    write_files(tmp_path, {"rates.py": "RATE = 2"})
+    log = cluster.run(target, start_method, exit_code=1, **options).read_log()
+    assert "rates.py has changed" in log
