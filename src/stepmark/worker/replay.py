@@ -90,15 +90,12 @@ class ReplayCheck:
         self._saved_input = reference.input
         self.is_rolled_back = not self.has_input(assignment.input_fingerprint)
         """A newer checkpoint, which a rollback has deleted, had other input."""
-        self._is_program_changed = (
-            "code" in accepted
-            or (bool(accepted)
-            and reference.program
-            not in (
-                own.program,
-                *_list_earlier_program_digests(session),
-            ))
+        is_same_program = reference.program in (
+            own.program,
+            *_list_earlier_program_digests(session),
         )
+        # Before format version 4, a rollback left the fingerprints of a later checkpoint.
+        self._is_program_changed = "code" in accepted or bool(accepted and not is_same_program)
         is_checked = session.config.job.replay_check and "replay" not in accepted
         applies = is_checked and not self.is_input_changed
         self.reference_steps = {entry.step: entry for entry in reference.steps if applies}
