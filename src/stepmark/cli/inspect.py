@@ -30,7 +30,7 @@ from stepmark.reader.job import Job, UnreachableError
 from stepmark.reader.output import follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.run_directory import count_nodes_per_disk
-from stepmark.reader.verify import verify_job
+from stepmark.reader.verify import measure_redundancy, verify_job
 
 JsonFlag = Annotated[bool, Option("--json", help="Print JSON.")]
 
@@ -71,8 +71,13 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
         lines.append("redundancy: some data is unreadable; `stepmark verify` names it")
     elif status.redundancy is not None:
         sharing = _describe_shared_disk(status.storage_nodes_per_disk)
-        nodes = format_count(status.redundancy, "more storage node")
-        lines.append(f"redundancy: {nodes} may be lost{sharing}")
+        domains = [node.failure_domain for node in status.nodes if node.role == "storage"]
+        unit = "storage node" if len(set(domains)) == len(domains) else "failure domain"
+        losses = format_count(status.redundancy, f"more {unit}")
+        lines.append(f"redundancy: {losses} may be lost{sharing}")
+    if status.needed_machines:
+        machines = join_names(status.needed_machines)
+        lines.append(f"keep the disks of {machines}: they have left, but the job needs their votes")
     if count := status.skipped_milestone_count:
         lines.append(
             f"warning: the storage nodes had no room for {format_count(count, 'milestone')}"
@@ -166,13 +171,13 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
         checkpoint = job.get_view().record.get_newest_checkpoint()
         with keep_readable(job, checkpoint.step if checkpoint else None):
             results = verify_job(job)
+            redundancy = measure_redundancy(job, results)
     except UnreachableError as error:
         print(escape_controls(f"not verified: {error}"), file=sys.stderr)
         raise typer.Exit(os.EX_TEMPFAIL) from None
     _warn_of_unproven_step(job)
     nodes_per_disk = count_nodes_per_disk(job.local_dir) if job.local_dir else None
     problems = [problem for health in results for problem in health.problems]
-    redundancy = min((health.redundancy for health in results), default=None)
     lost_count = sum(health.is_lost for health in results)
     unreachable_count = sum(health.redundancy < 0 for health in results) - lost_count
     if unreachable_count:

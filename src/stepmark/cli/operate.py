@@ -58,14 +58,18 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
 @use_options(job=open_job)
 def save_checkpoint(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint now, and wait for it."""
-    status = job.get_leader_status()
+    deadline = time.monotonic() + timeout
+    # A deposed leader's step may be older than a checkpoint that its successor has committed.
+    status = _repeat_until(
+        job, Command("checkpoint"), timeout, lambda s: s.has_quorum or _has_ended(s)
+    )
     if _has_ended(status):
         raise UsageError(f"the job is not running: {format_status_line(status)}")
     step = status.step + 1
     status = _repeat_until(
         job,
         Command("checkpoint", step),
-        timeout,
+        round(deadline - time.monotonic(), 1),
         lambda s: s.committed_step >= step or _has_ended(s),
     )
     if status.committed_step < step and status.state != "finished":
@@ -144,7 +148,11 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
 def check_can_drain(status: JobStatus, machine: str) -> None:
     """Refuse a drain that the coordinator could only answer by stopping the job."""
     departing = {machine, *status.draining, *status.drained, *status.needed_machines}
-    remaining = [(n.role, n.failure_domain) for n in status.nodes if n.machine not in departing]
+    remaining = [
+        (node.role, node.failure_domain)
+        for node in status.nodes
+        if not (node.machine in departing or node.disk_error or node.name in status.refused_spares)
+    ]
     shortages = find_shortages(remaining, status.workers, status.parity_count, MINIMUM_VOTERS)
     for node in status.nodes:
         if node.machine == machine and (shortage := shortages.get(node.role)):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.scheduling.requirements import list_refusals
 from stepmark.protocol.config import MINIMUM_VOTERS, Role
 from stepmark.protocol.control import JobStatus
 from stepmark.protocol.drains import find_shortages
@@ -94,7 +95,9 @@ class Drains:
         live = set(map(_get_launcher, _list_processes(self._context)))
         complete = [drain for drain in self._list_unexpired_drains(record) if drain.is_complete]
         needed = {d.machine for d in complete if d.is_forced and self._has_vote(record, d)}
-        drained = {drain.machine for drain in complete if drain.launcher in live} - needed
+        launchers = {drain.launcher for drain in complete}
+        relaunched = {machine for machine, _ in live - launchers}
+        drained = {machine for machine, _ in live & launchers} - needed - relaunched
         pending = {drain.machine for drain in self.plan.drains if not drain.is_complete}
         return replace(
             status,
@@ -207,10 +210,11 @@ class Drains:
             return True  # An earlier leader has decided, and some nodes have yet to connect.
         launchers = {drain.launcher for drain in drains}
         nodes: list[tuple[Role, NodeInfo]] = [("coordinator", context.info)]
+        unusable = set(list_refusals(context, record))
         remaining = [
             (role, info.failure_domain)
             for role, info in nodes + registry.list_expected_nodes()
-            if _get_launcher(info) not in launchers
+            if _get_launcher(info) not in launchers and info.process_id not in unusable
         ]
         workers = 0 if process_ids.isdisjoint(registry.agents) else record.world_size
         requested = {drain.launcher for drain in pending if not drain.is_forced}

@@ -19,7 +19,7 @@ _STATUS_GAUGES = {
     "workers": ("workers", "Ranks of the job."),
     "last_commit_age_seconds": ("last_commit_age_seconds", "Age of the newest checkpoint."),
     "checkpoint_interval_seconds": ("checkpoint_interval_seconds", "Time between checkpoints."),
-    "redundancy": ("redundancy", "Storage nodes that may still be lost without losing data."),
+    "redundancy": ("redundancy", "Failure domains that may still be lost without losing the job."),
     "storage_nodes_per_disk": ("storage_nodes_per_disk", "Most storage nodes on one disk."),
 }
 _COMMIT_GAUGES = {

@@ -1,6 +1,6 @@
 """Reads every retained byte, and counts the intact fragments of each object."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
@@ -15,9 +15,11 @@ from stepmark.parts.object_check import check_object
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
 from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.quorum.redundancy import compute_voter_redundancy
 from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job, UnreachableError
-from stepmark.reader.run_directory import read_launch_info
+from stepmark.reader.run_directory import list_storage_directories, read_launch_info
 from stepmark.reader.view import CommittedView
+from stepmark.storage.control_files import read_state
 
 PARALLEL_OBJECTS = 4
 MAX_ROUNDS = 20
@@ -77,6 +79,20 @@ def _iterate_replacements(
             for other in new.outputs.get(rank, ()):
                 if -other.size < other.offset - segment.offset < segment.size:
                     yield other.stored
+
+
+def measure_redundancy(job: Job, results: Iterable[ObjectHealth]) -> int | None:
+    """Return how many domains can be lost with every object and a majority of the voters left."""
+    redundancy = min((health.redundancy for health in results), default=None)
+    if redundancy is None or redundancy <= 0:
+        return redundancy
+    if job.local_dir is None:  # Only the leader knows the domains, and which voters are up.
+        return min(redundancy, max(0, job.get_leader_status().redundancy or 0))
+    states = filter(None, map(read_state, list_storage_directories(job.local_dir)))
+    domains = {state.node_id: str(state.node_id) for state in states}
+    electorates = job.get_view().record.list_electorates()
+    voter_redundancy = min(compute_voter_redundancy(e.voters, domains) for e in electorates)
+    return min(redundancy, max(0, voter_redundancy))
 
 
 def _verify_objects(

@@ -39,6 +39,13 @@ def test_drain_that_would_stop_the_job_is_refused(machine, drained, expected):
         check_can_drain(replace(STATUS, drained=drained), machine)
 
 
+def test_spare_that_cannot_run_the_job_does_not_allow_a_drain():
+    nodes = tuple(replace(node, name=f"{node.machine}/{node.role}") for node in STATUS.nodes)
+    status = replace(STATUS, nodes=nodes, refused_spares={"c/agent": "its code differs"})
+    with pytest.raises(UsageError, match="1 agent"):
+        check_can_drain(status, "b")
+
+
 def test_job_text_cannot_control_the_terminal(capfd):
     with ProgressDisplay() as display:
         display.show_log_line(b"10%\r[bold]\x1b[2J\xff\n")

@@ -1,11 +1,13 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stepmark.cli import operate
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import Command, JobStatus, NodeStatus
-from stepmark.quorum.record import Drain
+from stepmark.quorum.record import Checkpoint, ControlRecord, Drain, Version
+from stepmark.reader.view import CommittedView
 
 SILENCE = StepmarkError("no coordinator answers")
 
@@ -75,6 +77,46 @@ def test_drain_fails_if_the_job_ends_first(state):
     job = create_job([create_status([7], draining=("a",)), JobStatus(state=state)])
     with pytest.raises(StepmarkError, match=f"before drain took effect: {state}"):
         operate.drain_machine.__wrapped__(job, "a")
+
+
+def test_checkpoint_takes_its_step_from_a_leader_with_a_quorum(capsys):
+    deposed = JobStatus(state="running", step=50, committed_step=40, is_leader=True)
+    current = replace(deposed, step=359, committed_step=207, has_quorum=True)
+    replies = [deposed, current, current, replace(current, committed_step=360)]
+    job = create_job(replies)
+    job.get_leader_status = lambda: deposed
+    operate.save_checkpoint.__wrapped__(job)
+    assert capsys.readouterr().out == "committed step 360\n"
+
+
+def create_edited_job(apply_edit):
+    """Step 10 is pinned. apply_edit returns the record that follows a command."""
+    checkpoints = tuple(Checkpoint(step, 1, step, 0.0, (), pinned=step == 10) for step in (10, 20))
+    records = [ControlRecord(1, Version(1, 1), 1, (), checkpoints=checkpoints, edit_ids=(7,))]
+
+    def get_status(commands):
+        records.append(apply_edit(records[-1], *commands))
+        return JobStatus(state="running")
+
+    def get_view(refresh=False):
+        return CommittedView(records[-1], None)
+
+    return SimpleNamespace(local_dir=None, get_status=get_status, get_view=get_view)
+
+
+def test_pin_fails_if_only_an_earlier_record_shows_its_effect():
+    job = create_edited_job(lambda record, _: record)
+    with pytest.raises(StepmarkError, match="pin is pending"):
+        operate.pin_checkpoint.__wrapped__(job, 10, timeout=0.01)
+
+
+def test_unpin_succeeds_if_the_next_commit_deletes_the_checkpoint(capsys):
+    def apply_edit(record, command):
+        assert command.previous_edit_id == 7
+        return replace(record, checkpoints=record.checkpoints[1:], edit_ids=(7, command.edit_id))
+
+    operate.pin_checkpoint.__wrapped__(create_edited_job(apply_edit), 10, remove=True)
+    assert capsys.readouterr().out == "unpinned the checkpoint of step 10\n"
 
 
 def test_stop_ends_at_its_timeout_while_the_launcher_holds_the_directory(tmp_path):

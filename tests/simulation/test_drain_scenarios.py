@@ -1,0 +1,156 @@
+"""When a machine counts as drained, and that it stays so. The cluster checks every promise."""
+
+import pytest
+
+from stepmark.protocol.agent import AgentDirective, AgentReport
+from stepmark.protocol.control import Command
+from stepmark.quorum.messages import ConfirmFragments
+from tests.simulation.cluster import FAILURE_TIMEOUT
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    count_prepared_ranks,
+    find_agent,
+    heal_network,
+    list_holders,
+    list_voter_names,
+    start_cluster,
+)
+
+
+def is_drained(cluster, host):
+    return any(host.name in status.drained for status in cluster.list_statuses())
+
+
+def drain_host(cluster, host):
+    cluster.send_command(Command("drain", machine=host.name))
+    cluster.run_until(lambda: is_drained(cluster, host))
+
+
+def is_needed(cluster, host):
+    record, node_id = cluster.checker.newest, host.disk.state.node_id
+    return node_id in record.get_members() or any(
+        node_id in stored.holders for stored in record.iterate_objects()
+    )
+
+
+def assert_never_needed(cluster, host):
+    assert not cluster.loop.run_until(lambda: is_needed(cluster, host), LONG_WAIT_SECONDS)
+
+
+def test_drain_waits_for_the_fragments_of_a_silent_storage_node():
+    cluster = start_cluster(storage_nodes=6, spares=4, colocated=True, step_count=90)
+    busy = {find_agent(cluster, rank).host for rank in range(2)}
+    host = next(host for host in reversed(cluster.hosts) if host not in busy)
+    host.processes["storage"].pause()
+    cluster.run_for(1.5 * FAILURE_TIMEOUT)
+    assert is_needed(cluster, host)
+    drain_host(cluster, host)
+    assert not is_needed(cluster, host)
+
+
+def start_cluster_with_empty_storage_node():
+    options = {"checkpoint_steps": 20, "local_snapshots": False}
+    cluster = start_cluster(storage_nodes=5, step_count=120, options=options)
+    (host,) = cluster.add_hosts([("storage",)])
+    cluster.run_until(lambda: host.name in list_voter_names(cluster))
+    return cluster, host
+
+
+def test_drain_waits_for_the_upload_that_has_fragments_on_the_machine():
+    cluster, host = start_cluster_with_empty_storage_node()
+    cluster.run_until(lambda: host.disk.fragments)
+    cluster.network.filters.append(lambda _, __, message: isinstance(message, AgentReport))
+    cluster.loop.schedule(FAILURE_TIMEOUT / 2, None, heal_network, cluster)
+    drain_host(cluster, host)
+    assert_never_needed(cluster, host)
+
+
+def test_attempt_that_missed_the_drain_commits_nothing_on_the_machine():
+    cluster, host = start_cluster_with_empty_storage_node()
+    leader = cluster.find_leader().machine.leader
+    cluster.run_until(lambda: leader.group.checkpoints.permit and leader.group.step == 38)
+    cluster.network.filters.append(lambda _, __, message: isinstance(message, AgentDirective))
+    drain_host(cluster, host)
+    cluster.run_until(lambda: count_prepared_ranks(cluster))
+    heal_network(cluster)
+    assert host.disk.fragments
+    assert_never_needed(cluster, host)
+
+
+def test_drain_outlasts_every_coordinator_and_ends_with_the_launcher():
+    cluster = start_cluster(storage_nodes=6, step_count=150)
+    host = cluster.list_hosts("storage")[0]
+    drain_host(cluster, host)
+    for node in cluster.list_nodes("coordinator"):
+        cluster.crash_node(node)
+        cluster.start(node.host)
+    assert_never_needed(cluster, host)
+    assert is_drained(cluster, host)
+    cluster.cut_power(host)
+    cluster.launch_id += 1
+    cluster.start(host)
+    cluster.run_until(lambda: host.name in list_voter_names(cluster))
+    assert not is_drained(cluster, host)
+
+
+def test_complete_drain_is_not_suspended_when_other_machines_fail():
+    cluster = start_cluster(storage_nodes=4, step_count=150, options={"data_fragments": 1})
+    host, failed, *_ = cluster.list_hosts("storage")
+    drain_host(cluster, host)
+    cluster.cut_power(failed)
+    assert_never_needed(cluster, host)
+
+
+def test_third_storage_node_is_not_drained():
+    cluster = start_cluster(step_count=90)
+    host = cluster.list_hosts("storage")[0]
+    cluster.send_command(Command("drain", machine=host.name))
+    assert not cluster.loop.run_until(lambda: is_drained(cluster, host), LONG_WAIT_SECONDS)
+    cluster.add_hosts([("storage",)])
+    cluster.run_until(lambda: is_drained(cluster, host))
+    assert not is_needed(cluster, host)
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_machine_that_leaves_with_a_vote_is_needed_until_it_is_replaced(node_count):
+    cluster = start_cluster(storage_nodes=node_count, step_count=90)
+    host, leader = cluster.list_hosts("storage")[0], cluster.find_leader()
+    cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+    cluster.run_until(lambda: leader.get_status().needed_machines)
+    assert not is_drained(cluster, host)
+    cluster.cut_power(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert leader.get_status().needed_machines == (host.name,)
+    cluster.add_hosts([("storage",)])
+    cluster.run_until(lambda: not leader.get_status().needed_machines)
+    assert not is_needed(cluster, host)
+
+
+def test_restart_of_an_agent_during_a_forced_drain_does_not_stop_the_job():
+    cluster = start_cluster(workers=3, spares=1, storage_nodes=4, colocated=True, segment_bytes=1)
+    cluster.run_until_step(12)
+    host = cluster.find_leader().host
+    cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+    cluster.run_until(lambda: cluster.list_events("drain"))
+    cluster.network.filters.append(lambda _, __, message: isinstance(message, ConfirmFragments))
+    cluster.run_until(lambda: len(cluster.list_events("running")) == 2)
+    assert host.name in cluster.find_leader().get_status().draining
+    node = next(node for node in cluster.list_nodes("agent") if node.host is not host)
+    cluster.crash_node(node)
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    cluster.start(node.host)
+    heal_network(cluster)
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    assert cluster.checker.newest.outcome.state == "finished"
+
+
+def test_drain_does_not_wait_for_an_object_that_is_lost():
+    options = {"accept_lost_output": True}
+    cluster = start_cluster(storage_nodes=5, step_count=90, segment_bytes=1, options=options)
+    cluster.checker.accepts_lost_output = True
+    *lost, _, (_, host) = list_holders(cluster, cluster.checker.newest.outputs[0][0].stored)
+    for fragment, holder in lost:
+        cluster.delete_fragments(holder.disk, [fragment])
+        holder.processes["storage"].discard_if_damaged([fragment])
+    drain_host(cluster, host)
+    assert not cluster.checker.newest.outcome

@@ -1,0 +1,128 @@
+"""Which nodes vote, and what the job then survives. The cluster checks every promise."""
+
+import pytest
+
+from stepmark.protocol.control import Command
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
+from tests.simulation.domain_faults import (
+    DOMAIN_SIZES,
+    assign_domains,
+    check_redundancy,
+    wipe_domains,
+)
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    list_voter_names,
+    stop_and_shut_down,
+)
+
+
+def start_cluster_in_domains(sizes):
+    cluster = Cluster(Settings(storage_nodes=sum(sizes), step_count=200))
+    assign_domains(cluster, sizes)
+    cluster.run_until_step(4)
+    return cluster
+
+
+def get_redundancy(cluster):
+    redundancy = cluster.find_leader().get_status().redundancy
+    check_redundancy(cluster, cluster.checker.newest, redundancy)
+    return redundancy
+
+
+@pytest.mark.parametrize("sizes", DOMAIN_SIZES)
+def test_job_survives_the_loss_of_its_largest_domains(sizes):
+    cluster = start_cluster_in_domains(sizes)
+    loss_count = 2 if len(sizes) >= 5 else 1
+    assert get_redundancy(cluster) == loss_count
+    cluster.start(*wipe_domains(cluster, ["rack0", "rack1"][:loss_count]))
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize(
+    ("sizes", "paused", "lost"),
+    [
+        ((1, 1, 1, 1, 1), [4], ["rack0", "rack1"]),
+        ((2, 2, 1, 1, 1), [6], ["rack0", "rack1"]),
+        ((1, 1, 1, 1, 1, 1), [4, 5], ["rack0", "rack1"]),
+        ((2, 2, 2), [4, 5], ["rack0"]),
+    ],
+)
+def test_long_pause_of_other_nodes_does_not_lower_what_the_voters_survive(sizes, paused, lost):
+    cluster = start_cluster_in_domains(sizes)
+    nodes = [cluster.list_hosts("storage")[index].processes["storage"] for index in paused]
+    for node in nodes:
+        node.pause()
+    cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.start(*wipe_domains(cluster, lost))
+    for node in nodes:
+        node.resume()
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize(
+    ("node_count", "absent_count", "expected"), [(6, 1, 2), (7, 2, 2), (5, 2, 1)]
+)
+def test_absent_voters_lose_their_votes_if_that_is_safer(node_count, absent_count, expected):
+    cluster = start_cluster_in_domains((1,) * node_count)
+    for host in cluster.list_hosts("storage")[:absent_count]:
+        cluster.destroy_host(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert len(cluster.checker.newest.voters) == node_count - absent_count
+    assert get_redundancy(cluster) == expected
+
+
+def test_redundancy_counts_the_voters_after_a_drain():
+    cluster = start_cluster_in_domains((1,) * 5)
+    host = cluster.list_hosts("storage")[0]
+    cluster.send_command(Command("drain", machine=host.name))
+    cluster.run_until(lambda: cluster.find_leader().get_status().drained)
+    cluster.destroy_host(host)
+    assert get_redundancy(cluster) == 1
+
+
+def test_parity_rises_when_a_resume_has_five_domains():
+    cluster = start_cluster_in_domains((2, 2, 1))
+    stop_and_shut_down(cluster)
+    assign_domains(cluster, (1,) * 5)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert get_redundancy(cluster) == 2
+
+
+@pytest.mark.parametrize("node_count", [5, 7])
+def test_staggered_sigterm_leaves_a_job_that_survives_two_lost_disks(node_count):
+    cluster = start_cluster_in_domains((1,) * node_count)
+    for host in cluster.list_hosts("storage"):
+        cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+        cluster.run_for(FAILURE_TIMEOUT)
+        status = cluster.find_leader().get_status()
+        if host.name in status.drained + status.needed_machines:
+            cluster.cut_power(host)
+    assert status.state == "stopped"
+    check_redundancy(cluster, cluster.checker.newest, 2)
+
+
+def test_voters_keep_their_votes_when_serving_machines_exit_one_by_one():
+    cluster = start_cluster_in_domains((1,) * 7)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    for host in cluster.list_hosts("storage")[:3]:
+        cluster.cut_power(host)
+        cluster.run_for(LONG_WAIT_SECONDS)
+    assert len(list_voter_names(cluster)) == 7
+
+
+@pytest.mark.parametrize("sizes", [(1, 1, 1), (1,) * 5, (1,) * 7, (2, 2), (2, 2, 1, 1, 1)])
+def test_every_storage_machine_is_replaced_in_turn(sizes):
+    cluster = start_cluster_in_domains(sizes)
+    expected, originals = get_redundancy(cluster), cluster.list_hosts("storage")
+    for host in originals:
+        cluster.destroy_host(host)
+        (added,) = cluster.add_hosts([host.roles])
+        cluster.cut_power(added)
+        added.failure_domain = host.failure_domain
+        cluster.start(added)
+        cluster.run_for(6 * FAILURE_TIMEOUT)
+        assert get_redundancy(cluster) == expected
+    assert list_voter_names(cluster).isdisjoint(host.name for host in originals[:-1])
+    cluster.run_to_end()
