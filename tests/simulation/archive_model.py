@@ -6,7 +6,7 @@ from stepmark.agent.archive_tasks import create_error_result
 from stepmark.errors import CorruptionError, UsageError
 from stepmark.parts.archive import CopyId, get_object_name
 from stepmark.parts.archive_update import ArchiveUpdate
-from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy, VerifyOutput
+from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy, VerifyFiles
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import ControlRecord, StoredObject
 from tests.simulation import job
@@ -187,10 +187,10 @@ def run_archive_task(agent, task) -> Iterator[float]:
         if isinstance(work, OpenCopy):
             inventory = yield from call_update(ArchiveUpdate.open_copy, work)
             return ArchiveResult(task.task_id, inventory)
-        if isinstance(work, VerifyOutput):
+        if isinstance(work, VerifyFiles):
             yield from call_update(ArchiveUpdate.check_writer_file)
-            size = yield from call_update(ArchiveUpdate.count_intact_bytes, work)
-            return ArchiveResult(task.task_id, intact_size=size)
+            count = yield from call_update(ArchiveUpdate.count_intact_files, work)
+            return ArchiveResult(task.task_id, intact_count=count)
         if not isinstance(work, CopyObject):
             yield from call_update(ArchiveUpdate.publish_copy, work)
             return ArchiveResult(task.task_id)

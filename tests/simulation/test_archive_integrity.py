@@ -8,6 +8,7 @@ from stepmark.protocol.control import Command
 from tests.simulation.scenario_steps import list_holders
 from tests.simulation.test_archive_scenarios import (
     create_cluster,
+    delay_next_request,
     get_status,
     wait_for_final_status,
 )
@@ -26,6 +27,16 @@ def test_file_that_is_stored_with_damage_is_written_again_before_its_milestone_i
     store = cluster.archive_store
     cluster.run_until(lambda: any(name.startswith("objects/") for name in store.files))
     damage_file(store, next(name for name in store.files if name.startswith("objects/")))
+    cluster.run_until(lambda: cluster.checker.newest.archive.step)
+    assert store.list_steps(only_milestones=True) == [2] and not list_damaged_objects(store)
+
+
+def test_milestone_that_is_damaged_while_its_record_is_written_is_not_released():
+    cluster = create_cluster(milestone_steps=2, archive_seconds=1000.0)
+    store = cluster.archive_store
+    delay_next_request(cluster, "write", "record", 0.5)
+    digest = cluster.checker.newest.checkpoints[0].parts[0].base.digest
+    damage_file(store, next(name for name in store.files if digest.hex() in name))
     cluster.run_until(lambda: cluster.checker.newest.archive.step)
     assert store.list_steps(only_milestones=True) == [2] and not list_damaged_objects(store)
 

@@ -12,7 +12,7 @@ from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockHasher, BlockView, 
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import ArchiveTask, Rewrite
-from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy, VerifyOutput
+from stepmark.protocol.archive import ArchiveResult, CopyObject, OpenCopy, VerifyFiles
 from stepmark.quorum.record import StoredObject
 
 MINIMUM_BYTES_PER_SECOND = 10e6
@@ -78,9 +78,9 @@ class ArchiveTaskRunner:
             return ArchiveResult(task.task_id, inventory=update.open_copy(work))
         if isinstance(work, CopyObject):
             return ArchiveResult(task.task_id, stored=self._copy_object(update, work))
-        if isinstance(work, VerifyOutput):
+        if isinstance(work, VerifyFiles):
             update.check_writer_file()
-            return ArchiveResult(task.task_id, intact_size=update.count_intact_bytes(work))
+            return ArchiveResult(task.task_id, intact_count=update.count_intact_files(work))
         update.publish_copy(work)
         return ArchiveResult(task.task_id)
 

@@ -36,7 +36,7 @@ from stepmark.protocol.archive import (
     ArchiveOwner,
     OpenCopy,
     PublishCopy,
-    VerifyOutput,
+    VerifyFiles,
     compute_origin,
     describe_other_owner,
     describe_untracked_history,
@@ -133,8 +133,8 @@ class ArchiveUpdate:
             return False
         return True
 
-    def count_intact_bytes(self, work: VerifyOutput) -> int:
-        return sum(s.size for s in takewhile(lambda s: self.is_intact(s.stored), work.segments))
+    def count_intact_files(self, work: VerifyFiles) -> int:
+        return len(list(takewhile(self.is_intact, work.files)))
 
     def publish_copy(self, work: PublishCopy) -> None:
         """Call it at most once for an id."""

@@ -38,10 +38,10 @@ class CopyObject(Struct, frozen=True, tag=True):
     """A file of the archive that should hold those bytes. If it does, nothing is written."""
 
 
-class VerifyOutput(Struct, frozen=True, tag=True):
-    """Read back a rank's archived output, up to the first damaged segment."""
+class VerifyFiles(Struct, frozen=True, tag=True):
+    """Read back files of the archive in order, up to the first damaged one."""
 
-    segments: tuple[OutputSegment, ...]
+    files: tuple[StoredObject, ...]
 
 
 class PublishCopy(Struct, frozen=True, tag=True):
@@ -53,7 +53,7 @@ class PublishCopy(Struct, frozen=True, tag=True):
     """The older checkpoints that name one get the file of `addition` with the same digest."""
 
 
-ArchiveWork = OpenCopy | CopyObject | VerifyOutput | PublishCopy
+ArchiveWork = OpenCopy | CopyObject | VerifyFiles | PublishCopy
 
 
 class ArchiveInventory(Struct, frozen=True):
@@ -140,8 +140,8 @@ class ArchiveResult(Struct, frozen=True):
     """Only an operator can remove the cause of the error."""
     is_other_store: bool = False
     """The agent does not see a file that this job has written."""
-    intact_size: int = 0
-    """VerifyOutput: the bytes before the first damaged segment."""
+    intact_count: int = 0
+    """VerifyFiles: the number of files before the first damaged one."""
 
 
 def describe_other_owner(url: str) -> str:

@@ -20,7 +20,7 @@ from stepmark.protocol.archive import (
     CopyObject,
     OpenCopy,
     PublishCopy,
-    VerifyOutput,
+    VerifyFiles,
     create_archive_record,
     list_commit_times,
 )
@@ -40,10 +40,11 @@ class OutputRange(NamedTuple):
     end: int
 
 
-Item = Literal["open", "publish"] | bytes | OutputRange | int
+Item = Literal["open", "publish"] | bytes | OutputRange | int | StoredObject
 """What one task does. Bytes are the digest of an object of the checkpoint.
 
-An integer is a rank whose archived output is read back.
+An integer is a rank whose archived output is read back, and a StoredObject a file of a published
+milestone that is read back.
 """
 
 
@@ -65,6 +66,7 @@ class CheckpointCopy:
         """It has ended the attempt. A task that is still running may save the next one work."""
         self.last_error = ""
         self.published: ControlRecord | None = None
+        """Set once the copy is complete."""
         self.written_bytes = 0
         self.inventory: ArchiveInventory | None = None
         self.verifies_output = False
@@ -80,6 +82,8 @@ class CheckpointCopy:
         """Each has been read back, perhaps in an earlier attempt."""
         self._planned: dict[Item, StoredObject | None] = {}
         """The files that the attempt needs, and those of them that it has."""
+        self._addition: ControlRecord | None = None
+        """Set once the attempt has written its record."""
         self._kept_segments: dict[int, tuple[OutputSegment, ...]] = {}
         self._missing_output: dict[int, OutputRange] = {}
         self._damaged_files: list[StoredObject] = []
@@ -92,7 +96,7 @@ class CheckpointCopy:
     ) -> None:
         self.verifies_output, self._planned = verifies_output, {}
         self._task_id = ArchiveTaskId(generation, copy_number, 0)
-        self.failure = self.inventory = None
+        self.failure = self.inventory = self._addition = None
         self._queue, self._running, self._failure_counts = {"open": now}, {}, Counter()
         self._task_limit, self._agent_time = len(self._context.registry.agents) + 1, now
 
@@ -179,7 +183,9 @@ class CheckpointCopy:
         self._task_limit = max(1, self._task_limit // 2)  # The store may be overloaded.
         self._failure_counts[item] += 1
         count = self._failure_counts[item]
-        is_final = result.is_refusal or result.is_other_store or item == "publish"
+        # Once the record is written, the store is known, and another agent can read from it.
+        is_other_store = result.is_other_store and not self._addition
+        is_final = result.is_refusal or is_other_store or item == "publish"
         if is_final or count >= TASK_FAILURE_LIMIT:
             self.failure = result
         else:
@@ -196,19 +202,33 @@ class CheckpointCopy:
         self._task_limit += 1
         item, work = running.item, running.task.work
         if isinstance(work, PublishCopy):
-            self.published = work.addition
-            return
-        if result.inventory:
+            self._addition = work.addition
+            # The cluster will release a milestone, which leaves these files as its only copy.
+            for source in self.checkpoint.list_objects() if self.checkpoint.is_milestone else ():
+                self._queue[self._files[source.digest]] = now
+        elif isinstance(item, StoredObject):
+            if not result.intact_count:
+                del self._files[item.digest]
+                self.last_error = (
+                    f"the archive has damaged the {item.key.kind} of rank {item.key.rank}"
+                )
+                self.failure = ArchiveResult(self._task_id, error=self.last_error)
+        elif result.inventory:
             self._plan_files(now, record, storage, result.inventory)
         elif isinstance(item, int):
-            self._plan_output(now, record, storage, item, result.intact_size)
+            intact = self._kept_segments[item][: result.intact_count]
+            self._plan_output(now, record, storage, item, sum(s.size for s in intact))
         elif isinstance(work, CopyObject) and (stored := result.stored):
             self._files[item] = self._planned[item] = stored
             if stored != work.existing:
                 self.written_bytes += stored.size
                 if work.existing:
                     self._damaged_files.append(work.existing)
-        if not (self._queue or self._running or self.failure):
+        if self._queue or self._running or self.failure:
+            return
+        if self._addition:
+            self.published = self._addition
+        else:
             self._queue["publish"] = now
 
     def _plan_files(
@@ -286,7 +306,9 @@ class CheckpointCopy:
             existing = self._find_existing_file(source)
             return CopyObject(source.key, (source,), (source.size,), existing=existing)
         if isinstance(item, int):
-            return VerifyOutput(self._kept_segments[item])
+            return VerifyFiles(tuple(segment.stored for segment in self._kept_segments[item]))
+        if isinstance(item, StoredObject):
+            return VerifyFiles((item,))
         if isinstance(item, OutputRange):
             segments = list_segments(record, item)
             return CopyObject(
