@@ -20,6 +20,7 @@ from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.protocol.drains import find_shortages
 from stepmark.protocol.text import join_names
 from stepmark.reader.job import Job
+from stepmark.reader.verify import check_checkpoint_readable
 
 POLL_SECONDS = 0.1
 FAILOVER_SECONDS = 30.0
@@ -132,6 +133,7 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     view.find_checkpoint(step)
     if not _has_ended(job.get_leader_status()):
         raise UsageError("the job is running; end it with `stepmark stop` first")
+    check_checkpoint_readable(view, step)
     command = Command("rollback", step, newest_step=view.find_checkpoint().step)
     _edit_record(job, command, timeout)
     print(f"the job resumes from step {step}")

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from stepmark.errors import CorruptionError
+from stepmark.errors import CorruptionError, StepmarkError
 from stepmark.parts.archive import OBJECT_DIRECTORY, Archive
 from stepmark.parts.download import describe_object, is_lost
 from stepmark.parts.fragment_source import RemoteFragmentSource
@@ -60,6 +60,14 @@ def verify_job(job: Job) -> list[ObjectHealth]:
     if damaged and job.local_dir and job.is_running():
         _request_scrub(job, job.local_dir, view, damaged)
     return list(results.values())
+
+
+def check_checkpoint_readable(view: CommittedView, step: int) -> None:
+    """Raise StepmarkError unless each object of the checkpoint of step can be read now."""
+    for health in _verify_objects(view, view.find_checkpoint(step).list_objects()).values():
+        if health.redundancy < 0:
+            problems = "; ".join(health.problems)
+            raise StepmarkError(f"the checkpoint of step {step} cannot be read: {problems}")
 
 
 def _iterate_replacements(
