@@ -4,6 +4,7 @@ import random
 
 from stepmark.coordinator.context import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine
+from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import CoordinatorReport, JobStatus
 from tests.simulation.gating_model import RandomUploadModes
 from tests.simulation.network import Node
@@ -13,6 +14,8 @@ class CoordinatorNode(Node):
     def __init__(self, cluster, host) -> None:
         super().__init__(cluster, host, "coordinator")
         config = cluster.config
+        if not host.has_target:
+            config = JobConfig(failure_timeout=config.failure_timeout)
         priority = host.seed_addresses.index(self.info.address)
         rng = random.Random(self.info.process_id)
         self.machine = CoordinatorMachine(self.info, config, priority, rng)

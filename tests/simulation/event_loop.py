@@ -50,6 +50,7 @@ class Host:
     buffer_index: Any = None
     """With the buffers, it outlives an agent, but not a power loss."""
     slowness: float = 1.0
+    has_target: bool = True
     failure_domain: str | None = None
 
     def get_domain(self) -> str:

@@ -67,6 +67,7 @@ class Node(Process, ABC):
             machine=host.name,
             failure_domain=host.get_domain(),
             address=(host.name, PORTS[role]),
+            has_target=host.has_target,
         )
         self.coordinator_addresses = host.seed_addresses
         self.network.nodes_by_address[self.info.address] = self

@@ -58,6 +58,7 @@ class Campaign:
         )
         if known := proposer.known:
             registry.named_witnesses = known.witnesses + known.next_witnesses
+            registry.node_names = known.node_names
         excluded = self._copied_disks.choose_excluded_nodes(now, registry.list_job_disks())
         registry.set_excluded_nodes(excluded)
         nodes = registry.get_acceptors()

@@ -61,7 +61,7 @@ class Directives:
         """Of the directives that their agents have not reported yet."""
 
     def send(self, now: float, inputs: DirectiveInputs) -> None:
-        context, agents = self._context, self._context.registry.agents
+        context, agents = self._context, self._list_agents(inputs.record)
         previous, self._requested_lists = (
             self._requested_lists,
             [
@@ -86,6 +86,10 @@ class Directives:
                 context.send(process_id, directive)
                 self._send_times[process_id] = now
 
+    def _list_agents(self, record: ControlRecord) -> dict[int, AgentReport]:
+        registry = self._context.registry
+        return registry.agents | registry.repair_agents if record.outcome else registry.agents
+
     def _rebuild_directives(self, inputs: DirectiveInputs) -> None:
         self._inputs = inputs
         self._sequence += 1
@@ -101,7 +105,7 @@ class Directives:
             if key in file_lists:
                 requested.setdefault(process_id, dict(digests))[key] = file_lists[key]
         previous, self._directives = self._directives, {}
-        for process_id, report in self._context.registry.agents.items():
+        for process_id, report in self._list_agents(inputs.record).items():
             built = _build_directive(
                 inputs,
                 process_id,

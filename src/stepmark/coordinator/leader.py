@@ -95,7 +95,7 @@ class Leader:
         outcome, context = self.record.outcome, self._context
         if outcome is None or context.info.launch_id in outcome.launch_ids:
             return outcome
-        if context.config.target is None:
+        if not context.info.has_target:
             return outcome
         is_accepted = not {"replay", "dataset"}.isdisjoint(context.config.allowed_changes)
         return outcome if outcome.blocking and not is_accepted else None
@@ -265,11 +265,15 @@ class Leader:
         return list_spares(self._context, self.record, busy)
 
     def _is_restoring(self) -> bool:
+        if self.record.outcome:
+            return False
         return not self.group.is_running if self.group else self.set_commit.attempt is not None
 
     def _advance_rewrites(self, now: float) -> None:
         is_allowed = not (self._is_restoring() or self._outcome or self.record.outcome)
         spares = self._list_spares() if is_allowed else []
+        if self.get_outcome():
+            spares = sorted(self._context.registry.repair_agents.keys() - self.draining)
         ranks = self.group.assignments if is_allowed and self.group else {}
         self.rewrites.advance_tasks(now, self.record, self.storage, spares, ranks)
 

@@ -39,6 +39,8 @@ from stepmark.quorum.record import ControlRecord
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
 LEASE_SECONDS = 15.0
 READER_TIMEOUT_SECONDS = 3.0
+RECORDED_TARGET = "recorded:launch"
+"""Only workers load the target, so a coordinator without one can lead a launch in progress."""
 
 
 class CoordinatorMachine:
@@ -256,8 +258,10 @@ class CoordinatorMachine:
 
     def _get_launch_config(self) -> JobConfig:
         record, config = self.proposer.committed, self._own_config
-        requirements = record and config.target and get_requirements(self.context, record)
-        return apply_options(config, requirements.options) if requirements else config
+        if not (requirements := record and get_requirements(self.context, record)):
+            return config
+        config = replace(config, target=config.target or RECORDED_TARGET)
+        return apply_options(config, requirements.options)
 
     def _advance_leader(self, now: float) -> None:
         context, proposer = self.context, self.proposer

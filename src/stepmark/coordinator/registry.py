@@ -1,7 +1,7 @@
 """The latest report of every live process."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
@@ -25,6 +25,10 @@ class Registry:
         """Those of the highest known record. On an old disk image, one may hold no job."""
         self.agents: dict[int, AgentReport] = {}
         """Those that have worked for another job are left out: they ignore every directive."""
+        self.repair_agents: dict[int, AgentReport] = {}
+        """They have no target, and so no worker."""
+        self.node_names: Mapping[int, str] = {}
+        """Those of the highest known record."""
         self.coordinators: dict[int, CoordinatorReport] = {}
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
@@ -71,6 +75,7 @@ class Registry:
         if agent := self.agents.pop(process_id, None):
             self._remove_from_stage(agent)
             self.agent_exit_time = max(self.agent_exit_time, report_time)
+        self.repair_agents.pop(process_id, None)
         self.coordinators.pop(process_id, None)
         self.excluded.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
@@ -79,11 +84,14 @@ class Registry:
         if isinstance(report, StorageReport) and self.witnesses.get(report.node_id) is report:
             del self.witnesses[report.node_id]
 
+    def find_agent(self, process_id: int) -> AgentReport | None:
+        return self.agents.get(process_id) or self.repair_agents.get(process_id)
+
     def get_acceptors(self) -> dict[int, StorageReport]:
         """Return the nodes that get the record. Of many new witnesses, only a few are needed."""
         reports = self.witnesses.values() if self.job_id else ()
         used = [r for r in reports if r.job_id == self.job_id or r.node_id in self.named_witnesses]
-        unused = [r for r in reports if not r.job_id and r.disk_is_healthy]
+        unused = [r for r in reports if not r.job_id and r.disk_is_healthy and self._may_join(r)]
         missing_count = MAX_WITNESSES - sum(report.disk_is_healthy for report in used)
         return self.storage | {r.node_id: r for r in used + unused[: max(0, missing_count)]}
 
@@ -158,8 +166,17 @@ class Registry:
         if counts and counts[self.job_id] < max(counts.values()):
             self.job_id = counts.most_common(1)[0][0]
             self.excluded = {}
-            self.storage = {r.node_id: r for r in reports if r.job_id in (0, self.job_id)}
+            self.storage = {r.node_id: r for r in reports if self._may_join(r)}
             self.storage_revision += 1
+
+    def _may_join(self, report: StorageReport) -> bool:
+        """Serving must not make the job depend on another disk, unless that replaces one."""
+        if report.job_id or not self.job_id:
+            return self.job_id in (0, report.job_id)
+        names = self.node_names
+        return (
+            report.info.has_target or report.node_id in names or report.info.name in names.values()
+        )
 
     def _find_role(self, report: Report) -> Role | None:
         """Return None for a witness, and for a node that does not count for this job."""
@@ -172,9 +189,13 @@ class Registry:
     def _add_agent_report(self, report: AgentReport) -> bool:
         """An attempt waits for all ranks, so only the last one to leave a stage is urgent."""
         if report.job_id not in (0, self.job_id) and self.job_id:
+            self.repair_agents.pop(report.info.process_id, None)
             if known := self.agents.pop(report.info.process_id, None):
                 self._remove_from_stage(known)
             return known is not None
+        if not report.info.has_target:
+            self.repair_agents[report.info.process_id] = report
+            return report.rewrite is not None
         previous = self.agents.get(report.info.process_id)
         self.agents[report.info.process_id] = report
         self._stage_counts[_get_upload_stage(report)] += 1
@@ -195,8 +216,8 @@ class Registry:
         if report.is_witness:
             known, self.witnesses[report.node_id] = self.witnesses.get(report.node_id), report
             return known is None or _get_vote(known) != _get_vote(report)
-        if report.job_id not in (0, self.job_id) and self.job_id:
-            self.storage.pop(report.node_id, None)
+        if not self._may_join(report):
+            self.storage_revision += self.storage.pop(report.node_id, None) is not None
             return False
         previous = self.storage.get(report.node_id)
         self.storage[report.node_id] = report

@@ -35,6 +35,7 @@ def add_leader_status(
         state=state,
         message=message,
         is_leader=True,
+        ended_launch_ids=_list_ended_launch_ids(context, leader),
         step=max(status.step, group.step if group and state != "stopped" else 0),
         committed_step=0 if leader.rewrites.import_count else status.committed_step,
         step_count=group.step_count if group else None,
@@ -145,6 +146,13 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         return "running", f"waiting for rank {join_names(ranks)}"
     message = group.checkpoints.last_error or _describe_repeated_failures(leader)
     return "running", message or _describe_archive_problem(leader) or _describe_repair(leader)
+
+
+def _list_ended_launch_ids(context: CoordinatorContext, leader: Leader) -> tuple[int, ...]:
+    if (outcome := leader.get_outcome()) is None:
+        return ()
+    standbys = {report.info.launch_id for report in context.registry.coordinators.values()}
+    return (context.info.launch_id, *standbys.intersection(outcome.launch_ids))
 
 
 def _describe_repair(leader: Leader) -> str:

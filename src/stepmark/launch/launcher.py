@@ -14,6 +14,12 @@ from stepmark.errors import UsageError
 from stepmark.files import replace_file
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
+from stepmark.launch.serving import (
+    explain_missed_job,
+    has_missed_job,
+    remove_coordinator_target,
+    start_repair_agent,
+)
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
@@ -106,10 +112,14 @@ def run_launch(
         try:
             status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
             poller.commands = ()
-            supervisor.stop_nodes(["agent"])
+            if plan.job.target:
+                supervisor.stop_nodes(["agent"])
+            if has_missed_job(plan, status):
+                remove_coordinator_target(plan, supervisor)
             if serve:
                 serve()
             if keep_serving:
+                start_repair_agent(plan, supervisor)
                 observer.show_status(status)
             while keep_serving and not is_terminating.is_set():
                 supervisor.poll_nodes(POLL_SECONDS)
@@ -133,7 +143,7 @@ def _wait_for_end(
     observer: Observer,
     is_terminating: threading.Event,
 ) -> JobStatus:
-    is_created = False
+    is_created = has_joined = False
     shown: JobStatus | None = None
     reply_time = progress_time = time.monotonic()
     own_addresses = [node.address for node in plan.nodes if node.role == "coordinator"]
@@ -181,7 +191,8 @@ def _wait_for_end(
                 )
             return replace(status, state="stopped", message=message)
         if status.state in FINAL_STATES:
-            return status
+            return status if has_joined else explain_missed_job(plan, status)
+        has_joined |= status.is_leader
         if (error := poller.client.authentication_error) and not is_created:
             # This machine's own coordinator answers, but only knows that nodes are missing.
             status = replace(status, message=f"{status.message}; {error}")

@@ -40,7 +40,9 @@ class _Shutdown(Exception):
     """Cancels the node's other tasks."""
 
 
-def _import_node_class(role: Role) -> Callable[[NodeConfig, NodeInfo, asyncio.TaskGroup], Node]:
+def _import_node_class(
+    role: Role, has_target: bool
+) -> Callable[[NodeConfig, NodeInfo, asyncio.TaskGroup], Node]:
     if role == "storage":
         from stepmark.storage.startup import StorageProcess
 
@@ -49,6 +51,10 @@ def _import_node_class(role: Role) -> Callable[[NodeConfig, NodeInfo, asyncio.Ta
         from stepmark.coordinator.node import CoordinatorNode
 
         return CoordinatorNode
+    if not has_target:
+        from stepmark.agent.repair_node import RepairNode
+
+        return RepairNode
     from stepmark.agent.node import AgentNode
 
     return AgentNode
@@ -79,11 +85,12 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
         config.address,
         os.getpid(),
         config.data_dir,
+        has_target=config.job.target is not None,
     )
     exit_code = 0
     try:
         async with asyncio.TaskGroup() as tasks:
-            node_class = _import_node_class(config.role)
+            node_class = _import_node_class(config.role, info.has_target)
             with suppress(ConnectionError):
                 launcher.send(IMPORTED_REPORT)
             node = node_class(config, info, tasks)

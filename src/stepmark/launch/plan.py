@@ -181,11 +181,15 @@ def plan_machine(
 
     if own_entry:
         add_node("coordinator", "coordinator", 0, own_entry[0])
-    if options.has_storage:
+    is_witness_directory = (run_dir / "witness").exists() and not (run_dir / "storage").exists()
+    has_storage = options.has_storage and bool(job.target or not is_witness_directory)
+    if has_storage:
         add_node("storage", "storage", 1)
     for index in range(options.agent_count if job.target else 0):
         add_node("agent", f"agent-{index}", 2 + index)
-    if plan.nodes and not options.has_storage:  # On a storage node's disk it would prove nothing.
+    if not (plan.nodes or job.target):  # A witness runs inside another node.
+        add_node("agent", "agent-0", 2)
+    if plan.nodes and not has_storage:  # On a storage node's disk it would prove nothing.
         plan.add_witness(0, f"{plan.machine}/witness", "witness")
     plan.add_gate()
     plan.finalize_nodes(options.join, options.token_file)

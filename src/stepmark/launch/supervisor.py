@@ -111,6 +111,9 @@ class Supervisor:
             slot.restart_delay = min(2 * slot.restart_delay + 0.02, 5.0) if is_crash_loop else 0.0
             slot.start_time = time.monotonic() + slot.restart_delay
 
+    def add_node(self, config: NodeConfig) -> None:
+        self._slots.append(_Slot(config))
+
     def forbid_creation(self) -> None:
         """The job exists, so a coordinator that restarts must never create it again."""
         for slot in self._slots:

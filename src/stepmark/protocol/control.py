@@ -146,6 +146,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     skipped_milestone_count: int = 0
     refused_spares: dict[str, str] = field(default_factory=dict)
     """Why each of these agents cannot take a rank."""
+    ended_launch_ids: tuple[int, ...] = ()
+    """After an outcome: the launchers whose live coordinators would not start the job again."""
 
     def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
         """error is that of a copy which the leader is still retrying."""

@@ -18,6 +18,8 @@ class NodeInfo(Struct, frozen=True, array_like=True):
     address: Address
     pid: int = 0
     data_dir: str = ""
+    has_target: bool = True
+    """False if the process only serves a stored job."""
 
     @property
     def is_in_local_cluster(self) -> bool:

@@ -70,7 +70,14 @@ def test_spares_take_what_disk_and_time_allow(spare_count, interval_seconds, exp
     for count in spare_counts:
         assert count * FRAGMENT_BYTES == pytest.approx(expected_bytes, abs=FRAGMENT_BYTES)
     assert leader_count <= 10
-    snapshot = SimpleNamespace(cost_seconds=0.1, held=False, part_size=PART_BYTES)
+    snapshot = SimpleNamespace(
+        cost_seconds=0.1,
+        held=False,
+        part_size=PART_BYTES,
+        output_start=0,
+        output_size=0,
+        output_offset=0,
+    )
     rate = UploadPacer(JobConfig()).choose_rate(0.0, snapshot, placements[0].bytes_per_second)
     assert max(spare_counts) * rate / 10 == pytest.approx(125e6, rel=0.05)
 

@@ -85,11 +85,11 @@ class Rewrites:
             for key, stored in objects.items()
             if redundancies[key] < storage.parity_count
             and storage.get_redundancy(stored, recently_absent) < storage.parity_count
-            and (not stored.holders or storage.may_be_readable(record, stored))
+            and (storage.may_be_readable(record, stored) if stored.holders else not record.outcome)
         ]
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
         self._plans = [((stored,), (stored.size,)) for stored in damaged]
-        for segments in () if self.import_count else record.outputs.values():
+        for segments in () if self.import_count or record.outcome else record.outputs.values():
             if merged := find_segments_to_merge(segments):
                 self._plans.append((tuple(s.stored for s in merged), tuple(s.size for s in merged)))
         if not self._plans:
@@ -111,7 +111,7 @@ class Rewrites:
             self._cancel_stalled_task(now, [*spares, *ranks])
         if not self._plans or not storage.can_store():
             return
-        agent_count = len(self._context.registry.agents)
+        agent_count = len(self._context.registry.agents) or len(spares)
         limit = agent_count if self.import_count else max(2, agent_count // 8)
         agents = self._choose_agents(now, spares, ranks)
         idle_agents = [key for key in reversed(agents) if key not in self.tasks]
@@ -180,7 +180,7 @@ class Rewrites:
     def _advance_task(
         self, now: float, record: ControlRecord, process_id: int, task: _Task
     ) -> str | None:
-        report, key = self._context.registry.agents.get(process_id), task.rewrite.key
+        report, key = self._context.registry.find_agent(process_id), task.rewrite.key
         if not self._has_live_sources(task):
             return "the object was retired"
         if task.confirmation is None:
@@ -205,7 +205,7 @@ class Rewrites:
             return
         if task.confirmation is None:  # Otherwise the agent has done its part.
             self._agent_failure_times[process_id] = now
-        if report := self._context.registry.agents.get(process_id):
+        if report := self._context.registry.find_agent(process_id):
             error = f"{report.info.name}: {error}"
         self.last_error = error
         self._context.log_event("rewrite_failed", rank=task.rewrite.key.rank, message=error)

@@ -1,0 +1,80 @@
+"""An agent without a worker, which repairs objects while a job that has ended is served."""
+
+import asyncio
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from stepmark.agent.actions import AgentAction, CancelTransfer, StartRewrite
+from stepmark.agent.machine import AgentMachine
+from stepmark.agent.transfers import Transfers
+from stepmark.parts.transfer import Transfer
+from stepmark.protocol.actions import Publish
+from stepmark.protocol.agent import AgentDirective
+from stepmark.protocol.config import NodeConfig
+from stepmark.protocol.control import CoordinatorList
+from stepmark.protocol.progress import Progress
+from stepmark.quorum.messages import NodeInfo
+from stepmark.transport.streams import Channel, CoordinatorLinks
+
+
+class RepairNode:
+    def __init__(self, config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
+        self._job = config.job
+        self._tasks = tasks
+        self._machine = AgentMachine(info, config.job.failure_timeout)
+        self._transfers = Transfers(config, [])
+        self._transfer = Transfer(job_id=0)
+        self._executor = ThreadPoolExecutor(1)
+        self._links: CoordinatorLinks[AgentDirective | CoordinatorList] = CoordinatorLinks(
+            tasks,
+            config.coordinators,
+            config.credentials,
+            config.job.failure_timeout,
+            msgspec.msgpack.Decoder(AgentDirective | CoordinatorList),
+            self._handle_directive,
+            lambda _channel, _connected: self._handle_tick(),
+        )
+
+    async def run(self, _listener: socket.socket) -> None:
+        while True:
+            self._handle_tick()
+            await asyncio.sleep(self._job.retry_seconds)
+
+    def close(self) -> None:
+        """A repair has no effect before its commit, so it may end at any time."""
+
+    def _handle_tick(self) -> None:
+        self._machine.rewrite_progress = self._transfer.total_bytes
+        self._execute_actions(self._machine.handle_tick(time.monotonic(), Progress()))
+
+    def _handle_directive(self, directive: AgentDirective | CoordinatorList, _: Channel) -> None:
+        if isinstance(directive, CoordinatorList):
+            self._links.add_addresses(directive.coordinators)
+            return
+        actions = self._machine.handle_directive(time.monotonic(), directive)
+        if self._machine.directive is directive:
+            source = self._transfers.source
+            source.job_id, source.generation = directive.job_id, directive.read_generation
+            source.update_holders(directive.rewrite.holders if directive.rewrite else ())
+            self._execute_actions(actions)
+            self._links.update_addresses(directive.coordinators)
+
+    def _execute_actions(self, actions: list[AgentAction]) -> None:
+        for action in actions:
+            match action:
+                case Publish():
+                    self._links.publish(action.message)
+                case CancelTransfer():
+                    self._transfer.cancelled.set()
+                case StartRewrite():
+                    job_id = self._machine.directive.job_id
+                    self._transfer = Transfer(job_id, self._job.upload_bytes_per_second)
+                    self._tasks.create_task(self._rewrite_object(action, self._transfer))
+
+    async def _rewrite_object(self, action: StartRewrite, transfer: Transfer) -> None:
+        future = self._executor.submit(self._transfers.rewrite_object, action, transfer)
+        result = await asyncio.wrap_future(future)
+        self._execute_actions(self._machine.handle_rewrite_done(time.monotonic(), result))

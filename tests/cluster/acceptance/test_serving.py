@@ -1,0 +1,81 @@
+"""`stepmark node` after the job has ended."""
+
+import json
+import shutil
+
+import pytest
+
+from tests.cluster.acceptance.machines import Machines
+from tests.cluster.harness import wait_until
+
+OPTIONS = ("--keep-serving", "--coordinators", 2)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    machines = Machines(tmp_path)
+    yield machines
+    machines.kill()
+
+
+def restart_machine(machines, index, is_wiped=False):
+    """Return once its launcher has seen the job's end."""
+    machines.processes[index].terminate()
+    machines.wait(0, [index])
+    log_path = machines.root / f"machine-{index}.log"
+    if is_wiped:
+        shutil.rmtree(machines.root / machines.hosts[index])
+    machines.start([index], *OPTIONS)
+    wait_until(lambda: "finished" in log_path.read_text(), machines.read_logs)
+
+
+def finish_job(machines):
+    machines.start(range(3), "--create", *OPTIONS)
+    wait_until(lambda: machines.read_logs().count("finished") >= 3, machines.read_logs)
+
+
+def test_job_stays_finished_when_each_coordinator_is_restarted(machines, expected_output):
+    finish_job(machines)
+    for index in (0, 1, 0):
+        restart_machine(machines, index)
+        status = machines.wait_for_status(
+            lambda s: s["has_quorum"] and sum(n["role"] == "coordinator" for n in s["nodes"]) == 2
+        )
+        assert status["state"] == "finished"
+    assert machines.call("output").stdout == expected_output
+
+
+def test_wiped_disks_are_rebuilt(machines, expected_output):
+    def has_redundancy():
+        report = machines.call("verify", "--json", check=False).stdout
+        return report and json.loads(report)["redundancy"] == 1
+
+    finish_job(machines)
+    for index in (2, 1):
+        restart_machine(machines, index, is_wiped=True)
+        wait_until(has_redundancy, machines.read_logs)
+    assert machines.call("output").stdout == expected_output
+
+
+def test_worker_machine_serves_with_its_witness(machines):
+    machines.start(range(3), "--create", "--storage-nodes", 3)
+    machines.start([3], "--no-storage")
+    machines.wait(0, range(3))
+    machines.kill()
+    directory = machines.root / machines.hosts[3]
+    machines.start(range(4), has_target=False)
+    log_path = machines.root / "machine-3.log"
+    wait_until(lambda: "finished" in log_path.read_text(), machines.read_logs)
+    assert (directory / "witness").is_dir() and not (directory / "storage").exists()
+
+
+def test_resume_beside_serving_machines_says_why_it_does_not_run(machines):
+    machines.hold_at("step-6")
+    machines.start(range(3), "--create")
+    machines.wait_for_arrivals(describe=machines.read_logs)
+    machines.kill()
+    machines.start(range(3), has_target=False)
+    machines.wait_for_status(lambda status: status["state"] == "stopped")
+    machines.start([3])
+    machines.wait(75, [3])
+    assert "first end the `node` commands that still serve it" in machines.read_logs()

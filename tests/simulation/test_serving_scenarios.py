@@ -1,0 +1,88 @@
+"""Machines without a target. The cluster checks every promise as it runs."""
+
+import pytest
+
+from stepmark.protocol.control import Command
+from tests.simulation.archive_model import ARCHIVE_URL
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    has_full_redundancy,
+    list_voter_names,
+    start_cluster,
+    wait_until_repaired,
+)
+
+
+def add_serving_host(cluster, roles):
+    [host] = cluster.add_hosts([roles])
+    cluster.cut_power(host)
+    host.has_target = False
+    cluster.start(host)
+    return host
+
+
+def serve_job(cluster):
+    """Each storage machine also runs an agent without a worker."""
+    cluster.shut_down()
+    for host in cluster.hosts:
+        host.has_target = False
+    cluster.relaunch_job()
+    cluster.run_for(LONG_WAIT_SECONDS)
+
+
+def test_disks_are_rebuilt_while_a_finished_job_is_served():
+    cluster = start_cluster(storage_nodes=5, workers=5, colocated=True, step_count=10)
+    cluster.run_to_end()
+    serve_job(cluster)
+    for host in cluster.hosts[2:]:
+        cluster.replace_disk(host)
+        cluster.start(host)
+        assert not has_full_redundancy(cluster)
+        wait_until_repaired(cluster)
+    assert cluster.checker.newest.outcome.state == "finished"
+
+
+@pytest.mark.parametrize("roles", [("storage",), ("witness",)])
+@pytest.mark.parametrize("is_running", [False, True])
+def test_new_disk_without_a_target_gets_no_vote_and_no_fragment(is_running, roles):
+    cluster = start_cluster(workers=3, colocated=True, step_count=100)
+    members = cluster.checker.newest.get_members()
+    if not is_running:
+        cluster.send_command(Command("stop"))
+        cluster.run_until(lambda: cluster.checker.newest.outcome)
+        cluster.shut_down()
+    host = add_serving_host(cluster, roles)
+    if not is_running:
+        serve_job(cluster)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.checker.newest.get_members() == members
+    assert (host.disk.state.job_id, host.disk.fragments) == (0, {})
+
+
+def test_wiped_disk_without_a_target_replaces_its_predecessor():
+    cluster = start_cluster(step_count=100)
+    host = cluster.list_hosts("storage")[0]
+    cluster.replace_disk(host)
+    host.has_target = False
+    cluster.start(host)
+    wait_until_repaired(cluster)
+    assert host.name in list_voter_names(cluster)
+
+
+def test_coordinator_without_a_target_leads_the_running_job_to_its_last_archive_copy():
+    cluster = start_cluster(options={"archive_destination": ARCHIVE_URL})
+    leader = cluster.find_leader()
+    [standby] = [host for host in cluster.list_hosts("coordinator") if host is not leader.host]
+    cluster.cut_power(standby)
+    standby.has_target = False
+    cluster.start(standby)
+    cluster.run_for(1.0)
+    cluster.destroy_host(leader.host)
+    cluster.run_to_end()
+    assert cluster.checker.newest.archive.step == cluster.settings.step_count
+
+
+def test_interrupted_job_is_served_as_stopped():
+    cluster = start_cluster(step_count=100)
+    serve_job(cluster)
+    assert cluster.find_leader().get_status().state == "stopped"
