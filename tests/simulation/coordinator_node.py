@@ -18,7 +18,9 @@ class CoordinatorNode(Node):
             config = JobConfig(failure_timeout=config.failure_timeout)
         priority = host.seed_addresses.index(self.info.address)
         rng = random.Random(self.info.process_id)
-        self.machine = CoordinatorMachine(self.info, config, priority, rng)
+        self.machine = CoordinatorMachine(
+            self.info, config, priority, rng, coordinator_count=len(host.seed_addresses)
+        )
         if cluster.settings.has_gated_uploads:
             self.machine.context.upload_modes = RandomUploadModes(cluster, rng)
         self._is_advance_scheduled = False

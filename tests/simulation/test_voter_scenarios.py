@@ -126,3 +126,22 @@ def test_every_storage_machine_is_replaced_in_turn(sizes):
         assert get_redundancy(cluster) == expected
     assert list_voter_names(cluster).isdisjoint(host.name for host in originals[:-1])
     cluster.run_to_end()
+
+
+@pytest.mark.parametrize("spare_domain", ["rack0", "rack1"])
+def test_job_commits_after_the_loss_of_the_rack_of_its_first_witnesses(spare_domain):
+    cluster = Cluster(Settings(workers=3, coordinators=1))
+    for host in cluster.list_hosts("witness"):
+        host.failure_domain = "rack0"
+    assign_domains(cluster, (1, 1, 1))
+    cluster.run_until_step(4)
+    (spare,) = cluster.add_hosts([("agent",)])
+    cluster.cut_power(spare)
+    spare.failure_domain = spare_domain
+    cluster.start(spare)
+    cluster.run_for(FAILURE_TIMEOUT)
+    assert bool(cluster.checker.newest.witnesses) == (spare_domain == "rack1")
+    for host in cluster.hosts:
+        if host.failure_domain == "rack0":
+            host.find_acceptor().kill()
+    cluster.run_to_end()

@@ -30,13 +30,18 @@ class Campaign:
         proposer: Proposer,
         rng: random.Random,
         archived: ControlRecord | None,
+        coordinator_count: int,
     ) -> None:
-        """The coordinator of priority 0 starts an election first. No other creates a job."""
+        """The coordinator of priority 0 starts an election first. No other creates a job.
+
+        coordinator_count is the number that --join names.
+        """
         self.message = "waiting for storage nodes"
         self.is_unrecoverable = False
         """No election can succeed without an operator."""
         self._id = coordinator_id
         self._priority = priority
+        self._coordinator_count = coordinator_count
         self._config = config
         self._registry = registry
         self._proposer = proposer
@@ -156,17 +161,30 @@ class Campaign:
     def _prepare_creation(self, nodes: LiveNodes) -> str | None:
         config = self._config
         self._proposer.known = None
-        self.message = f"waiting for storage nodes: {len(nodes)} of {config.storage_nodes} are up"
-        if len(nodes) < config.storage_nodes:
+        errors = {r.info.name: r.disk_error for r in nodes.values() if r.disk_error}
+        founders = {node: report for node, report in nodes.items() if report.disk_is_healthy}
+        self.message = (
+            f"waiting for storage nodes: {len(founders)} of {config.storage_nodes} are up"
+        )
+        if errors:
+            self.message += f"; {describe_disk_errors(errors)}"
+        if len(founders) < config.storage_nodes:
             return None
-        if not self._may_create or any(r.job_id for r in self._registry.agents.values()):
-            return (
-                f"none of the {len(nodes)} storage nodes holds a job: their data is lost, "
-                "or this is a new job on many machines, which needs --create"
+        if self._may_create and not any(r.job_id for r in self._registry.agents.values()):
+            if self._priority == 0:
+                self._proposer.known = self._create_record(founders)
+            return None
+        problem = f"none of the {len(nodes)} storage nodes holds a job"
+        if (count := 1 + len(self._registry.coordinators)) < self._coordinator_count:
+            self.message = (
+                f"{problem}; waiting for the other hosts of --join: "
+                f"{count} of {self._coordinator_count} coordinators are up"
             )
-        if self._priority == 0:
-            self._proposer.known = self._create_record(nodes)
-        return None
+            return None
+        return (
+            f"{problem}: their data is lost, "
+            "or this is a new job on many machines, which needs --create"
+        )
 
     def _create_record(self, nodes: LiveNodes) -> ControlRecord:
         record = ControlRecord(

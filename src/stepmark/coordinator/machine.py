@@ -51,6 +51,7 @@ class CoordinatorMachine:
         priority: int,
         rng: random.Random,
         archived: ControlRecord | None = None,
+        coordinator_count: int = 1,
     ) -> None:
         self.registry = Registry(config.failure_timeout)
         self.context = context = CoordinatorContext(info, config, self.registry)
@@ -58,7 +59,14 @@ class CoordinatorMachine:
         self.proposer.accept_bare_majority = config.accept_bare_majority
         self.leader: Leader | None = None
         self._campaign = Campaign(
-            info.process_id, priority, config, self.registry, self.proposer, rng, archived
+            info.process_id,
+            priority,
+            config,
+            self.registry,
+            self.proposer,
+            rng,
+            archived,
+            coordinator_count,
         )
         self._own_config = config
         """context.config has the options of the launch instead, once it has fixed them."""

@@ -1,19 +1,17 @@
 """Admits live nodes as voters or witnesses and removes dead ones, through a joint membership."""
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from stepmark.coordinator.checkpoint.placement import choose_parity_count
 from stepmark.coordinator.drains import DrainPlan
-from stepmark.coordinator.registry import MAX_WITNESSES
-from stepmark.coordinator.voters import VoterSelection
+from stepmark.coordinator.voters import VoterSelection, are_witnesses_useful, choose_witnesses
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.identities import find_successors
 from stepmark.quorum.proposer import LiveNodes
 from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority
-
-MAX_VOTERS_WITH_WITNESSES = 5
-"""More voters restart without two of their disks anyway, and the code tolerates no more."""
 
 
 class Membership:
@@ -107,13 +105,18 @@ class Membership:
         is_ending: bool,
     ) -> Electorate | None:
         """Return the members to change to, or None if record's may stay."""
-        voters = self._choose_voters(record, nodes, eligible, drains, is_ending)
+        domains = {
+            node: (nodes[node].info if node in nodes else record.get_location(node)).failure_domain
+            for node in record.get_members() | eligible.keys()
+        }
+        voters = self._choose_voters(record, nodes, eligible, domains, drains, is_ending)
         expected = eligible.keys() | (self.recently_absent - drains.removed_nodes)
         witnesses = [node for node in record.witnesses if node in expected]
         members = record.get_members()
         witnesses += sorted(n for n, r in eligible.items() if r.is_witness and n not in members)
-        witness_count = MAX_WITNESSES if len(voters) <= MAX_VOTERS_WITH_WITNESSES else 0
-        chosen = Electorate(voters, tuple(witnesses[:witness_count]))
+        chosen = Electorate(voters, tuple(choose_witnesses(witnesses, domains.__getitem__)))
+        if not are_witnesses_useful(chosen, domains):
+            chosen = Electorate(voters)
         return None if [chosen] == record.list_electorates() else chosen
 
     def _choose_voters(
@@ -121,16 +124,13 @@ class Membership:
         record: ControlRecord,
         nodes: LiveNodes,
         eligible: LiveNodes,
+        domains: Mapping[int, str],
         drains: DrainPlan,
         is_ending: bool,
     ) -> tuple[int, ...]:
         voters = set(record.voters)
         storage = {node for node, report in eligible.items() if not report.is_witness}
-        domains = {
-            node: (nodes[node].info if node in nodes else record.get_location(node)).failure_domain
-            for node in voters | storage
-        }
-        if voters == storage and len(set(domains.values())) == len(voters):
+        if voters == storage and len({domains[node] for node in voters}) == len(voters):
             return record.voters
         wiped = set(find_successors(record, nodes))
         draining = {n for n, r in nodes.items() if r.info.process_id in drains.process_ids}

@@ -56,7 +56,9 @@ class CoordinatorNode:
 
             archived = read_archive_record(config.job.archive_url, config.job.archive_step)
         priority = config.coordinators.index(config.address)
-        self._machine = CoordinatorMachine(info, config.job, priority, random.Random(), archived)
+        self._machine = CoordinatorMachine(
+            info, config.job, priority, random.Random(), archived, len(config.coordinators)
+        )
         self._channels: dict[int, Channel] = {}
         self._wake = asyncio.Event()
         self._tick_ended = asyncio.Event()

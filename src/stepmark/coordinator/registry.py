@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Mapping
 
+from stepmark.coordinator.voters import choose_witnesses
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
 from stepmark.protocol.control import CoordinatorReport
@@ -11,7 +12,6 @@ from stepmark.quorum.messages import NodeInfo, StorageReport
 Report = StorageReport | AgentReport | CoordinatorReport
 VERIFICATION_FAILURE_LIMIT = 2
 AVOID_SECONDS = 600.0
-MAX_WITNESSES = 3
 
 
 class Registry:
@@ -92,8 +92,8 @@ class Registry:
         reports = self.witnesses.values() if self.job_id else ()
         used = [r for r in reports if r.job_id == self.job_id or r.node_id in self.named_witnesses]
         unused = [r for r in reports if not r.job_id and r.disk_is_healthy and self._may_join(r)]
-        missing_count = MAX_WITNESSES - sum(report.disk_is_healthy for report in used)
-        return self.storage | {r.node_id: r for r in used + unused[: max(0, missing_count)]}
+        chosen = choose_witnesses([r for r in used if r.disk_is_healthy] + unused, _get_domain)
+        return self.storage | {report.node_id: report for report in used + chosen}
 
     def list_job_disks(self) -> dict[int, StorageReport]:
         """Return the storage nodes and witnesses of this job, or of none, also if excluded."""
@@ -225,6 +225,10 @@ class Registry:
             self.storage_revision += 1
             return True
         return _get_vote(previous) != _get_vote(report)
+
+
+def _get_domain(report: StorageReport) -> str:
+    return report.info.failure_domain
 
 
 def _get_availability(report: StorageReport) -> tuple[object, ...]:

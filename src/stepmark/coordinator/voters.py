@@ -1,14 +1,46 @@
 """Chooses the storage nodes that vote, so that a majority survives the loss of failure domains."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass
+from typing import TypeVar
 
 from stepmark.protocol.config import MINIMUM_VOTERS
+from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.redundancy import compute_voter_redundancy
 
 MAX_REDUNDANCY = 2
 """The erasure code tolerates no more losses."""
+MAX_WITNESSES = 3
+MAX_VOTERS_WITH_WITNESSES = 5
+"""More voters restart without two of their disks anyway, and the code tolerates no more."""
+NodeT = TypeVar("NodeT")
+
+
+def choose_witnesses(nodes: Iterable[NodeT], get_domain: Callable[[NodeT], str]) -> list[NodeT]:
+    """Take the first of each domain, and then the first of the rest."""
+    firsts: dict[str, NodeT] = {}
+    others = []
+    for node in nodes:
+        if len(firsts) == MAX_WITNESSES:
+            break
+        if firsts.setdefault(get_domain(node), node) is not node:
+            others.append(node)
+    return [*firsts.values(), *others][:MAX_WITNESSES]
+
+
+def are_witnesses_useful(electorate: Electorate, domains: Mapping[int, str]) -> bool:
+    """A bare majority needs a witness, so no tolerated loss may leave one without any witness."""
+    voters = electorate.voters
+    if len(voters) > MAX_VOTERS_WITH_WITNESSES:
+        return False
+    lost = {domains[witness] for witness in electorate.witnesses}
+    other_loss_count = min(MAX_REDUNDANCY, compute_voter_redundancy(voters, domains)) - len(lost)
+    if other_loss_count < 0:
+        return True
+    sizes = Counter(domains[voter] for voter in voters if domains[voter] not in lost)
+    lost.update(domain for domain, _ in sizes.most_common(other_loss_count))
+    return electorate.has_quorum({voter: True for voter in voters if domains[voter] not in lost})
 
 
 @dataclass(frozen=True)
