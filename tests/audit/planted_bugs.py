@@ -302,7 +302,7 @@ BUGS = {
     ),
     "no_presence_check": PlantedBug(
         "coordinator/checkpoint/confirmation.py",
-        "if now > self._read_back_deadline:",
+        "if self._is_read_back_expired:",
         "return True\n        if False:",
         "fragments_confirmed",
         create_directed_scenario([]),

@@ -109,14 +109,15 @@ class Transfers:
 
     def rewrite_object(self, action: StartRewrite, transfer: Transfer) -> RewriteResult:
         lower_thread_priority()
-        key = action.rewrite.key
+        key, view = action.rewrite.key, None
         try:
             view, digest = self._spool_sources(action.rewrite, transfer)
             stored = self._rewrite_uploader.upload_object(
                 view, key, digest, action.placement, transfer
             )
         except (TransferError, CorruptionError, OSError) as error:
-            return RewriteResult(key, None, str(error))
+            is_damaged = view is None and isinstance(error, CorruptionError)
+            return RewriteResult(key, None, str(error), is_damaged)
         return RewriteResult(key, stored)
 
     def run_archive_task(self, action: StartArchiveTask, transfer: Transfer) -> ArchiveResult:

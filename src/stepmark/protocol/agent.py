@@ -282,6 +282,8 @@ class RewriteResult(Struct, frozen=True, array_like=True):
     key: ObjectKey
     stored: StoredObject | None
     error: str | None = None
+    is_source_damaged: bool = False
+    """Otherwise the error is an outage, or a fault of the agent or of the cluster."""
 
 
 class Failure(Struct, frozen=True, tag=True):

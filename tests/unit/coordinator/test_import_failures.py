@@ -17,7 +17,7 @@ from stepmark.quorum.record import ControlRecord, ObjectKey, OutputSegment, Stor
 STORED = StoredObject(ObjectKey(0, 0, 0, "output"), 1, b"", 1, holders=())
 
 
-def run_import(agent_count, failing_count, world_size):
+def run_import(agent_count, failing_count, world_size, is_damage=True):
     """The first failing_count agents fail each task. Return the agents that have a task."""
     info = NodeInfo(1, 1, "coordinator", "host", "host", ("host", 1))
     context = CoordinatorContext(info, JobConfig(), Registry(5.0))
@@ -32,11 +32,12 @@ def run_import(agent_count, failing_count, world_size):
     storage.domain_count = 3
     rewrites = Rewrites(context, 1, lambda: next(attempts))
     rewrites.plan_tasks(record, storage, ())
-    for now in range(25):
+    for now in range(200):
         rewrites.advance_tasks(now, record, storage, list(agents), ())
         for key, task in rewrites.tasks.items():
+            agents[key].rewrite_progress += 1
             if key < failing_count:
-                agents[key].rewrite = RewriteResult(task.rewrite.key, None, "No space left")
+                agents[key].rewrite = RewriteResult(task.rewrite.key, None, "failed", is_damage)
     return list(rewrites.tasks)
 
 
@@ -49,6 +50,10 @@ def test_import_waits_for_agents_that_start_later():
     assert run_import(1, 1, world_size=4) in ([], [0])
 
 
-def test_error_on_every_agent_fails_the_job_and_names_one():
-    with pytest.raises(StepmarkError, match=r"cannot import the archive: agent-\d: No space"):
+def test_fault_of_the_cluster_or_the_store_never_fails_the_job():
+    assert len(run_import(5, 5, world_size=4, is_damage=False)) <= 1
+
+
+def test_damage_that_every_agent_finds_fails_the_job_and_names_one():
+    with pytest.raises(StepmarkError, match=r"cannot import the archive: agent-\d: failed"):
         run_import(5, 5, world_size=4)

@@ -19,6 +19,8 @@ from stepmark.protocol.agent import Holder, Rewrite
 from stepmark.quorum.record import ControlRecord, ObjectKey, StoredObject
 
 IMPORT_FAILURE_LIMIT = 3
+"""Of the reads that find one object of the archive missing or damaged."""
+MAX_BACKOFF_EXPONENT = 6
 STALL_TIMEOUTS = 6
 """A task without progress then goes to another agent. Each stall doubles this for its object."""
 AVOID_TIMEOUTS = 120
@@ -36,6 +38,7 @@ class _Task:
     stored: StoredObject | None = None
     confirmation: HolderConfirmation | None = None
     is_ready: bool = False
+    is_source_damaged: bool = False
 
 
 class Rewrites:
@@ -57,6 +60,7 @@ class Rewrites:
         self._planned_for: tuple[object, ...] = ()
         self._retry_times: dict[ObjectKey, float] = {}
         self._failure_counts: Counter[ObjectKey] = Counter()
+        self._damage_counts: Counter[ObjectKey] = Counter()
         self._stall_counts: Counter[ObjectKey] = Counter()
         self._agent_failure_times: dict[int, float] = {}
         self._successful_agents: set[int] = set()
@@ -74,7 +78,7 @@ class Rewrites:
                 holders = _resolve_holders(record, storage, task.rewrite.sources)
                 task.rewrite = replace(task.rewrite, holders=holders)
         self._retry_times = {key: t for key, t in self._retry_times.items() if key in objects}
-        for counts in (self._failure_counts, self._stall_counts):
+        for counts in (self._failure_counts, self._damage_counts, self._stall_counts):
             for key in counts.keys() - self._live_keys:
                 del counts[key]
         redundancies = {key: storage.get_redundancy(stored) for key, stored in objects.items()}
@@ -163,16 +167,22 @@ class Rewrites:
 
     def _cancel_stalled_task(self, now: float, agents: Iterable[int]) -> None:
         """Without another agent, the task goes on: it may only be slow."""
-        if all(key in self.tasks for key in agents):
-            return
         for process_id, task in self.tasks.items():
             key = task.rewrite.sources[0].key
             timeout = STALL_TIMEOUTS * self._context.config.failure_timeout
             timeout *= 2 ** self._stall_counts[key]
             if task.confirmation is None and now - task.progress_time > timeout:
-                self._stall_counts[key] += 1
-                self._end_failed_task(now, process_id, f"no progress for {timeout:g} s")
+                error = f"no progress for {timeout:g} s"
+                if all(agent in self.tasks for agent in agents):
+                    self.last_error = self._describe_error(process_id, error)
+                else:
+                    self._stall_counts[key] += 1
+                    self._end_failed_task(now, process_id, error)
                 return
+
+    def _describe_error(self, process_id: int, error: str) -> str:
+        report = self._context.registry.find_agent(process_id)
+        return f"{report.info.name}: {error}" if report else error
 
     def _has_live_sources(self, task: _Task) -> bool:
         return self._live_keys.issuperset(source.key for source in task.rewrite.sources)
@@ -191,6 +201,7 @@ class Rewrites:
             if report.rewrite is None or report.rewrite.key != key:
                 return None
             if (stored := report.rewrite.stored) is None:
+                task.is_source_damaged = report.rewrite.is_source_damaged
                 return report.rewrite.error
             task.stored = stored
             self._successful_agents.add(process_id)
@@ -205,28 +216,28 @@ class Rewrites:
             return
         if task.confirmation is None:  # Otherwise the agent has done its part.
             self._agent_failure_times[process_id] = now
-        if report := self._context.registry.find_agent(process_id):
-            error = f"{report.info.name}: {error}"
-        self.last_error = error
+        self.last_error = error = self._describe_error(process_id, error)
         self._context.log_event("rewrite_failed", rank=task.rewrite.key.rank, message=error)
 
     def _record_failure(
         self, now: float, record: ControlRecord, process_id: int, error: str
     ) -> None:
-        source = self.tasks[process_id].rewrite.sources[0]
+        task = self.tasks[process_id]
+        source = task.rewrite.sources[0]
         self._end_failed_task(now, process_id, error)
         if source.key not in self._live_keys:
             return
-        if source.holders or self._is_archive_at_fault(record, process_id):
-            self._failure_counts[source.key] += 1
-        failure_count = self._failure_counts[source.key]
-        delay = self._context.config.retry_seconds * 2 ** min(failure_count, 8)
-        self._retry_times[source.key] = now + delay
-        if not source.holders and failure_count >= IMPORT_FAILURE_LIMIT:
+        self._failure_counts[source.key] += 1
+        exponent = min(self._failure_counts[source.key], MAX_BACKOFF_EXPONENT)
+        self._retry_times[source.key] = now + self._context.config.retry_seconds * 2**exponent
+        if source.holders or not task.is_source_damaged:
+            return
+        self._damage_counts[source.key] += self._is_archive_at_fault(record, process_id)
+        if self._damage_counts[source.key] >= IMPORT_FAILURE_LIMIT:
             raise StepmarkError(f"cannot import the archive: {self.last_error}")
 
     def _is_archive_at_fault(self, record: ControlRecord, process_id: int) -> bool:
-        """An agent that has imported nothing may lack disk space, or a route to the store."""
+        """An agent that has imported nothing may lack the archive's mount."""
         agents = self._context.registry.agents
         have_all_failed = agents.keys() <= self._agent_failure_times.keys()
         return process_id in self._successful_agents or (
