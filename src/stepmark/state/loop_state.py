@@ -20,6 +20,7 @@ from stepmark.state.snapshot.origins import Origins, Target
 from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
+from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.declarations import Declarations, format_declaration
 from stepmark.state.variables.state_objects import StateObjects
@@ -68,6 +69,9 @@ class LoopState:
         origins.add_code(self._check.job_code.values())
         self._saved_digests: dict[str, int | None] | None = None
         self._saved_callables: dict[str, str] = {}
+        self._list_verified_objects = list_verified_objects
+        self._loaders: dict[str, Any] = {}
+        self._started_loaders: list[str] = []
         self._reported_names: set[str] = set()
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
@@ -88,6 +92,7 @@ class LoopState:
         self._check.record_digests(graph := self._read_state().graph)
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables = structure.callables
+        self._started_loaders = structure.started_loaders
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
         self.lost_names = [
@@ -126,6 +131,7 @@ class LoopState:
         self._check.compare_variables(graph)
         structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         structure.derived_digests = self._check.derived_digests
+        structure.started_loaders = list_started_loaders(self._loaders)
         owners = self._origins.list_owners(graph)
         self._origins.forget_unreachable(graph)
         # A tensor whose last hook was removed has no description.
@@ -182,6 +188,11 @@ class LoopState:
 
     @suspend_garbage_collection()
     def _start_loop(self, iterator: Any) -> None:
+        variables = self._check.scopes.list_variables()
+        declared = [(v.name, v.value) for v in variables if self.declarations.covers_name(v.name)]
+        if declared:
+            self._loaders = find_loaders(declared, [self._state, *self._list_verified_objects()])
+            start_loaders(self._loaders, self._started_loaders)
         graph = self._read_state().graph
         self._check.start_loop(graph, iterator)
         self._initial_callables = describe_callables(self._origins.list_owners(graph))

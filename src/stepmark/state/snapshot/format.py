@@ -129,6 +129,8 @@ class Structure(_CommonFields):
     portable_paths: bytes = b""
     # For each name of a function that the state refers to, a digest of each function with it.
     function_digests: dict[str, list[int]] = {}
+    # The paths of the declared data loaders that have begun a pass.
+    started_loaders: list[str] = []
 
 
 class StructureV1(_CommonFields):

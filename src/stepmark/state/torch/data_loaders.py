@@ -1,0 +1,76 @@
+"""Data loaders outside the state whose first pass draws less or more than their later ones.
+
+A DataLoader draws a seed from PyTorch's global generator when it creates an iterator. With
+`persistent_workers` only its first pass does. A StatefulDataLoader whose state_dict was called, as
+Accelerate does, has created the iterator of its first pass already.
+"""
+
+import gc
+import sys
+from collections import deque
+from collections.abc import Collection, Iterable
+from functools import partial
+from types import FunctionType, MethodType, ModuleType
+from typing import Any
+
+from stepmark.state.codec.generators import get_global_states, set_global_states
+from stepmark.state.codec.instances import get_fields
+from stepmark.state.variables.exemptions import is_exempt_class
+
+_MAX_MIXED_ITEMS = 256
+"""A larger container holds records, unless its first item is a loader."""
+
+
+def find_loaders(roots: Iterable[tuple[str, object]], excluded: Iterable[object]) -> dict[str, Any]:
+    """Return the loaders that the named `roots` reach, by path."""
+    if (module := sys.modules.get("torch.utils.data")) is None:
+        return {}
+    loaders, pending = {}, deque(roots)
+    visited = {id(value): value for value in excluded}
+    while pending:
+        path, value = pending.popleft()
+        cls = type(value)
+        if id(value) in visited or issubclass(cls, (type, ModuleType, module.Dataset)):
+            continue
+        visited[id(value)] = value
+        if issubclass(cls, module.DataLoader) and "_iterator" in vars(value):
+            loaders[path] = value
+        else:  # This includes Accelerate's wrapper of a loader.
+            children = _list_children(value, module.DataLoader)
+            pending += ((f"{path}.{name}", child) for name, child in children)
+    return loaders
+
+
+def _list_children(value: Any, loader_class: type) -> Iterable[tuple[object, object]]:
+    cls: Any = type(value)
+    if issubclass(cls, dict | list | tuple):
+        items = value.values() if issubclass(cls, dict) else value
+        if len(items) > _MAX_MIXED_ITEMS and not issubclass(type(next(iter(items))), loader_class):
+            return ()
+        return enumerate(list(items))
+    if cls is FunctionType:
+        return enumerate([value.__defaults__, *gc.get_referents(*(value.__closure__ or ()))])
+    if cls is MethodType:
+        return [("__self__", value.__self__)]
+    if cls is partial:
+        return enumerate([value.func, value.args, value.keywords])
+    return () if is_exempt_class(cls) else get_fields(value).items()
+
+
+def list_started_loaders(loaders: dict[str, Any]) -> list[str]:
+    return [path for path, loader in loaders.items() if _has_started(loader)]
+
+
+def start_loaders(loaders: dict[str, Any], paths: Collection[str]) -> None:
+    """Begin the first pass of the loaders at `paths`, without a draw from the job's generators."""
+    for path, loader in loaders.items():
+        is_first_pass_special = loader.persistent_workers or loader._iterator is not None
+        if path in paths and is_first_pass_special and not _has_started(loader):
+            states = get_global_states()
+            iter(loader)
+            set_global_states(states)
+
+
+def _has_started(loader: Any) -> bool:
+    is_unused = getattr(loader, "_initial_iter_for_state_dict", False)
+    return loader._iterator is not None and not is_unused

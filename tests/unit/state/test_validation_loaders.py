@@ -1,0 +1,59 @@
+"""A data loader in `process_local` draws from the global generator as it does without a resume."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from tests.unit.state.helpers import LocalWorker
+
+torch = pytest.importorskip("torch")
+StatefulDataLoader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
+RECORDS = list(range(4))
+STEP_COUNT = 5
+
+
+def create_persistent_loader():
+    return torch.utils.data.DataLoader(RECORDS, 2, num_workers=1, persistent_workers=True)
+
+
+def create_inspected_loader():
+    loader = StatefulDataLoader(RECORDS, 2)
+    loader.state_dict()
+    return loader
+
+
+def create_prepared_loader():
+    """Accelerator.prepare calls this function."""
+    prepare = pytest.importorskip("accelerate.data_loader").prepare_data_loader
+    options = {"num_processes": 1, "process_index": 0, "dispatch_batches": False}
+    return prepare(torch.utils.data.DataLoader(RECORDS, 2), use_stateful_dataloader=True, **options)
+
+
+def create_plain_loader():
+    return torch.utils.data.DataLoader(RECORDS, 2, shuffle=True)
+
+
+def train(worker, create_loader, options):
+    evaluation, state = SimpleNamespace(loaders={"validation": create_loader()}), {"values": []}
+    for step in worker.steps(state, **options):
+        if step % 2:
+            state["values"].append(int(sum(map(sum, evaluation.loaders["validation"]))))
+        state["values"].append(torch.rand(()).item())
+    return state["values"]
+
+
+@pytest.mark.parametrize("options", [{"process_local": ["evaluation"]}, {"save_variables": False}])
+@pytest.mark.parametrize(
+    "create_loader",
+    [
+        create_persistent_loader,
+        create_inspected_loader,
+        create_prepared_loader,
+        create_plain_loader,
+    ],
+)
+def test_resume_has_the_draws_of_an_uninterrupted_run(create_loader, options):
+    expected = LocalWorker(STEP_COUNT).run_job(train, create_loader, options)
+    for kill_steps in ([1], [2, 3]):
+        worker = LocalWorker(STEP_COUNT, kill_steps)
+        assert worker.run_job(train, create_loader, options) == expected
