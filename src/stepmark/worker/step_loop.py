@@ -5,6 +5,7 @@ import time
 import weakref
 from collections.abc import Collection, Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -14,12 +15,15 @@ from stepmark.data.batch import Batch
 from stepmark.data.loader import Loader
 from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import BatchSource, InputContext
+from stepmark.data.step_range import RangeSource
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
+from stepmark.state.codec.generators import get_global_states, set_global_states
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
+from stepmark.worker.idle_steps import IdleSteps
 from stepmark.worker.input_changes import check_input
 from stepmark.worker.lost_variables import report_lost_variables
 from stepmark.worker.machine import (
@@ -74,6 +78,13 @@ class StepLoop(Generic[BatchT]):
             restored = session.wait_until(lambda directive: directive.restored).restored
         self._snapshots = Snapshots(session, state, fingerprint)
         cursor = self._snapshots.restore_checkpoint(restored)
+        self._restored_generators = get_global_states() if session.step else None
+        self.idle_steps = None
+        if isinstance(source, RangeSource) and not restored:
+            threads = session.config.copy_threads
+            self.idle_steps = IdleSteps(
+                session, partial(state.compute_digests, threads, unverified_keys)
+            )
         # After a change of the input, only its cursor tells a Loader how many steps remain.
         may_continue = isinstance(source, Loader) and not machine.finish_called
         # The code after the loop may read the objects that the source's resume reproduces.
@@ -88,6 +99,8 @@ class StepLoop(Generic[BatchT]):
 
     def iterate_batches(self) -> Iterator[BatchT]:
         session, machine = self._session, self._session.machine
+        if self._restored_generators:  # The code since worker.steps had run before the snapshot.
+            set_global_states(self._restored_generators)
         report_lost_variables(session, self._state)
         self._execute_actions(machine.wait_until_recorded(self._state.lost_names))
         machine.start_stepping(len(self._replay.reference_steps))
@@ -188,6 +201,8 @@ class StepLoop(Generic[BatchT]):
         self._snapshots.end_step()  # The agent must hear of a snapshot before its digests.
         session.program.check_imports()  # Its error is more specific than the replay check's.
         self._replay.end_step(self._snapshots.copier)
+        if self.idle_steps:
+            self.idle_steps.end_step()
         if session.config.job.trace_state:
             self._trace_state()
         self._execute_actions(session.machine.end_step())

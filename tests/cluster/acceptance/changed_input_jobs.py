@@ -1,6 +1,7 @@
 """Jobs whose input the tests change between launches."""
 
 import json
+import random
 
 from jobs import CONTROL, SETTINGS, pass_gate
 
@@ -20,3 +21,10 @@ def evaluate_mix(worker):
     for _ in worker.steps({}, range(SETTINGS["first"], SETTINGS["end"])):
         [batch] = stepmark.Loader(stepmark.MixedDataset([dataset] * 2, [1, 1]), 40)
         worker.emit(json.dumps(batch.records).encode() + b"\n")
+
+
+def seed_before_first_batch(worker):
+    steps = worker.steps({}, range(SETTINGS["end"]))
+    random.seed(5)
+    for _ in steps:
+        worker.emit(f"{random.random()}\n".encode())

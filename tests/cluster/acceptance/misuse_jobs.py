@@ -87,3 +87,16 @@ def finish_on_one_rank(worker):
 def mismatch_step_counts(worker):
     for _ in worker.steps({}, create_loader(epochs=1 + worker.rank)):
         pass
+
+
+def collect_range(worker):
+    state = {"total": 0}
+    for step in list(worker.steps(state, range(5))):
+        state["total"] += worker.all_reduce(step)
+
+
+def work_on_one_rank(worker):
+    state = {"total": 0}
+    for step in worker.steps(state, range(5)):
+        state["total"] += step * (worker.rank == 0)
+    state["total"] = worker.broadcast(state["total"])

@@ -1,6 +1,7 @@
 """Following the advice of each error about changed input never skips a record silently."""
 
 import json
+import random
 
 import pytest
 
@@ -58,3 +59,11 @@ def test_job_without_a_loader_keeps_its_sampler_version(job):
     assert first == second and first[::2] != first[1::2]
     job.configure(first=1, end=9)
     assert "continues at batch 2 of the changed input" in job.run(exit_code=1, **options)
+
+
+def test_seed_between_steps_and_the_first_batch_applies_once(job):
+    for end in (2, 4):
+        job.configure(end=end)
+        job.run(target="changed_input_jobs.py:seed_before_first_batch", workers=1)
+    generator = random.Random(5)
+    assert read_lines(job) == [generator.random() for _ in range(4)]
