@@ -74,6 +74,15 @@ def _buffer_standard_output() -> None:
         sys.stdout = io.TextIOWrapper(buffer, stream.encoding, stream.errors, line_buffering=True)
 
 
+def _discard_unwritable_output() -> None:
+    """If the interpreter's own flush failed, the exit code would become 120."""
+    try:
+        print(end="", flush=True)
+    except OSError:
+        with suppress(OSError):
+            sys.stdout.close()
+
+
 def main() -> None:
     _buffer_standard_output()
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.
@@ -84,6 +93,5 @@ def main() -> None:
             raise
         message = escape_controls(redact_credentials(str(error) or repr(error)))
         print(f"error: {message}{describe_limit(error)}", file=sys.stderr)
-        with suppress(OSError, AttributeError):  # A failed flush at exit would change the code.
-            sys.stdout.close()
+        _discard_unwritable_output()
         sys.exit(2 if isinstance(error, UsageError) else 1)
