@@ -7,6 +7,7 @@
 **Fix.** Such a record is continued only by a job that still retains its newest checkpoint. Any other launch is refused.
 
 **Test.** `tests/cluster/tools/test_archive_writers.py`:
-`test_backup_without_a_version_vector_is_continued_only_from_its_checkpoint`. The script holds.
+`test_backup_without_a_version_vector_is_continued_only_from_its_checkpoint`.
+The script and `--shorter` are inconclusive, because the launch is now refused. Their control holds.
 
 **Cost.** An older backup of such a release cannot serve as `--archive`.

@@ -251,9 +251,13 @@ class ArchiveUpdate:
             raise
 
     def _list_older_files(self, sizes: Mapping[str, int], stem: str) -> list[str]:
-        """The files of `stepmark archive` are left alone."""
-        ids = list_copy_ids(sizes, stem)
-        return [stem + other.format_suffix() for other in ids if COMMAND_COPY < other < self._id]
+        """Those of a killed writer are included. The files of `stepmark archive` are left alone."""
+        return [
+            name
+            for name in sorted(sizes)
+            if name.startswith(f"{stem}.")
+            and COMMAND_COPY < parse_copy_id(name.removesuffix(PARTIAL_SUFFIX)) < self._id
+        ]
 
     def _delete_files(self, names: Iterable[str]) -> None:
         """A bucket may forbid deletion. The next copy tries again."""

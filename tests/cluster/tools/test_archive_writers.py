@@ -196,6 +196,13 @@ def test_record_is_not_published_until_the_object_directory_is_synced(tmp_path, 
     assert not list(tmp_path.glob("record*"))
 
 
+def test_partial_files_of_a_killed_writer_are_pruned(directory):
+    for stem in ("writer", "record"):
+        directory.write(f"{stem}.1-7-1-1.partial", b"\n")
+    start_copy(directory, 7, 2)()
+    assert directory.list_sizes().keys() == {"objects", "writer.1-7-1-2", "record.1-7-1-2"}
+
+
 def test_written_object_is_read_back(directory):
     update = ArchiveUpdate(directory, CopyId(1, 7, 1, 1))
     with pytest.raises(CorruptionError, match="does not match its digest"):
