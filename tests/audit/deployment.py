@@ -174,4 +174,5 @@ class Deployment:
         host, port = self.get_address(machine)
         options += ["--dir", str(self.get_run_directory(machine)), "--create"]
         options += ["--host", host, "--bind", host, "--port", str(port)]
+        options += ["--failure-domain", f"machine-{machine}"]
         return [*COMMAND, "node", *options, "--storage-nodes", str(STORAGE_NODE_COUNT), *job]

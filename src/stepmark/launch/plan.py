@@ -175,9 +175,12 @@ def plan_machine(
     own_entry = next((entry for entry in options.join if _is_same(entry, (host, port))), None)
     plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
 
+    # No other machine reaches LOOPBACK, so each command there counts as one, as in a local run.
+    domain = options.failure_domain or (None if host in (LOOPBACK, "localhost") else host)
+
     def add_node(role: Role, directory: str, offset: int, advertised_host: str = host) -> None:
         bind, name = (options.bind_host, port + offset), f"{plan.machine}/{directory}"
-        plan.add_node(role, name, directory, bind, advertised_host, options.failure_domain)
+        plan.add_node(role, name, directory, bind, advertised_host, domain)
 
     if own_entry:
         add_node("coordinator", "coordinator", 0, own_entry[0])
