@@ -139,7 +139,8 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
     print(f"the job resumes from step {step}")
     if deleted_steps := [c.step for c in view.record.checkpoints if c.step > step]:
         print(f"deleted the checkpoints of steps {join_names(deleted_steps)}")
-    if ((archive := view.record.archive).step or 0) > step:
+    archive = view.record.archive  # Its step is None after an earlier rollback.
+    if archive.published_sequence and (archive.step is None or archive.step > step):
         message = (
             f"once the job commits again, {archive.url} loses its checkpoints after step {step}, "
             "milestones included; to keep them, resume with another --archive"
