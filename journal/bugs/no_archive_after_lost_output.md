@@ -11,3 +11,6 @@ both lack the bytes, the copy and `stepmark archive` still fail, because an arch
 `test_accepted_loss_of_output_stops_the_copies_only_if_the_archive_lacks_it`. The script holds.
 
 **Cost.** None.
+
+**Considered.** A segment that marks a gap, with a placeholder file. A copy rewrites all output after a damaged segment, so it
+could then replace intact archived bytes with a gap. That needs a merge of single segments first. It was designed, not built.
