@@ -35,6 +35,7 @@ def create_plain_loader():
 
 def train(worker, create_loader, options):
     evaluation, state = SimpleNamespace(loaders={"validation": create_loader()}), {"values": []}
+    evaluation.seen_ids, evaluation.parent = {1}, evaluation
     for step in worker.steps(state, **options):
         if step % 2:
             state["values"].append(int(sum(map(sum, evaluation.loaders["validation"]))))

@@ -14,7 +14,6 @@ from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
 from stepmark.state.codec.generators import get_global_states, set_global_states
-from stepmark.state.codec.instances import get_fields
 from stepmark.state.variables.exemptions import is_exempt_class
 
 _MAX_MIXED_ITEMS = 256
@@ -54,7 +53,9 @@ def _list_children(value: Any, loader_class: type) -> Iterable[tuple[object, obj
         return [("__self__", value.__self__)]
     if cls is partial:
         return enumerate([value.func, value.args, value.keywords])
-    return () if is_exempt_class(cls) else get_fields(value).items()
+    state: Any = None if is_exempt_class(cls) else object.__getstate__(value)
+    parts = state if isinstance(state, tuple) else [state]  # The instance's dict, and its slots.
+    return [item for part in parts if part for item in list(part.items())]
 
 
 def list_started_loaders(loaders: dict[str, Any]) -> list[str]:
