@@ -1,0 +1,20 @@
+# One directory from a copy of the job deleted the original's data
+
+**Found by** the storage tester, a model. The copy's record won the election, and the four correct nodes deleted their
+fragments.
+
+**Cause.** Copies share the job id and node ids, and an election takes the highest version.
+
+**Fix.** `coordinator/copied_disks.py` ignores a node whose history has diverged, by the launchers that wrote its record, or
+that is further ahead than the other nodes allow. Ignoring a node is always safe for the quorum rule. The gap alone was not
+enough: it closes when the original catches up, and two copies that run to the same step have none. The simulator also showed
+that a standby kept the copy's record after the original had reached the same version.
+
+**Test.** `tests/simulation/test_copied_disk_scenarios.py`, and the seeds from 43,000,000. The script holds.
+
+**Cost.** An election in which few nodes are ahead and a member is missing waits 3 T. With three voters, the job waits for
+the right directory.
+
+**Not covered.** If the original has not run since the copy was made, and was not stopped in order, a copy that is only ahead
+can look like the one current disk beside a lagging node and an old image. Three voters, or more with one missing for 3 T,
+then adopt it. Refusing would give up the tolerance of one old image. A copy that has most of the disks is adopted too.
