@@ -5,7 +5,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from stepmark.divergence.compare import find_result_difference, find_state_difference
+from stepmark.divergence.compare import (
+    find_output_size_difference,
+    find_result_difference,
+    find_state_difference,
+)
 from stepmark.divergence.faults import choose_faults
 from stepmark.divergence.runs import CheckedRun
 from stepmark.divergence.traces import count_common_steps, count_steps
@@ -122,4 +126,6 @@ class JobCheck:
         if status.state == "failed":
             return f"the run failed: {status.message}"
         is_stopped = "stopped" in (reference.state, status.state)
-        return find_result_difference(self._reference_dir, run_dir, is_stopped)
+        if difference := find_result_difference(self._reference_dir, run_dir, is_stopped):
+            return difference
+        return find_output_size_difference(self._reference_dir, run_dir, self.job.workers)

@@ -52,6 +52,21 @@ def find_result_difference(expected_dir: Path, actual_dir: Path, is_stopped: boo
     return None
 
 
+def find_output_size_difference(
+    expected_dir: Path, actual_dir: Path, worker_count: int
+) -> str | None:
+    """The output of one stopped run may be a prefix of the other's although they differ."""
+    for rank in range(worker_count):
+        sizes = {entry.step: entry.output_size for entry in iterate_trace(expected_dir, rank)}
+        for entry in iterate_trace(actual_dir, rank):
+            if (size := sizes.get(entry.step, entry.output_size)) != entry.output_size:
+                return (
+                    f"first difference: after step {entry.step}, rank {rank} has emitted {size} "
+                    f"and {entry.output_size} bytes"
+                )
+    return None
+
+
 def _find_first_differing_step(
     expected_dir: Path, actual_dir: Path, rank: int
 ) -> tuple[int, list[str]] | None:

@@ -214,6 +214,7 @@ class StepLoop(Generic[BatchT]):
         entry = {
             "generation": session.generation,
             "step": session.step,
+            "output_size": session.machine.output.get_size(),
             "digests": self._state.compute_digests(
                 session.config.copy_threads, self._unverified_keys
             ),

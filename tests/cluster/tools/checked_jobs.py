@@ -22,6 +22,9 @@ def train(worker):
             state["model"]["bias"] = os.urandom(16)
         if defect == "exception" and batch.step == 2:
             raise ValueError("a defect in the job")
+        if defect == "rare output":
+            worker.emit(b"first step of a process\n" * (process_step_count == 1))
+            continue
         worker.emit(
             f"count {process_step_count - 1 if defect == 'output' else batch.step}\n".encode()
         )

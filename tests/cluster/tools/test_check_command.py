@@ -44,6 +44,12 @@ def test_difference_only_in_the_output_is_located():
     assert f"output of rank 0, byte {8 * step + 6}, line {step + 1}\n" in text
 
 
+def test_additional_output_of_a_stopped_run_is_located():
+    text = run_check("rare output", "--steps", STEP_COUNT, step_count=10**9)
+    assert "DIVERGED" in text
+    assert f"after step {FAULTS[0].checkpoint_step}, rank 0 has emitted 24 and 48 bytes" in text
+
+
 def test_nondeterministic_job_is_told_apart():
     text = run_check("random")
     assert "NOT DETERMINISTIC" in text and "DIVERGED" not in text
