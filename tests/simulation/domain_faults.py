@@ -76,7 +76,9 @@ class DomainFaults:
     def _mount_copied_disk(self, fault_seconds: float) -> None:
         cluster, rng = self._cluster, self._rng
         cluster.run_until_step(1)
-        stop_and_shut_down(cluster)
+        if rng.random() < 0.5:
+            stop_and_shut_down(cluster)
+        cluster.cut_power(*cluster.hosts)
         voters = cluster.checker.newest.voters
         hosts = cluster.list_hosts("storage")
         host = rng.choice(

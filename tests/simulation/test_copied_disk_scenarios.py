@@ -67,10 +67,15 @@ def test_running_leader_does_not_yield_to_the_disk_of_a_copy():
 
 
 @pytest.mark.parametrize(("node_count", "copied_count"), [(3, 1), (5, 2)])
+@pytest.mark.parametrize("has_crashed", [False, True])
 def test_job_without_a_quorum_of_its_own_disks_waits_for_the_right_directory(
-    node_count, copied_count
+    node_count, copied_count, has_crashed
 ):
-    cluster = start_stopped_cluster(node_count)
+    cluster = start_cluster(storage_nodes=node_count, has_witnesses=False, step_count=80)
+    if has_crashed:
+        cluster.cut_power(*cluster.hosts)
+    else:
+        stop_and_shut_down(cluster)
     disks = run_copy(cluster, 8.0)
     originals = {host: host.disk for host in cluster.list_hosts("storage")[:copied_count]}
     for host in originals:
@@ -87,14 +92,23 @@ def test_job_without_a_quorum_of_its_own_disks_waits_for_the_right_directory(
 
 
 def test_election_waits_for_the_late_node_that_exposes_the_copy():
-    cluster = start_cluster(storage_nodes=5, has_witnesses=False, step_count=40)
-    late, *_, host = cluster.list_hosts("storage")
+    cluster = start_cluster(storage_nodes=6, has_witnesses=False, step_count=40)
+    *late, _, _, _, host = cluster.list_hosts("storage")
     cluster.cut_power(*cluster.hosts)
     mount_copied_disk(cluster, host, run_copy(cluster, 8.0)[host.name])
     cluster.relaunch_job()
-    cluster.cut_power(late)
+    cluster.cut_power(*late)
     cluster.run_for(2 * FAILURE_TIMEOUT)
-    cluster.start(late)
+    cluster.start(*late)
+    cluster.run_to_end()
+
+
+def test_witnesses_that_lag_do_not_exclude_the_storage_nodes():
+    cluster = start_cluster()
+    drop_writes_to(cluster, cluster.list_hosts("witness"))
+    cluster.run_until_step(10)
+    heal_network(cluster)
+    cluster.relaunch_job()
     cluster.run_to_end()
 
 

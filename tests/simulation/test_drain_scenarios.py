@@ -154,3 +154,6 @@ def test_drain_does_not_wait_for_an_object_that_is_lost():
         holder.processes["storage"].discard_if_damaged([fragment])
     drain_host(cluster, host)
     assert not cluster.checker.newest.outcome
+    assert cluster.find_leader().get_status().redundancy == 1
+    cluster.run_to_end()
+    assert len(cluster.checker.newest.outputs[0]) < 20  # The other segments are still merged.

@@ -131,7 +131,7 @@ class Campaign:
             self.message = "standing by" if nodes else "waiting for storage nodes"
             return None
         storage = self._registry.storage
-        if any(report.accepted != NO_VERSION for report in storage.values()):
+        if self._registry.excluded or any(r.accepted != NO_VERSION for r in storage.values()):
             self._may_create = False
         elif (problem := self._prepare_creation(storage)) or not self._proposer.known:
             return problem

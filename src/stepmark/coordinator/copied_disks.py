@@ -6,8 +6,10 @@ To ignore a node is always safe: the quorum rule treats it as unreachable.
 
 from collections import Counter
 from itertools import pairwise
+from statistics import median_low
 
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
+from stepmark.quorum.lineage import create_lineage
 from stepmark.quorum.proposer import LiveNodes, Proposer
 from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.quorum.shutdown import find_wiped_members
@@ -38,7 +40,8 @@ class CopiedDisks:
         highest = max(report.accepted for report in others.values())
         if record is None or record.version not in (highest, self._get_pending_version()):
             return self.proven | ahead  # The proposer fetches the highest record of the others.
-        if self._rules_out_later_commits(record, others):
+        launch_generation = min(nodes[node].lineage.launch_generation for node in ahead)
+        if self._rules_out_later_commits(record, others, launch_generation):
             self.proven |= ahead
             return self.proven
         self._deadline = self._deadline or now + self._timeout
@@ -49,17 +52,28 @@ class CopiedDisks:
     def _get_pending_version(self) -> tuple[int, int] | None:
         return self._proposer.pending.version if self._proposer.pending else None
 
-    def _rules_out_later_commits(self, record: ControlRecord, nodes: LiveNodes) -> bool:
+    def _rules_out_later_commits(
+        self, record: ControlRecord, nodes: LiveNodes, launch_generation: int
+    ) -> bool:
         """Whether more than one of nodes would have to be an old image to lack a later commit.
 
-        The first commit after an orderly shutdown reaches two disks of each majority that shut
-        down, or one of them and every witness.
+        The first commit after a majority has restarted reaches two of its disks, or one of them
+        and every witness. Marks of a shutdown show such a restart, and so does a later launch:
+        launch_generation is that of the nodes that are ahead.
         """
         if record.version.sequence < self._proposer.minimum_sequence:
             return False
         if self._proposer.has_quorum(record, nodes):
             return True
-        stopped = [n for n, r in nodes.items() if r.shutdown_version == record.version]
+        # A write-back, or a write by a launcher that is not yet recorded, may follow the restart.
+        writers = create_lineage(record).writers
+        is_of_launch = record.next_attempt and writers and writers[0][0] in record.launch_ids
+        has_restarted = is_of_launch and launch_generation > record.version.generation
+        stopped = [
+            node
+            for node, report in nodes.items()
+            if has_restarted or report.shutdown_version == record.version
+        ]
         return all(
             electorate.has_majority(stopped)
             and (not electorate.witnesses or not nodes.keys().isdisjoint(electorate.witnesses))
@@ -68,28 +82,29 @@ class CopiedDisks:
 
 
 def _find_diverged_nodes(nodes: LiveNodes) -> set[int]:
-    """Compare with the confirmed nodes, or else with the history that most nodes have."""
+    """Compare with the confirmed nodes, or else with the history that most storage nodes have."""
     unconfirmed = {node: report.lineage for node, report in nodes.items() if not report.confirmed}
-    if not unconfirmed:
-        return set()
     lineages = [report.lineage for report in nodes.values() if report.confirmed]
     if not lineages:
-        counts = Counter(lineage.get_committed_writer() for lineage in unconfirmed.values())
-        writer = max(counts, key=lambda launch_id: (counts[launch_id], launch_id))
-        lineages = [each for each in unconfirmed.values() if each.get_committed_writer() == writer]
+        stored = [report.lineage for report in nodes.values() if not report.is_witness]
+        counts = Counter(lineage.get_committed_writer() for lineage in stored)
+        writer = max(counts, key=lambda launch_id: (counts[launch_id], launch_id), default=0)
+        lineages = [lineage for lineage in stored if lineage.get_committed_writer() == writer]
+    if not (unconfirmed and lineages):
+        return set()
     reference = max(lineages)
     return {node for node, lineage in unconfirmed.items() if lineage.diverges_from(reference)}
 
 
 def _find_nodes_ahead(nodes: LiveNodes) -> set[int]:
-    """Return unconfirmed nodes, at most half of all, that know of a commit which the rest lack."""
-    if all(report.confirmed for report in nodes.values()):
+    """Return the unconfirmed nodes that know of a commit which half of the storage nodes lack."""
+    stored = [report.accepted.sequence for report in nodes.values() if not report.is_witness]
+    confirmed = [report.accepted.sequence for report in nodes.values() if report.confirmed]
+    if not stored or len(confirmed) == len(nodes):
         return set()
-    sequences = sorted(report.accepted.sequence for report in nodes.values())
-    confirmed_sequence = max(
-        (r.accepted.sequence for r in nodes.values() if r.confirmed), default=0
-    )
-    for lower, higher in pairwise(sequences[(len(sequences) - 1) // 2 :]):
-        if higher > lower + 1 and lower >= confirmed_sequence:
+    trusted_sequence = max([median_low(stored), *confirmed])
+    sequences = sorted({report.accepted.sequence for report in nodes.values()})
+    for lower, higher in pairwise(sequences):
+        if higher > lower + 1 and lower >= trusted_sequence:
             return {node for node, report in nodes.items() if report.accepted.sequence >= higher}
     return set()

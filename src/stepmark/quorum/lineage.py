@@ -16,6 +16,7 @@ class Lineage(NamedTuple):
     sequence: int = 0
     writers: tuple[tuple[int, int], ...] = ()
     """The launch id of each recent leader and the sequence of its last write, newest first."""
+    launch_generation: int = 0
 
     def get_committed_writer(self) -> int:
         """Return the launch id that wrote the previous sequence, or 0 without any writer."""
@@ -46,4 +47,4 @@ def create_lineage(record: ControlRecord) -> Lineage:
     """The version vector has the sequence that precedes each write."""
     writers = [(key, sequence + 1) for key, sequence in record.archive.version_vector.items()]
     writers.sort(key=lambda writer: writer[1], reverse=True)
-    return Lineage(record.version.sequence, tuple(writers[:MAX_WRITERS]))
+    return Lineage(record.version.sequence, tuple(writers[:MAX_WRITERS]), record.launch_generation)

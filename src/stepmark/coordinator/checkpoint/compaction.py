@@ -1,15 +1,19 @@
 """Merges a rank's output segments, so that the record does not grow with each checkpoint."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from stepmark.protocol.agent import Rewrite
-from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject
+from stepmark.quorum.record import ControlRecord, ObjectKey, OutputSegment, StoredObject
 
 MERGE_COUNT = 8
 MAX_MERGED_BYTES = 1 << 30
 
 
-def find_segments_to_merge(segments: tuple[OutputSegment, ...]) -> tuple[OutputSegment, ...]:
+def find_segments_to_merge(
+    segments: tuple[OutputSegment, ...], lost_keys: Collection[ObjectKey] = ()
+) -> tuple[OutputSegment, ...]:
     """Size-tiered compaction, which keeps the count of segments logarithmic in their bytes.
 
     The last segment is left out, because the next checkpoint may replace it.
@@ -17,7 +21,8 @@ def find_segments_to_merge(segments: tuple[OutputSegment, ...]) -> tuple[OutputS
     for start in range(len(segments) - MERGE_COUNT):
         window = segments[start : start + MERGE_COUNT]
         total = sum(segment.size for segment in window)
-        if 3 * window[0].size <= total <= MAX_MERGED_BYTES:
+        is_readable = not any(segment.stored.key in lost_keys for segment in window)
+        if is_readable and 3 * window[0].size <= total <= MAX_MERGED_BYTES:
             return window
     return ()
 

@@ -82,7 +82,15 @@ class Rewrites:
             for key in counts.keys() - self._live_keys:
                 del counts[key]
         redundancies = {key: storage.get_redundancy(stored) for key, stored in objects.items()}
-        self.redundancy = min(redundancies.values(), default=None)
+        lost_output = {
+            stored.key
+            for stored in record.iterate_output_objects()
+            if redundancies[stored.key] < 0 and stored.holders and storage.is_lost(stored)
+        }
+        ignored = lost_output if self._context.config.accept_lost_output else set()
+        self.redundancy = min(
+            (r for k, r in redundancies.items() if k not in ignored), default=None
+        )
         self.import_count = sum(not stored.holders for stored in objects.values())
         damaged = [
             stored
@@ -94,7 +102,7 @@ class Rewrites:
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
         self._plans = [((stored,), (stored.size,)) for stored in damaged]
         for segments in () if self.import_count or record.outcome else record.outputs.values():
-            if merged := find_segments_to_merge(segments):
+            if merged := find_segments_to_merge(segments, lost_output):
                 self._plans.append((tuple(s.stored for s in merged), tuple(s.size for s in merged)))
         if not self._plans:
             self.last_error = ""
