@@ -11,6 +11,7 @@ from stepmark.storage.machine import (
     StorageMachine,
     VerifyFragments,
 )
+from tests.simulation.checker import require
 from tests.simulation.network import Node
 
 
@@ -147,7 +148,9 @@ class StorageNode(Node):
         self._execute_actions(self.machine.handle_persisted(self.read_clock(), result))
 
     def _write_state(self, state: AcceptorState) -> None:
-        if not self.disk.is_copy:
+        if self.disk.is_copy:
+            require(state.accepted == self.disk.state.accepted, "copy", "a copy was overwritten")
+        else:
             self.cluster.checker.observe_sync(self.disk.state, state)
         self.disk.state = state
 

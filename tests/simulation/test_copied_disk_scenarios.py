@@ -66,6 +66,18 @@ def test_running_leader_does_not_yield_to_the_disk_of_a_copy():
     assert cluster.checker.start_steps == {1: 0}
 
 
+def test_leader_that_reaches_only_the_disk_of_a_copy_does_not_overwrite_it():
+    cluster = start_stopped_cluster(5)
+    *others, host = cluster.list_hosts("storage")
+    mount_copied_disk(cluster, host, run_copy(cluster, 2.0)[host.name])
+    cluster.relaunch_job()
+    cluster.run_until_step(30)
+    cluster.partition_network(others)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    heal_network(cluster)
+    cluster.run_to_end()
+
+
 @pytest.mark.parametrize(("node_count", "copied_count"), [(3, 1), (5, 2)])
 @pytest.mark.parametrize("has_crashed", [False, True])
 def test_job_without_a_quorum_of_its_own_disks_waits_for_the_right_directory(

@@ -28,7 +28,7 @@ class CopiedDisks:
     def choose_excluded_nodes(self, now: float, reports: LiveNodes) -> set[int]:
         """reports has the job's storage nodes and witnesses, also those that are excluded."""
         nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
-        self.proven = _find_diverged_nodes(nodes)
+        self.proven = _find_diverged_nodes(nodes, self._proposer.committed)
         nodes = {node: report for node, report in nodes.items() if node not in self.proven}
         ahead = _find_nodes_ahead(nodes)
         if not ahead or not self._seen >= nodes.keys():
@@ -81,10 +81,12 @@ class CopiedDisks:
         )
 
 
-def _find_diverged_nodes(nodes: LiveNodes) -> set[int]:
-    """Compare with the confirmed nodes, or else with the history that most storage nodes have."""
+def _find_diverged_nodes(nodes: LiveNodes, committed: ControlRecord | None) -> set[int]:
+    """Compare with a known commit, or else with the history that most storage nodes have."""
     unconfirmed = {node: report.lineage for node, report in nodes.items() if not report.confirmed}
     lineages = [report.lineage for report in nodes.values() if report.confirmed]
+    if committed and not lineages:
+        lineages = [create_lineage(committed)]
     if not lineages:
         stored = [report.lineage for report in nodes.values() if not report.is_witness]
         counts = Counter(lineage.get_committed_writer() for lineage in stored)
