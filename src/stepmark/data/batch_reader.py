@@ -1,7 +1,7 @@
 """A started Loader: prefetches batches, and tracks the position of those that were handed out."""
 
 import threading
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from concurrent.futures import CancelledError
 from functools import partial
 from typing import Any
@@ -10,6 +10,7 @@ import msgspec
 
 from stepmark.data.batch import Batch
 from stepmark.data.cursor import Cursor
+from stepmark.data.generator_setters import observe_setters
 from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draws
 from stepmark.data.layout import IntArray
 from stepmark.data.order.streams import (
@@ -127,7 +128,8 @@ class BatchReader:
 
     def _create_stream(self) -> tuple[RecordStream, threading.Event]:
         cursor, cancelled = self.get_cursor(), threading.Event()
-        with self._create_monitor(self._watched_names, cursor.step, cancelled):
+        # This is the job's own thread, so no step runs at the same time.
+        with self._create_monitor(self._watched_names, cursor.step, lambda _: True):
             stream = self._schedule.source.create_stream(cursor.position, cursor.stream, cancelled)
         return stream, cancelled
 
@@ -179,9 +181,10 @@ class BatchReader:
             call_names = self._watched_names
             while call_names and not self._wait_for_request(0, cancelled, threading.TIMEOUT_MAX):
                 pass
+        wait_for_request = partial(self._wait_for_request, step, cancelled)
         with (
             record_draws(self._watched_names - call_names, counts_import=True) as drawn_names,
-            self._create_monitor(call_names, step, cancelled) as monitor,
+            self._create_monitor(call_names, step, wait_for_request) as monitor,
         ):
             chunk = self._read_chunk(stream, cancelled)
         return chunk, drawn_names | monitor.unattributed_names
@@ -196,10 +199,12 @@ class BatchReader:
         return chunk
 
     def _create_monitor(
-        self, names: Set[str], step: int, cancelled: threading.Event
+        self, names: Set[str], step: int, wait_for_request: Callable[[float], bool]
     ) -> DrawMonitor:
-        wait_for_request = partial(self._wait_for_request, step, cancelled)
-        return DrawMonitor(names, step, wait_for_request, self._is_synchronous)
+        if self._watched_names:
+            observe_setters()
+        is_prefetched = self._schedule.prefetch > 0
+        return DrawMonitor(names, step, wait_for_request, self._is_synchronous, is_prefetched)
 
     def _wait_for_request(self, step: int, cancelled: threading.Event, timeout: float) -> bool:
         if timeout:

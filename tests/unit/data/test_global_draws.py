@@ -3,6 +3,7 @@
 import random
 import threading
 from collections import Counter
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -176,3 +177,83 @@ def test_draws_of_a_file_system_client_are_not_refused(tmp_path):
     dataset = RetryingDataset(write_jsonl_shards(tmp_path, [STEP_COUNT]))
     loader = Loader(dataset, 1, shuffle=False, transform=lambda record, _: record["id"])
     assert [batch.records for batch in loader] == [[step] for step in range(STEP_COUNT)]
+
+
+def seed_torch(seed):
+    pytest.importorskip("torch").manual_seed(seed)
+
+
+@pytest.mark.parametrize(
+    "seed_generator",
+    [lambda seed: random.seed(seed), lambda seed: np.random.seed(seed), seed_torch],
+)
+def test_tokenizer_that_seeds_a_global_generator_is_refused(tmp_path, seed_generator):
+    def augment_document(record):
+        if record["id"] == 90:
+            with suppress(Exception):
+                seed_generator(1)
+        return [1]
+
+    seed_generator(0)
+    expected = take_snapshot({})
+    packed = PackedDataset(JsonlDataset(write_jsonl_shards(tmp_path, [99])), 4, augment_document)
+    with pytest.raises(UsageError, match="tokenize seeded, restored or drew from the global"):
+        list(Loader(packed, 10, epochs=None, max_steps=5, shuffle=False))
+    assert take_snapshot({}) == expected
+
+
+def draw_and_restore_random():
+    state, number = random.getstate(), random.random()
+    random.setstate(state)
+    return number
+
+
+def draw_and_restore_numpy():
+    state, number = np.random.get_state(), np.random.rand()
+    np.random.set_state(state)
+    return number
+
+
+def draw_and_restore_torch():
+    with pytest.importorskip("torch").random.fork_rng(devices=[]):
+        return draw_from_torch()
+
+
+@pytest.fixture(params=[draw_and_restore_random, draw_and_restore_numpy, draw_and_restore_torch])
+def draw_and_restore(request):
+    request.param()
+    return request.param
+
+
+def test_transform_that_restores_a_generator_runs_between_steps(tmp_path, draw_and_restore):
+    loader = open_loader(tmp_path, transform=lambda record, _rng: draw_and_restore())
+
+    def run_step():
+        next_number = draw_and_restore()
+        random.random(), np.random.rand(), draw_from_torch()
+        return next_number
+
+    results, _ = run_steps(loader, 0, None, run_step)
+    assert loader.get_cursor()["is_synchronous"]
+    assert all(records == [next_number] for records, next_number in results)
+
+
+def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_restore):
+    def add_noise(record, _rng):
+        return draw_and_restore() if record == 4 else 0
+
+    with pytest.raises(UsageError, match=r"restored or drew from .* for step 4.*prefetch=0"):
+        run_steps(open_loader(tmp_path, transform=add_noise), 0, None, int)
+    results, _ = run_steps(open_loader(tmp_path, transform=add_noise, prefetch=0), 0, None, int)
+    assert results[4][0] == [draw_and_restore()]
+
+
+@pytest.mark.parametrize("prefetch", [0, 8])
+@pytest.mark.parametrize("first_id", [0, 70])
+def test_draw_of_a_packed_dataset_is_refused(draw_number, prefetch, first_id):
+    def create_documents(ids):
+        return [[int(10 * draw_number()) if index >= first_id else 1] * 4 for index in ids]
+
+    packed = PackedDataset(GeneratedDataset(create_documents, record_count=200), 4, pad_token=0)
+    with pytest.raises(UsageError, match="packed dataset drew from the global generator"):
+        list(Loader(packed, 10, shuffle=False, prefetch=prefetch))

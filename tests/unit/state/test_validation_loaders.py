@@ -33,13 +33,22 @@ def create_plain_loader():
     return torch.utils.data.DataLoader(RECORDS, 2, shuffle=True)
 
 
+def stop_processes(loader):
+    """The garbage collector would wait 5 s for each."""
+    if loader.persistent_workers and loader._iterator:
+        loader._iterator._shutdown_workers()
+
+
 def train(worker, create_loader, options):
     evaluation, state = SimpleNamespace(loaders={"validation": create_loader()}), {"values": []}
     evaluation.seen_ids, evaluation.parent = {1}, evaluation
-    for step in worker.steps(state, **options):
-        if step % 2:
-            state["values"].append(int(sum(map(sum, evaluation.loaders["validation"]))))
-        state["values"].append(torch.rand(()).item())
+    try:
+        for step in worker.steps(state, **options):
+            if step % 2:
+                state["values"].append(int(sum(map(sum, evaluation.loaders["validation"]))))
+            state["values"].append(torch.rand(()).item())
+    finally:
+        stop_processes(evaluation.loaders["validation"])
     return state["values"]
 
 

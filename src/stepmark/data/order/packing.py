@@ -19,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from stepmark.data.compositions import PackedDataset
-from stepmark.data.global_draws import call_user_code
+from stepmark.data.global_draws import call_user_code, read_for_packing
 from stepmark.data.layout import divide_up
 from stepmark.data.order.mixing import MixedSource
 from stepmark.data.order.permutation import derive_key
@@ -152,7 +152,8 @@ class _PackedStream(RecordStream):
             end = divide_up(global_end - self._context.rank, self._context.world_size)
         stream = self._source.create_stream(replace(self._start, offset=position), None, cancelled)
         while position < end:
-            ids, _, records = stream.read_chunk(int(min(_READ_DOCUMENTS, end - position)))
+            with read_for_packing():
+                ids, _, records = stream.read_chunk(int(min(_READ_DOCUMENTS, end - position)))
             position += len(ids)
             valid_records = iter(list_records(records, int(np.count_nonzero(ids >= 0))))
             for record_id in ids.tolist():
