@@ -61,6 +61,8 @@ class CoordinatorContext:
     """This coordinator has led the first generation of a launch."""
     milestone_abort_count: int = 0
     """The generation that repeats a milestone continues the backoff of the aborted attempts."""
+    milestone_error: str = ""
+    """Why the last of those attempts was aborted."""
 
     def send(self, process_id: int, message: object) -> None:
         self.actions.append(Send(process_id, message))

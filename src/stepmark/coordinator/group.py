@@ -5,11 +5,12 @@ from collections.abc import Callable, Collection
 
 from stepmark.coordinator.checkpoint.checkpoints import Checkpoints
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.recovery.blocked_restores import BlockedRestores
 from stepmark.coordinator.recovery.failures import FailureDetector, FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.stopped_agents import StoppedAgents
 from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
-from stepmark.protocol.agent import AgentReport, Assignment
+from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport, Assignment
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
@@ -40,6 +41,7 @@ class RankGroup:
         )
         self.trial = TrialRestore(context.config, record)
         self.stopped_agents = StoppedAgents(context, assignments)
+        self.blocked_restores = BlockedRestores(context.config.failure_timeout, history)
         self.reports: list[AgentReport] = []
         """By rank."""
         self.is_running = False
@@ -58,9 +60,9 @@ class RankGroup:
     def observe_reports(self, now: float) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
         if lost := tuple(a.rank for key, a in self.assignments.items() if key not in agents):
-            return FailureDiagnosis(
-                "lost", lost, f"the agent of rank {join_names(lost)} exited or is silent"
-            )
+            message = f"the agent of rank {join_names(lost)} exited or is silent"
+            has_exited = self._context.registry.timed_out.keys().isdisjoint(self.assignments)
+            return FailureDiagnosis("lost", lost, message, error_type=EXTERNAL_KILL * has_exited)
         self.reports = [agents[process_id] for process_id in self.assignments]
         for rank, report in enumerate(self.reports):
             if refusal := find_refusal(report, self.requirements):

@@ -18,7 +18,7 @@ from stepmark.coordinator.live_timeline import EventFields
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
-from stepmark.coordinator.recovery.failures import FailureHistory
+from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
 from stepmark.coordinator.recovery.lost_variables import (
     are_variables_recorded,
     record_lost_variables,
@@ -32,6 +32,7 @@ from stepmark.coordinator.scheduling.launches import (
     update_launch,
 )
 from stepmark.coordinator.scheduling.moves import Moves
+from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.spares import list_spares
 from stepmark.coordinator.scheduling.trial import TrialPhase, withdraw_refused_trial
 from stepmark.coordinator.storage_view import StorageView
@@ -170,7 +171,7 @@ class Leader:
         if (group := self.group) is None:
             is_draining = context.info.process_id in self.draining
             return LeaderDecision.RELEASE_LEADERSHIP if is_draining else LeaderDecision.CONTINUE
-        if diagnosis := group.observe_reports(now):
+        if diagnosis := group.observe_reports(now) or self._check_restores(now, group):
             seconds = group.get_detection_seconds(diagnosis.ranks)
             nodes = [report.info for report in group.reports]
             diagnosis = self.recorder.add_failure(record, diagnosis, nodes, group.step, seconds)
@@ -213,6 +214,18 @@ class Leader:
             hold = self._must_stop or is_moving or bool(self.moves.batch)
             group.advance_checkpoints(now, record, self.storage.can_store(), due, hold)
         return LeaderDecision.CONTINUE
+
+    def _check_restores(self, now: float, group: RankGroup) -> FailureDiagnosis | None:
+        if group.is_running:
+            return None
+        agents, checkpoint = self._context.registry.agents, self.record.get_newest_checkpoint()
+        spares = (agents[key] for key in self._list_spares())
+        has_spare = any(
+            r.worker_is_ready and not find_refusal(r, group.requirements) for r in spares
+        )
+        return group.blocked_restores.diagnose_failure(
+            now, group.reports, checkpoint, self.storage, has_spare
+        )
 
     def _form_group(self, now: float) -> None:
         context, record = self._context, self.record

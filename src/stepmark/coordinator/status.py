@@ -132,6 +132,10 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         machines = join_names({report.info.machine for report in stalled})
         return "waiting", f"waiting for the dataset's store on {machines}: {stalled[0].store_error}"
     if not group.is_running:
+        if (rank := min(group.blocked_restores.start_times, default=None)) is not None:
+            report = group.reports[rank]
+            subject = f"{report.info.machine} cannot reach storage nodes that are up"
+            return "waiting", f"{subject}: {report.progress_text}"
         blocked = [r.progress_text for r in group.reports if r.progress_text and r.restoring]
         progress_text = next(
             (report.progress_text for report in group.reports if report.progress_text), ""

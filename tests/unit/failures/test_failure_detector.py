@@ -133,9 +133,28 @@ def test_legitimately_slow_rank_is_not_evicted_in_a_loop():
     assert run_stall(create_detector(history), step=STEP + 2) == 198
 
 
-def test_rank_that_computes_is_waited_for_unless_a_step_timeout_is_set():
+def test_step_timeout_limits_a_rank_that_computes_only_if_it_is_alone():
     assert run_stall(create_detector(), 45, compute_seconds=45) is None
-    assert run_stall(create_detector(step_timeout=3), 45, compute_seconds=45) == 3
+    assert run_stall(create_detector(step_timeout=3), 45, compute_seconds=45) is None
+    assert run_stall(create_detector(step_timeout=3), compute_seconds=10_000) == 600
+    assert run_stall(create_detector(step_timeout=3), compute_seconds=1) == 3
+    assert run_stall(create_detector(step_timeout=3), 45, world_size=1, compute_seconds=45) == 3
+
+
+def test_step_timeout_replaces_the_wait_for_a_rank_without_its_store():
+    reports = [replace(create_report(0, 3), store_error="503"), create_report(1, 3, waiting_for=0)]
+    assert create_detector().diagnose_failure(3, reports, 3) is None
+    assert create_detector(step_timeout=3).diagnose_failure(3, reports, 3).ranks == (0,)
+
+
+@pytest.mark.parametrize("activity", ["holding", "throttled"])
+def test_rank_that_blocks_while_the_others_wait_for_a_checkpoint_is_a_straggler(activity):
+    def diagnose_failure(seconds):
+        reports = [create_report(0, seconds), create_report(1, seconds, activity=activity)]
+        return create_detector().diagnose_failure(seconds, reports, seconds)
+
+    assert diagnose_failure(9) is None
+    assert (diagnose_failure(10).cause, diagnose_failure(10).ranks) == ("straggler", (0,))
 
 
 def test_computation_beyond_the_limit_is_evicted_only_once():

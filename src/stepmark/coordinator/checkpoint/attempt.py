@@ -213,6 +213,13 @@ class CheckpointAttempt:
     def _find_upload(self, report: AgentReport) -> Upload | None:
         return next(filter(self._is_own, (report.upload, report.next_upload)), None)
 
+    def _is_before_snapshot(self, report: AgentReport) -> bool:
+        """A rank may work long after its last collective. The failure detector limits that."""
+        progress, first = report.progress, self.first_snapshot
+        is_stepping = (progress.generation, progress.activity) == (self._generation, "stepping")
+        has_not_passed = first is not None and progress.step <= first.step
+        return is_stepping and has_not_passed and self._find_upload(report) is None
+
     def _has_references(self, reports: list[AgentReport]) -> bool:
         if self.is_local:
             return self.find_complete_snapshot(reports) is not None
@@ -246,7 +253,7 @@ class CheckpointAttempt:
             if has_next_step and not self._has_references(reports):
                 return  # A step that never ends is the failure detector's to find.
             self.uploads = list(prepared.values())
-        elif progress != self._progress:
+        elif progress != self._progress or any(map(self._is_before_snapshot, reports)):
             self._progress, self._progress_time = progress, now
         elif started_count and now - self._progress_time > self._timeout:
             waiting = {r for r, upload in sealed.items() if self.sharing.is_waiting(r, upload)}

@@ -44,7 +44,7 @@ class Checkpoints(Committer):
         super().__init__(context, record.version.generation, allocate_attempt)
         self.committed: Snapshot | None = None
         """Rank 0's snapshot in the last checkpoint that this generation committed."""
-        self.last_error = ""
+        self.last_error, context.milestone_error = context.milestone_error, ""
         self.aborted_milestone = 0
         """Its step. The ranks have passed it, so only a new generation can commit it."""
         self.boundary_time = now
@@ -58,7 +58,7 @@ class Checkpoints(Committer):
         self._request_interval_seconds: float | None = None
         self._abort_count, context.milestone_abort_count = context.milestone_abort_count, 0
         self._is_retry_due = False
-        self._retry_time = now
+        self._retry_time = now + self._get_retry_delay() * bool(self._abort_count)
         self._hold_time: float | None = None
 
     def get_intervals(self, record: ControlRecord) -> Intervals:
@@ -209,6 +209,9 @@ class Checkpoints(Committer):
         timeout = step_seconds + STOP_TIMEOUTS * self._context.config.failure_timeout
         return now - self._hold_time >= timeout
 
+    def _get_retry_delay(self) -> float:
+        return min(0.1 * 2.0 ** min(self._abort_count, 10), 10.0)
+
     def _get_timeout(self) -> float:
         timeout = PROGRESS_TIMEOUTS * self._context.config.failure_timeout
         return timeout * 2.0 ** min(self._abort_count, 6)
@@ -274,11 +277,12 @@ class Checkpoints(Committer):
 
     def _handle_abort(self, now: float, attempt: CheckpointAttempt, reason: str) -> str:
         self.last_error = f"the last checkpoint was aborted: {reason}"
-        self._retry_time = now + min(0.1 * 2 ** min(self._abort_count, 10), 10.0)
+        self._retry_time = now + self._get_retry_delay()
         self._abort_count += 1
         snapshot = attempt.first_snapshot
         if snapshot and not snapshot.final and self._context.config.is_milestone(snapshot.step):
             self.aborted_milestone = snapshot.step
             self._context.milestone_abort_count = self._abort_count
+            self._context.milestone_error = self.last_error
         self._is_retry_due |= not attempt.is_local
         return reason

@@ -5,7 +5,7 @@ Each decision is a function of the failure log and the live agents, so every lea
 
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -45,7 +45,7 @@ class Attribution:
         """Failures of ended launches are left out, because an operator may have fixed them."""
         launch_ids = {report.info.launch_id for report in agents}
         self._entries = [
-            replace(entry, ranks=ranks)
+            replace(entry, ranks=ranks, cause="exit" if _is_agent_kill(entry) else entry.cause)
             for entry in log.entries
             if (ranks := tuple(failed for failed in entry.ranks if failed.launch_id in launch_ids))
         ]
@@ -74,14 +74,32 @@ class Attribution:
             if self._is_reproducible(newest.cause, failed, attempts, rank_machines):
                 return f"{format_count(len(attempts), 'failure')} at the same step"
         # A crash that depends on the clock occurs at another step each time.
-        bad_machines = self._find_bad_machines() if self._can_swap_ranks() else {}
-        count = sum(
-            any(failed.machine not in bad_machines for failed in entry.ranks)
-            for entry in self._retried
-            if entry.committed_step == self._committed_step
+        return self._describe_lack_of_progress(self._retried)
+
+    def describe_agent_failure(self) -> str | None:
+        """Like describe_job_failure. Only its return tells a lost agent from a lost machine."""
+        if not self._entries:
+            return None
+        newest, logged = self._entries[-1], self._log.entries[-1]
+        is_current = (newest.elapsed_seconds, newest.committed_step) == (
+            logged.elapsed_seconds,
+            self._committed_step,
         )
-        is_over_limit = count >= RESTART_LIMIT_FACTOR * self._config.restart_limit
-        return f"{count} failures without a new checkpoint" if is_over_limit else None
+        if logged.cause != "lost" or not is_current:
+            return None
+        failed = newest.ranks[0]
+        if _is_agent_kill(logged):
+            reason = self.describe_job_failure(self._machines)
+            problem = "its agent was killed, or its worker got SIGTERM"
+        else:
+            reason = self._describe_lack_of_progress(
+                entry
+                for entry in self._entries
+                if entry.cause == "lost" and any(f.rank == failed.rank for f in entry.ranks)
+            )
+            problem = "its agent was silent, as when its machine lacks memory"
+        location = f"rank {failed.rank} at step {failed.step}"
+        return reason and f"{reason}; the last on {location}: {problem}"
 
     def get_retry_delay(self) -> float:
         """Return the seconds until a failed step may run again. Its cause may be a short outage.
@@ -140,6 +158,16 @@ class Attribution:
             if newest.cause != "exit" or similar_counts[failed.machine] > 1
         }
         return MachineHealth(quarantines, counts, displaced, similar_counts, self._can_swap_ranks())
+
+    def _describe_lack_of_progress(self, entries: Iterable[FailureEntry]) -> str | None:
+        bad_machines = self._find_bad_machines() if self._can_swap_ranks() else {}
+        count = sum(
+            any(failed.machine not in bad_machines for failed in entry.ranks)
+            for entry in entries
+            if entry.committed_step == self._committed_step
+        )
+        is_over_limit = count >= RESTART_LIMIT_FACTOR * self._config.restart_limit
+        return f"{count} failures without a new checkpoint" if is_over_limit else None
 
     def _can_swap_ranks(self) -> bool:
         """A swap cannot fix an input error that precedes the first index."""
@@ -210,6 +238,10 @@ class Attribution:
         counts = [len(by_machine.get(machine, ())) for machine in self._machines.union(by_machine)]
         threshold = 2 * (1 + statistics.median_low(counts or [0]))
         return {machine: e for machine, e in by_machine.items() if len(e) >= threshold}
+
+
+def _is_agent_kill(entry: FailureEntry) -> bool:
+    return entry.cause == "lost" and entry.ranks[0].error_type == EXTERNAL_KILL
 
 
 def is_single_host(agents: Collection[AgentReport]) -> bool:

@@ -145,7 +145,8 @@ class FailureRecorder:
         previous = {failed.rank for entry in log.entries[-1:] for failed in entry.ranks}
         ranks, fingerprint = [], dict[str, str]()
         for rank in sorted(diagnosis.ranks, key=lambda r: r not in previous)[:MAX_RANKS_PER_ENTRY]:
-            failed = FailedRank(rank, nodes[rank].machine, nodes[rank].launch_id, step, cause)
+            node, error_type = nodes[rank], diagnosis.error_type or cause
+            failed = FailedRank(rank, node.machine, node.launch_id, step, error_type)
             if failure := diagnosis.failures.get(rank):
                 failed = replace(failed, step=failure.step, error_type=failure.error_type or cause)
                 fingerprint = fingerprint or failure.input_fingerprint

@@ -24,6 +24,8 @@ BACKOFF_FACTOR = 4.0
 STARTUP_TIMEOUT_SECONDS = 300.0
 COMPUTE_TIMEOUT_SECONDS = 600.0
 """The wait for a rank that uses a CPU, which may be an evaluation or an endless loop."""
+CPU_SAMPLE_SECONDS = 1.5
+"""A sample this soon after a stall's start may show only the work that preceded the stall."""
 ALL_RANKS_TIMEOUT_SECONDS = 1800.0
 BROKEN_LINK_SECONDS = 600.0
 
@@ -37,6 +39,8 @@ class FailureDiagnosis:
     failures: dict[int, Failure] = field(default_factory=dict)
     """By rank, if the job or a machine may be at fault. attribution.py decides which."""
     is_evidence: bool = True
+    error_type: str = ""
+    """Of ranks that have reported no failure, if it is not the cause."""
 
 
 @dataclass
@@ -180,10 +184,12 @@ class FailureDetector:
     ) -> FailureDiagnosis | None:
         config, history = self._config, self._history
         minimum_delay = min(1.0, (config.step_timeout or config.failure_timeout) / 2)
-        waits = sorted((r.stalled_seconds * _is_waiting(r) for r in reports), reverse=True)
+        waits = sorted(
+            (r.stalled_seconds * (_is_waiting(r) or _is_holding(r)) for r in reports), reverse=True
+        )
         # How long half of the ranks have waited. The wait of a minority is discounted.
         group_wait = max(waits[(len(waits) - 1) // 2], waits[0] / MINORITY_WAIT_FACTOR)
-        if len(reports) == 1 and config.step_timeout:
+        if is_step_limited := len(reports) == 1 and config.step_timeout:
             group_wait = reports[0].stalled_seconds
         group_wait = min(group_wait, now - self._store_outage_time)
         lagging, suspected, overdue, repeated_wait = [], [], [], 0.0
@@ -193,7 +199,7 @@ class FailureDetector:
             if stalled_seconds < minimum_delay or _is_blocked(report):
                 continue
             delay = stalled_seconds if progress.suspended else min(group_wait, stalled_seconds)
-            compute_seconds = self._get_compute_seconds(report, delay)
+            compute_seconds = 0.0 if is_step_limited else self._get_compute_seconds(report, delay)
             work_seconds = redo_seconds - max(delay, waits[0]) + compute_seconds
             timeout = self._get_timeout(report, work_seconds + history.recovery_seconds)
             timeout += compute_seconds
@@ -228,9 +234,10 @@ class FailureDetector:
     def _get_compute_seconds(self, report: AgentReport, delay: float) -> float:
         """Return the part of delay that counts as the rank's own work, and not as a stall."""
         limit = COMPUTE_TIMEOUT_SECONDS * self._get_backoff("straggler", report)
-        if self._config.step_timeout or report.progress.suspended or delay >= limit:
+        if report.progress.suspended or delay >= limit:
             return 0.0
-        return max(0.0, delay - report.idle_seconds)
+        seconds = max(0.0, delay - report.idle_seconds)
+        return 0.0 if self._config.step_timeout and seconds < CPU_SAMPLE_SECONDS else seconds
 
     def _get_backoff(self, cause: str, report: AgentReport) -> float:
         exponent: int = min(self._history.counts[cause, report.progress.step], 32)
@@ -246,7 +253,7 @@ class FailureDetector:
             timeout = max(timeout, ALL_RANKS_TIMEOUT_SECONDS)
         elif progress.activity != "stepping":
             timeout = max(timeout, STARTUP_TIMEOUT_SECONDS)
-        if report.store_error:
+        if report.store_error and not config.step_timeout:
             timeout = max(timeout, STORE_OUTAGE_TIMEOUTS * config.failure_timeout)
         timeout *= self._get_backoff("straggler", report)
         return max(timeout, 2 * self._history.longest_tolerated_wait)
@@ -290,9 +297,14 @@ def _is_waiting(report: AgentReport) -> bool:
     return report.progress.waiting_for != NOT_WAITING
 
 
+def _is_holding(report: AgentReport) -> bool:
+    """Whether the rank waits for a checkpoint, which needs the snapshots of all ranks."""
+    return report.progress.activity in ("holding", "throttled")
+
+
 def _is_blocked(report: AgentReport) -> bool:
     """Whether the rank depends on a peer or on a commit for its progress."""
     progress = report.progress
     return not progress.suspended and (
-        _is_waiting(report) or progress.activity in ("holding", "throttled", "returned")
+        _is_waiting(report) or _is_holding(report) or progress.activity == "returned"
     )

@@ -21,7 +21,7 @@ from stepmark.coordinator.scheduling.requirements import (
 )
 from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
 from stepmark.coordinator.scheduling.trial import is_trial_resume
-from stepmark.errors import MismatchError
+from stepmark.errors import MismatchError, StepmarkError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
 from stepmark.protocol.launch import LaunchRequirements
@@ -70,6 +70,8 @@ class GroupFormation:
         """Return the assignments by process id in rank order; none if agents are lacking."""
         config, history = self._context.config, self._history
         attribution = self._recorder.create_attribution(record)
+        if reason := attribution.describe_agent_failure():
+            raise StepmarkError(reason)
         if attribution.get_retry_delay():
             self.message = attribution.describe_retry_delay()
             return {}
