@@ -102,6 +102,16 @@ def test_staggered_sigterm_leaves_a_job_that_survives_two_lost_disks(node_count)
     check_redundancy(cluster, cluster.checker.newest, 2)
 
 
+def test_stop_after_slow_departures_names_the_remaining_voters():
+    cluster = start_cluster_in_domains((1,) * 5)
+    cluster.cut_power(*cluster.list_hosts("storage")[3:])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    message = cluster.find_leader().get_status().message
+    assert message.startswith("only host0-storage, host1-storage, host2-storage still vote")
+
+
 def test_voters_keep_their_votes_when_serving_machines_exit_one_by_one():
     cluster = start_cluster_in_domains((1,) * 7)
     cluster.send_command(Command("stop"))

@@ -11,6 +11,7 @@ from stepmark.protocol.config import Role
 from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfile
 from stepmark.protocol.text import format_count, get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.redundancy import compute_voter_redundancy
 
 REPORTED_FAILURE_COUNT = 3
@@ -110,7 +111,7 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
     group, storage = leader.group, leader.storage
     if outcome := leader.get_outcome():
         if not leader.archive.is_pending(leader.record):
-            return outcome.state, outcome.message
+            return outcome.state, outcome.message or _describe_shrunken_voters(leader.record)
         error, copy = quorum_message or leader.archive.get_error(), leader.archive.copy
         progress = copy.describe_progress() if copy else "archiving"
         if error:
@@ -157,6 +158,14 @@ def _list_ended_launch_ids(context: CoordinatorContext, leader: Leader) -> tuple
         return ()
     standbys = {report.info.launch_id for report in context.registry.coordinators.values()}
     return (context.info.launch_id, *standbys.intersection(outcome.launch_ids))
+
+
+def _describe_shrunken_voters(record: ControlRecord) -> str:
+    """Machines that left one by one may look like a part of the stopped job."""
+    if record.finished or len(record.voters) > 2 * record.parity_count:
+        return ""
+    names = join_names(record.node_names[voter] for voter in record.voters)
+    return f"only {names} still vote, so the job survives the loss of just one of them"
 
 
 def _describe_repair(leader: Leader) -> str:
