@@ -1,7 +1,9 @@
 """Ranks whose machines have different copies of a dataset."""
 
+import re
 import shutil
 from itertools import chain
+from unittest import mock
 
 import pytest
 
@@ -110,3 +112,39 @@ def test_iterate_share_accepts_seeds_that_do_not_shuffle(tmp_path, copies):
         for rank, copy in enumerate(copies)
     ]
     assert list(chain.from_iterable(iterate_shares(tmp_path, loaders))) == list(range(29))
+
+
+def replace_text(path, old, new):
+    path.write_text(path.read_text().replace(old, new))
+
+
+@pytest.mark.parametrize("rank", range(WORLD_SIZE))
+def test_damaged_copy_never_becomes_the_reference(tmp_path, copies, rank):
+    """Rank 0 scans the damaged file first, and rank 1 second."""
+    group = ThreadGroup([tmp_path / f"cache-{rank}" for rank in range(WORLD_SIZE)])
+    loaders = [Loader(JsonlDataset(copy / "*.jsonl"), 1) for copy in copies]
+    expected = JsonlDataset(copies[0] / "*.jsonl").get_fingerprint()
+    replace_text(copies[rank] / "000.jsonl", "3", "x")
+    errors = group.open_loaders(loaders)
+    if rank < 2:
+        assert list_failed_ranks(errors, f"000.jsonl' on rank {rank} differs from the 3") == [rank]
+        replace_text(copies[rank] / "000.jsonl", "x", "3")
+        errors = group.open_loaders(loaders)
+    assert errors == [None] * WORLD_SIZE
+    assert {loader.get_fingerprint()["dataset"] for loader in loaders} == {expected}
+
+
+def test_two_copies_that_differ_are_both_named(copies, open_ranks):
+    replace_text(copies[0] / "004.jsonl", "25", "52")
+    for error in open_ranks([copies[0]] * 3 + [copies[1]]):
+        assert isinstance(error, MismatchError)
+        assert re.search(r"004.jsonl' has other content on rank [03] than on rank [03]", str(error))
+
+
+@pytest.mark.parametrize(("indexes", "scan_count"), [([0, 0, 0, 0], 1), ([0, 0, 1, 2], 2)])
+def test_only_separate_copies_are_scanned_twice(copies, open_ranks, indexes, scan_count):
+    scan_shard = JsonlDataset.scan_shard
+    with mock.patch.object(JsonlDataset, "scan_shard", autospec=True) as scan:
+        scan.side_effect = scan_shard
+        assert open_ranks([copies[index] for index in indexes]) == [None] * WORLD_SIZE
+    assert scan.call_count == 5 * scan_count

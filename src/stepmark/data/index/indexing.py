@@ -1,4 +1,4 @@
-"""The collective that gives every rank the same shard index, with each file scanned once.
+"""The collective that gives every rank the same shard index, and divides the scan between them.
 
 Each branch that contains an all_gather depends only on gathered values, so all ranks take it.
 """
@@ -17,6 +17,7 @@ import xxhash
 
 from stepmark.data.files.file_reader import FileReader
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
+from stepmark.data.index.copies import verify_scans
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.gathering import gather_results
 from stepmark.data.index.launch_lists import (
@@ -147,7 +148,7 @@ class Indexer(msgspec.Struct, frozen=True):
                 list[_Plan | None],
             )
             if (plan := plans[source_rank][0]) is not None:
-                index = ShardIndex(msgspec.msgpack.encode(self._execute_plan(plan)))
+                index = ShardIndex(msgspec.msgpack.encode(self._execute_plan(plan, files)))
                 if source.checksum is not None:
                     changes = gather_results(
                         self.context,
@@ -220,7 +221,7 @@ class Indexer(msgspec.Struct, frozen=True):
             return BlockRule(block_bytes)
         return BlockRule(_choose_block_bytes(int(expansion * total_bytes)), is_compact=True)
 
-    def _execute_plan(self, plan: _Plan) -> IndexData:
+    def _execute_plan(self, plan: _Plan, listed_files: list[ShardFile]) -> IndexData:
         scanner = Scanner(self.files, self.scan_shard, plan.rule, self._get_results_directory())
         share, total = self._choose_share(plan.pending, scanner), len(plan.pending)
 
@@ -230,7 +231,7 @@ class Indexer(msgspec.Struct, frozen=True):
             self.context.report_progress(label, int(total * fraction), total)
 
         scan_share = functools.cache(lambda: scanner.scan_files(share, report_fraction))
-        shards = list(plan.unchanged)
+        shards_by_rank: list[list[Shard]] = [[] for _ in range(self.context.world_size)]
 
         def get_round_shards(number: int) -> list[Shard]:
             return scan_share()[(number + self.context.rank) % _ROUND_COUNT :: _ROUND_COUNT]
@@ -239,8 +240,10 @@ class Indexer(msgspec.Struct, frozen=True):
             results = gather_results(
                 self.context, functools.partial(get_round_shards, number), list[Shard]
             )
-            shards += chain.from_iterable(results)
-        shards.sort(key=lambda shard: shard.file.name)
+            for rank_shards, result in zip(shards_by_rank, results, strict=True):
+                rank_shards += result
+        verify_scans(self.context, scanner, listed_files, shards_by_rank)
+        shards = sorted(chain(plan.unchanged, *shards_by_rank), key=lambda shard: shard.file.name)
         nonempty = [shard for shard in shards if shard.packed_blocks]
         schema = gather_results(
             self.context,

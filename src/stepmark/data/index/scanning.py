@@ -5,6 +5,7 @@ import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -67,6 +68,11 @@ class Scanner(msgspec.Struct, frozen=True):
             cancelled.set()
             executor.shutdown(wait=False)
         return shards
+
+    def discard_results(self, files: list[ShardFile]) -> None:
+        for file in files:
+            with suppress(OSError):
+                (self.directory / self._get_result_name(file)).unlink()
 
     def _choose_thread_count(self, files: list[ShardFile]) -> int:
         if not self.files.is_remote:

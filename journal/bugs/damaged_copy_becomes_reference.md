@@ -1,0 +1,13 @@
+# One machine's damaged copy of a shard became the reference
+
+- **Found by** the tester of the client's known issues, a model.
+- **Symptom.** A flipped bit on the scanning machine was applied with exit code 0, or failed the machines that had
+  intact copies.
+- **Cause.** Each file was scanned on one machine, and only names and sizes were compared.
+- **Fix.** Ranks whose listings have equal versions share a copy. If there are several copies, each file is scanned
+  again in another one. On a difference every rank scans that file, and those that differ from most copies get a
+  `DataError`. A tie fails the job and names both ranks. An index that a rank has built alone, before the loop, is still
+  compared only by names and sizes.
+- **Test.** `tests/unit/data/test_file_lists.py::test_damaged_copy_never_becomes_the_reference`. With a spare added, the script passes, also with `--small`. Without one the job waits for a spare.
+- **Cost.** The first scan reads twice as much if the machines have separate copies (counted by a test, not timed). A
+  shared disk or store is read once.
