@@ -95,8 +95,19 @@ def _format_error(error: BaseException | None) -> str:
     return redact_credentials(f"{type(error).__name__}({str(error)!r})")
 
 
+def _is_http_outage(cause: BaseException | None) -> bool:
+    """fsspec's HTTPFileSystem raises FileNotFoundError from any failure of a request."""
+    if (aiohttp := sys.modules.get("aiohttp")) is None:
+        return False
+    if isinstance(cause, aiohttp.ClientResponseError):
+        return bool(cause.status >= 500 or cause.status in (408, 429))
+    return isinstance(cause, aiohttp.ClientConnectionError | TimeoutError)
+
+
 def is_permanent(error: Exception) -> bool:
     """EINVAL includes a range that lies beyond the end of a truncated object."""
+    if isinstance(error, FileNotFoundError) and _is_http_outage(error.__cause__):
+        return False
     error_number = getattr(error, "errno", None)
     return isinstance(error, _PERMANENT_ERRORS) or error_number in (errno.EINVAL, errno.ELOOP)
 

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from types import MappingProxyType
 from typing import Any
 
 from stepmark.data.files.library_draws import isolate_client_draws
@@ -38,6 +39,8 @@ _VERSION_FIELDS = (
     "mtime",
     "created",
 )
+_HTTP_QUERY = re.compile(r"https?://[^?]*\?")
+_CHAINED_TARGET = re.compile(r"::(?![\w:]*\])")  # The brackets of an IPv6 address do not chain.
 # Credentials and tuning. Any other storage option may select the data.
 _ACCESS_OPTION = re.compile(
     "key|secret|token|passw|passphrase|credential|auth|header|cookie|connection_string"
@@ -126,6 +129,8 @@ def _reject_dangling_links(path: str) -> Iterator[None]:
 class _RemoteFiles(ShardFiles):
     is_remote = True
     stream_buffer_bytes = 8 * 2**20
+    _queries: Mapping[str, str] = MappingProxyType({})
+    """By path. A query may be a signature, so it must not enter a name, which is stored."""
 
     def __init__(
         self,
@@ -137,14 +142,31 @@ class _RemoteFiles(ShardFiles):
 
         try:
             self._filesystem, _ = fsspec.url_to_fs(urls[0], **_copy_options(storage_options))
+            paths = [self._resolve_url(url, storage_options) for url in urls]
         except (ImportError, ValueError) as error:
             raise UsageError(redact_credentials(f"cannot open {urls[0]!r}: {error}")) from error
         isolate_client_draws()
         self._listed_entries: dict[str, Any] = {}
-        paths = [fsspec.core.strip_protocol(url) for url in urls]
+        if queries := dict(_split_query(path) for path in paths if _HTTP_QUERY.match(path)):
+            self._queries = queries
+            paths = [_split_query(path)[0] for path in paths]
         url_prefix = "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://"
         super().__init__(paths, match_directory, url_prefix)
         self._set_probe(paths[0].removeprefix(self.root))
+
+    def _resolve_url(self, url: str, storage_options: Mapping[str, Any]) -> str:
+        """Return the path in the file system."""
+        import fsspec
+
+        if not _CHAINED_TARGET.search(url):
+            return str(fsspec.core.strip_protocol(url))
+        filesystem, path = fsspec.url_to_fs(url, **_copy_options(storage_options))
+        if _remove_access_options(filesystem.storage_options) != self.describe_store():
+            raise UsageError(redact_credentials(f"paths must share one file system, got {url!r}"))
+        return str(path)
+
+    def _get_target(self, name: str) -> str:
+        return self.root + name + self._queries.get(self.root + name, "")
 
     def map_calls(
         self, function: Callable[[InputT], ResultT], items: Iterable[InputT]
@@ -163,7 +185,9 @@ class _RemoteFiles(ShardFiles):
             self._listed_entries.clear()
 
     def describe_store(self) -> object:
-        return _remove_access_options(self._filesystem.storage_options)
+        return _remove_access_options(self._filesystem.storage_options) + sorted(
+            self._queries.items()
+        )
 
     def _list_directory(self, directory: str) -> dict[str, bool]:
         if directory not in self._listed_entries:
@@ -203,26 +227,29 @@ class _RemoteFiles(ShardFiles):
         if base_name not in files and base_name in directories:
             return []
         try:
-            entry = files.get(base_name) or self._call_with_retries(
-                lambda: self._filesystem.info(self.root + name), name
-            )
+            entry = files.get(base_name)
+            if entry is None or entry["size"] is None:  # The links of an HTML page have no size.
+                target = self._get_target(name)
+                entry = self._call_with_retries(lambda: self._filesystem.info(target), name)
         except FileNotFoundError:  # s3fs also raises it if the listing of that prefix is cut.
             if find_s3_filesystem(self._filesystem) and self._list_directory(f"{name}/"):
                 return []
             raise
+        if entry["size"] is None:
+            raise DataError(f"the server does not report the size of {self.get_path(name)!r}")
         version = " ".join(str(entry[field]) for field in _VERSION_FIELDS if field in entry)
         file = ShardFile(os.fsencode(name), entry["size"], version)
         return [] if entry["type"] == "directory" else [file]
 
     def _fetch_size(self, file: ShardFile, cancelled: threading.Event) -> int:
-        path = self.root + file.name
+        path = self._get_target(file.name)
         self._filesystem.invalidate_cache(path)
         return int(
             self._call_with_retries(lambda: self._filesystem.size(path), file.name, cancelled)
         )
 
     def _read_ranges(self, file: ShardFile, ranges: Ranges, cancelled: threading.Event) -> bytes:
-        path = self.root + file.name
+        path = self._get_target(file.name)
         self._set_probe(file.name)
 
         def fetch_range(offset: int, length: int) -> bytes:
@@ -242,7 +269,9 @@ class _RemoteFiles(ShardFiles):
         )
 
     def _set_probe(self, name: str) -> None:
-        read_byte = functools.partial(self._filesystem.cat_file, self.root + name, start=0, end=1)
+        read_byte = functools.partial(
+            self._filesystem.cat_file, self._get_target(name), start=0, end=1
+        )
         store_monitor.set_probe(lambda: self._call_with_retries(read_byte, name))
 
     def _call_with_retries(
@@ -269,6 +298,13 @@ def _remove_access_options(options: Mapping[Any, Any]) -> list[tuple[str, object
         elif isinstance(value, str | int | os.PathLike):
             items[str(name)] = redact_credentials(str(value))
     return sorted(item for item in items.items() if item[1])
+
+
+def _split_query(path: str) -> tuple[str, str]:
+    base, separator, query = path.partition("?")
+    if separator and "*" in base:
+        raise UsageError(redact_credentials(f"{path!r} has a wildcard and a query"))
+    return base, separator + query
 
 
 def _get_scheme(path: str) -> str:
