@@ -16,7 +16,8 @@ from stepmark.state.digests import (
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
-from stepmark.state.snapshot.origins import Origins, Target
+from stepmark.state.snapshot.format import get_version
+from stepmark.state.snapshot.origins import Origins, Target, name_code
 from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
@@ -27,6 +28,8 @@ from stepmark.state.variables.state_objects import StateObjects
 
 BatchT = TypeVar("BatchT")
 NO_DECLARATIONS = Declarations()
+RELEASED_VERSION = 3
+"""That of the snapshots of release 0.3.0. Earlier ones have no digests of variables."""
 
 
 class LoopState:
@@ -37,6 +40,8 @@ class LoopState:
         is_job_module: Whether the module of that name is the job's code, and not a library.
         list_verified_objects: Returns the objects that the loader's resume verifies.
         accepted_changes: The arguments of --allow-change that apply to the checkpoint.
+        loop_module: The module that calls Worker.steps. The variables of its package are checked,
+            even if it is installed.
 
     Attributes:
         changed_names: The undeclared variables that had changed at the last `capture_snapshot`.
@@ -53,6 +58,7 @@ class LoopState:
         declarations: Declarations = NO_DECLARATIONS,
         list_verified_objects: Callable[[], Iterable[object]] = tuple,
         accepted_changes: Collection[str] = (),
+        loop_module: str = "",
     ) -> None:
         self._is_state_confirmed = STATE_CHANGE in accepted_changes
         self.declarations = declarations
@@ -62,9 +68,10 @@ class LoopState:
         is_job_module = functools.cache(is_job_module)
         job = JobContext(is_job_module, declarations, list_verified_objects)
         self._origins = origins = Origins(state, program, job)
-        self._check = VariableCheck(
-            state, origins, is_job_module, declarations, list_verified_objects
-        )
+        self._job = job
+        self._check = VariableCheck(state, origins, _add_loop_package(job, loop_module))
+        self._saved_check = self._check
+        """The one that computes the digests of the restored snapshot's version."""
         self._check.record_digests(origins.target.graph)
         origins.add_code(self._check.job_code.values())
         self._saved_digests: dict[str, int | None] | None = None
@@ -79,6 +86,12 @@ class LoopState:
     @suspend_garbage_collection()
     def restore_snapshot(self, buffer: memoryview, thread_count: int) -> object:
         """Return the saved cursor. Called inside Worker.steps; buffer is invalid afterwards."""
+        origins = self._origins
+        if get_version(buffer) == RELEASED_VERSION:
+            self._saved_check = VariableCheck(self._state, origins, self._job, is_released=True)
+            self._saved_check.record_digests(origins.target.graph)
+            origins.objects |= name_code(self._saved_check.job_code.values())
+        self._check.record_initial_contents(origins.target.graph)
         saved_variables = SavedVariables(self._check.scopes.list_variables(), self.declarations)
         restore = StateRestore(
             self._state,
@@ -89,7 +102,9 @@ class LoopState:
             self._is_state_confirmed,
         )
         structure = restore.structure
-        self._check.record_digests(graph := self._read_state().graph)
+        graph = self._read_state().graph
+        for check in {self._check, self._saved_check}:
+            check.record_digests(graph)
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables = structure.callables
         self._started_loaders = structure.started_loaders
@@ -197,6 +212,21 @@ class LoopState:
         self._check.start_loop(graph, iterator)
         self._initial_callables = describe_callables(self._origins.list_owners(graph))
         if self._saved_digests is not None:
-            differing_names = self._check.list_differing_names(self._saved_digests)
+            if self._saved_check is not self._check:
+                self._saved_check.start_loop(graph, iterator)
+            differing_names = self._saved_check.list_differing_names(self._saved_digests)
             self.lost_names = sorted({*self.lost_names, *differing_names})
+        self._saved_check = self._check
         self._origins.release_objects()
+
+
+def _add_loop_package(job: JobContext, loop_module: str) -> JobContext:
+    if not loop_module or job.is_job_module(loop_module):
+        return job
+    prefix = f"{loop_module.partition('.')[0]}."
+
+    @functools.cache
+    def is_job_module(name: str) -> bool:
+        return f"{name}.".startswith(prefix) or job.is_job_module(name)
+
+    return job._replace(is_job_module=is_job_module)

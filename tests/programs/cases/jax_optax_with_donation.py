@@ -1,7 +1,6 @@
 """AdamW with a schedule, bfloat16 moments and donated buffers on two ranks."""
 
 # workers = 2
-# changed_names = ["optimizer", "params"]
 
 import functools
 

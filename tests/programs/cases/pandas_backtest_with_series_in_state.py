@@ -1,7 +1,5 @@
 """A backtest keeps its holdings as a Series, and its trades as rows with zoned timestamps."""
 
-# changed_names = ["dates", "prices"]
-
 import numpy as np
 import pandas as pd
 from project.regression import emit_values

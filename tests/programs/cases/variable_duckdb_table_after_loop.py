@@ -1,6 +1,6 @@
 """Batches are inserted into an in-memory DuckDB table, which is aggregated after the loop."""
 
-# limit = "A DuckDB connection is a C object that exposes no data."
+# changed_names = ["connection"]
 
 import duckdb
 from project.regression import emit_values

@@ -1,6 +1,6 @@
 """A hashlib object digests the records, and is written after the loop."""
 
-# limit = "A hashlib object is a C object that exposes no data."
+# changed_names = ["input_hash"]
 
 import hashlib
 from pathlib import Path

@@ -40,10 +40,10 @@ def take_snapshot(state, cursor=None, *, fill=0xAA, thread_count=1):
 
 
 def create_loop_state(
-    state, program="", process_local=(), save_variables=True, exempt=(), accepted_changes=()
+    state, program="", process_local=(), save_variables=True, exempt=(), **options
 ):
     declarations = Declarations(process_local, covers_all=not save_variables)
-    return LoopState(state, program, is_job_module, declarations, lambda: exempt, accepted_changes)
+    return LoopState(state, program, is_job_module, declarations, lambda: exempt, **options)
 
 
 def is_job_module(name):

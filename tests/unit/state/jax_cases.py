@@ -18,6 +18,7 @@ from tests.unit.state.helpers import (
     LocalWorker,
     capture_state,
     check_job,
+    list_lost_names,
     restore_copy,
     take_snapshot,
 )
@@ -112,3 +113,44 @@ def test_exchange():
     assert repr(arrays.restore_value(array_type, total)) == repr(value + value)
     with pytest.raises(UsageError, match="JAX array"):
         encode_value(jax.random.key(0))
+
+
+def test_initial_jax_value_that_a_step_donates_is_not_named():
+    def train(worker):
+        parameters = {"weights": jax.numpy.ones(64), "key": jax.random.key(0)}
+        update = jax.jit(lambda p: p | {"weights": p["weights"] * 2}, donate_argnums=0)
+        for _ in worker.steps(state := {"parameters": parameters}):
+            state["parameters"] = update(state["parameters"])
+        return state["parameters"]["weights"].tolist()
+
+    check_job(train, step_count=3)
+
+
+def test_initial_state_of_a_packed_jax_optimizer_is_not_named():
+    def train(worker):
+        initialize, update, get_parameters = optimizers.adam(0.1)
+        initial_state = initialize(parameters := [jax.numpy.arange(4.0)])
+        for step in worker.steps(state := {"optimizer": initial_state}):
+            state["optimizer"] = update(step, parameters, state["optimizer"])
+        return get_parameters(state["optimizer"])[0].tolist()
+
+    check_job(train, step_count=3)
+
+
+def test_rebound_jax_array_is_named():
+    def train(worker):
+        weights = jax.numpy.arange(4.0)
+        for _ in worker.steps(state := {"weights": weights}):
+            state["weights"] = weights = weights + 1
+
+    assert list_lost_names(train) == ["weights"]
+
+
+def test_schedule_and_array_that_the_loop_only_reads_are_not_named():
+    def train(worker):
+        schedule, table = optax.cosine_decay_schedule(0.1, 30), jax.numpy.arange(4.0)
+        for step in worker.steps(state := []):
+            state.append([table, schedule(step)])
+        return repr(state)
+
+    check_job(train, step_count=3)

@@ -152,6 +152,11 @@ def encode_header(structure_offset: int, encoded_structure: bytes) -> bytes:
     return HEADER.pack(MAGIC, VERSION, structure_offset, len(encoded_structure), checksum)
 
 
+def get_version(buffer: memoryview) -> int:
+    """Return 0 if `buffer` has no header. `decode_structure` reports that."""
+    return int(HEADER.unpack_from(buffer)[1]) if len(buffer) >= HEADER.size else 0
+
+
 def decode_structure(buffer: memoryview) -> Structure | StructureV1:
     """Verify the header and parse the structure. `buffer` may be longer than the snapshot."""
     if len(buffer) < HEADER.size:

@@ -180,12 +180,10 @@ class Origins:
 
     def add_code(self, job_code: Iterable[Any]) -> None:
         """Let the state come to refer to these classes and functions, which may be local ones."""
-        for code in job_code:
-            origin = f"<code>{get_class_name(code)}"
+        for origin, code in name_code(job_code).items():
             if type(code) is FunctionType:
-                self._function_digests.setdefault(origin, []).append(compute_function_digest(code))
-            while origin in self.objects:
-                origin += "'"
+                digests = self._function_digests.setdefault(origin.rstrip("'"), [])
+                digests.append(compute_function_digest(code))
             self.add_object(origin, code)
             if isinstance(code, type):
                 # The methods of a dataclass with slots refer to a discarded class of the same name.
@@ -304,6 +302,17 @@ class Origins:
             or callable(entry[2])
             or identity in graph.opaque_references
         }
+
+
+def name_code(job_code: Iterable[Any]) -> dict[str, Any]:
+    """Return the classes and functions by origin. Their order tells those of one name apart."""
+    named: dict[str, Any] = {}
+    for code in job_code:
+        origin = f"<code>{get_class_name(code)}"
+        while origin in named:
+            origin += "'"
+        named[origin] = code
+    return named
 
 
 def find_address(value: Any) -> int | None:

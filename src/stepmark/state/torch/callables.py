@@ -31,7 +31,11 @@ def list_hooks(owner: Any) -> list[Any]:
     if not any(tables):
         return []
     hooks = [hook for table in tables if table for hook in table.values()]
-    return [hook for hook in hooks if getattr(hook, "__name__", None) != _ON_DEMAND_HOOK_NAME]
+    return [hook for hook in hooks if not is_on_demand_hook(hook)]
+
+
+def is_on_demand_hook(hook: Any) -> bool:
+    return getattr(hook, "__name__", None) == _ON_DEMAND_HOOK_NAME
 
 
 def describe_callables(owners: dict[str, Any]) -> dict[str, str]:

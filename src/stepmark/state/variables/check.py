@@ -1,22 +1,25 @@
 """Compares the job's variables with their digests from the start of the loop."""
 
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import filterfalse
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 from stepmark.errors import UsageError
 from stepmark.state.codec.generators import list_global_generators
+from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
-from stepmark.state.variables.declarations import LOADER_SUFFIX, Declarations
+from stepmark.state.variables.declarations import LOADER_SUFFIX
+from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_clock_reading
 from stepmark.state.variables.reader import VariableReader
-from stepmark.state.variables.scopes import Scopes, Variable
-from stepmark.state.variables.state_objects import StateObjects
+from stepmark.state.variables.scopes import Scopes, Variable, find_loop_module
+from stepmark.state.variables.state_objects import StateObjects, list_immutable_indexes
+from stepmark.state.variables.variable_digest import VariableDigester
 from stepmark.state.variables.wrappers import find_wrappers, list_names
 
 EXPENSIVE_SECONDS = 0.02
@@ -24,7 +27,7 @@ EXPENSIVE_SECONDS = 0.02
 
 class VariableBaseline(NamedTuple):
     name: str
-    digests: tuple[int | None, ...]
+    digests: list[int | None]
     """Each value that counts as unchanged."""
     is_clock_reading: bool
     slot_descriptor: MemberDescriptorType | None
@@ -39,6 +42,9 @@ class VariableBaseline(NamedTuple):
 class VariableCheck:
     """Created inside Worker.steps, before any restore. Each `graph` is that of the state.
 
+    Args:
+        is_released: Computes the `derived_digests` and `job_code` of release 0.3.0.
+
     Attributes:
         changed_names: The undeclared variables that a snapshot has found changed, the types of
             the undeclared iterators that wrap the batches, and the undeclared loaders in the state.
@@ -49,33 +55,42 @@ class VariableCheck:
     """
 
     def __init__(
-        self,
-        state: object,
-        origins: Origins,
-        is_job_module: Callable[[str], bool],
-        declarations: Declarations,
-        list_verified_objects: Callable[[], Iterable[object]],
+        self, state: object, origins: Origins, job: JobContext, *, is_released: bool = False
     ) -> None:
+        is_job_module, declarations, list_verified_objects = job
         self.changed_names: set[str] = set()
         self.derived_digests: dict[str, int | None] = {}
         self.expensive_seconds: dict[str, float] = {}
         self.job_code: dict[int, Any] = {}
         self._state, self._origins, self._declarations = state, origins, declarations
-        self._is_job_module = is_job_module
+        self._is_job_module, self._is_released = is_job_module, is_released
         self._list_verified_objects = list_verified_objects
-        self.scopes = Scopes(is_job_module)
+        self.scopes = Scopes(is_job_module, is_released)
         self._wrapper_ids: set[int] = set()
         self._exempt_indexes: dict[int, int] = {}
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
         self._state_keys: set[object] = set()
+        self._alias_names: set[str] = set()
+        self._initial_content_digests: dict[str, int | None] = {}
         import_observers.add(self)
 
     def record_digests(self, graph: Graph) -> None:
         """Call inside Worker.steps, and again after a restore."""
         reader = self._create_reader(graph)
-        self._latest_digests = {
-            name: reader.compute_digest(value) for _, name, value in self._find_variables(reader)
+        self._latest_digests, self._alias_names = {}, set()
+        for _, name, value in self._find_variables(reader):
+            self._latest_digests[name] = reader.compute_digest(value)
+            if reader.has_state_data:
+                self._alias_names.add(name)
+
+    def record_initial_contents(self, graph: Graph) -> None:
+        """Call before a restore. The next process has these contents, not the restored ones."""
+        reader = self._create_reader(graph)
+        self._initial_content_digests = {
+            name: reader.compute_content_digest(value)
+            for _, name, value in self._list_variables(reader)
+            if name in self._alias_names
         }
 
     def start_loop(self, graph: Graph, batches: Iterator[Any]) -> None:
@@ -84,11 +99,12 @@ class VariableCheck:
         self._wrapper_ids = set(map(id, wrappers))
         names = [*list_names(wrappers), *self._list_loader_names(graph)]
         self.changed_names.update(filterfalse(self._declarations.covers_name, names))
+        self.scopes.loop_module = "" if self._is_released else find_loop_module()
         self._state_keys = {v.key for v in self.scopes.list_variables() if v.value is self._state}
         reader, early_digests = self._create_reader(graph), self._latest_digests
         self._latest_digests = {}
         for variable in self._find_variables(reader):
-            self._record_baseline(reader, variable)
+            self._record_baseline(reader, variable, early_digests)
         self.derived_digests = dict(sorted(self._latest_digests.items() - early_digests.items()))
 
     def list_differing_names(self, derived_digests: dict[str, int | None]) -> list[str]:
@@ -102,7 +118,7 @@ class VariableCheck:
     def record_import(self, module: ModuleType) -> None:
         reader = self._create_reader(Graph())
         for variable in self._follow_code(reader, self.scopes.add_and_list_module(vars(module))):
-            self._record_baseline(reader, variable)
+            self._record_baseline(reader, variable, {})
 
     def compare_variables(self, graph: Graph) -> None:
         """Call at a snapshot. It extends `changed_names`."""
@@ -151,9 +167,20 @@ class VariableCheck:
             if id(loader) not in map(id, self._list_verified_objects()):
                 yield f"state/{self._origins.find_path(loader)}{LOADER_SUFFIX}"
 
-    def _record_baseline(self, reader: VariableReader, variable: Variable) -> None:
+    def _record_baseline(
+        self, reader: VariableReader, variable: Variable, early_digests: dict[str, int | None]
+    ) -> None:
         key, name, value = variable
-        digests = reader.compute_unchanged_digests(value)
+        digests = [reader.compute_digest(value)]
+        if reader.has_state_data:
+            is_initial = (
+                name in self._initial_content_digests and early_digests.get(name) in digests
+            )
+            digests.append(
+                self._initial_content_digests[name]
+                if is_initial
+                else reader.compute_content_digest(value)
+            )
         slot_descriptor = value if type(value) is MemberDescriptorType else None
         self._baselines[key] = VariableBaseline(
             name, digests, is_clock_reading(value), slot_descriptor
@@ -164,10 +191,10 @@ class VariableCheck:
     def _create_reader(self, graph: Graph, skipped: Iterable[object] = ()) -> VariableReader:
         exempt_objects = [*list_global_generators(), *self._list_verified_objects(), *skipped]
         exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
-        state_objects = StateObjects(graph, self._origins)
-        return VariableReader(
-            self._is_job_module, self.scopes, state_objects, exempt_ids, self._exempt_indexes
-        )
+        digester = (Digester if self._is_released else VariableDigester)(self._is_job_module)
+        constant_indexes = [] if self._is_released else list_immutable_indexes(graph)
+        objects = StateObjects(graph, self._origins, constant_indexes)
+        return VariableReader(digester, self.scopes, objects, exempt_ids, self._exempt_indexes)
 
     def _list_variables(self, reader: VariableReader) -> Iterator[Variable]:
         for origin, value in reader.state_objects.list_unsaved_objects():

@@ -15,7 +15,7 @@ class VariableReader:
 
     def __init__(
         self,
-        is_job_module: Callable[[str], bool],
+        digester: Digester,
         scopes: Scopes,
         state_objects: StateObjects,
         exempt_ids: set[int],
@@ -25,27 +25,25 @@ class VariableReader:
         self._exempt_indexes = exempt_indexes
         self._local_cell_ids: set[int] = set()
         self.state_objects = state_objects
-        self.digester = Digester(is_job_module)
+        self.digester = digester
         self._scopes, self._exempt_ids = scopes, exempt_ids
-        self._has_state_data = False
+        self.has_state_data = False
+        """Whether the value of the last `compute_digest` reaches data of the state."""
 
     def is_read(self, value: object) -> bool:
         return id(value) not in self._exempt_ids and value not in self.state_objects
 
     def compute_digest(self, value: object) -> int | None:
         """Return None if a change cannot be ruled out."""
+        self.has_state_data = False
         return self._compute_digest(value, self._identify_with_data)
 
-    def compute_unchanged_digests(self, value: object) -> tuple[int | None, ...]:
-        """Return its digest, and the one that it has once the state has dropped its data.
+    def compute_content_digest(self, value: object) -> int | None:
+        """Return the digest that it has once the state has dropped its data.
 
         After `state["w"] = state["w"] + 1`, a variable for the initial array holds a constant.
         """
-        self._has_state_data = False
-        digest = self.compute_digest(value)
-        if self._has_state_data:
-            return digest, self._compute_digest(value, self._identify_object)
-        return (digest,)
+        return self._compute_digest(value, self._identify_object)
 
     def _compute_digest(
         self, value: object, identify_object: Callable[[Any], object]
@@ -74,5 +72,5 @@ class VariableReader:
     def _identify_with_data(self, value: object) -> object:
         if (token := self._identify_object(value)) is None:
             token = self.state_objects.identify_object(value)
-            self._has_state_data |= token is not None
+            self.has_state_data |= token is not None
         return token

@@ -5,11 +5,12 @@ import functools
 import gc
 import inspect
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from types import FrameType, FunctionType
 from typing import Any, NamedTuple
 
 from stepmark.state.codec.instances import get_fields
+from stepmark.state.variables.exemptions import is_exempt_module
 
 _PLAIN_BASE_NAMES = ("object", "ABC", "Generic", "SimpleNamespace", "Namespace", "_AttributeHolder")
 
@@ -43,6 +44,25 @@ def read_locals(frame: FrameType) -> dict[str, Any]:
     return values
 
 
+def find_loop_module() -> str:
+    """Return the module whose function is calling Stepmark.
+
+    The standard library and the iterators that wrap the batches are skipped.
+    """
+    for frame in list_frames():
+        name, code = str(frame.f_globals.get("__name__")), frame.f_code
+        is_iterator = code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__"
+        is_standard = name.partition(".")[0] in sys.stdlib_module_names
+        if not (is_iterator or is_standard or is_exempt_module(name)):
+            return name
+    return ""
+
+
+def _read_private_names(namespace: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the variables such as `__count`, which release 0.3.0 did not check."""
+    return {n: v for n, v in list(namespace.items()) if n[:2] == "__" and n[-2:] != "__"}
+
+
 def _read_globals(namespace: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in namespace.copy().items() if name[:2] != "__"}
 
@@ -64,8 +84,11 @@ def read_class_attributes(cls: type) -> dict[str, Any]:
 class Scopes:
     """The frames of the job's functions, and each module, class and instance that was added."""
 
-    def __init__(self, is_job_module: Callable[[str], bool]) -> None:
-        self._is_job_module = is_job_module
+    def __init__(self, is_job_module: Callable[[str], bool], is_released: bool = False) -> None:
+        """With `is_released`, it lists the variables that release 0.3.0 checked."""
+        self._is_job_module, self._is_released = is_job_module, is_released
+        self.loop_module = ""
+        """The module that asks for the batches. Its frames count, even if it is installed."""
         # By id: the prefix of the variables' names, and the function that reads them.
         self._scopes: dict[int, tuple[str, Callable[[], dict[str, Any]]]] = {}
         self._names: dict[tuple[object, str], str] = {}
@@ -82,7 +105,7 @@ class Scopes:
         if type(value) is FunctionType:
             self._add_module(value.__globals__)
         else:
-            self._add_scope(value, value.__name__, read_class_attributes)
+            self._add_scope(value, value.__name__, self._read_class)
 
     def add_instance(self, variable: Variable) -> None:
         """Name the attributes of a plain instance separately, as in `self.total`."""
@@ -134,7 +157,17 @@ class Scopes:
                         yield cell
 
     def _list_job_frames(self) -> list[FrameType]:
-        return [f for f in list_frames() if self._is_job_module(str(f.f_globals.get("__name__")))]
+        modules = ((frame, str(frame.f_globals.get("__name__"))) for frame in list_frames())
+        return [f for f, name in modules if name == self.loop_module or self._is_job_module(name)]
+
+    def _read_module(self, namespace: dict[str, Any]) -> dict[str, Any]:
+        return _read_globals(namespace) | _read_private_names(
+            {} if self._is_released else namespace
+        )
+
+    def _read_class(self, cls: type) -> dict[str, Any]:
+        private_values = _read_private_names({} if self._is_released else vars(cls))
+        return read_class_attributes(cls) | private_values
 
     def _list_scopes(self, excluded_ids: set[int]) -> Iterator[Variable]:
         while ids := [identity for identity in list(self._scopes) if identity not in excluded_ids]:
@@ -145,7 +178,7 @@ class Scopes:
                 yield from self._name_variables(identity, prefix, read_values(), is_short)
 
     def _add_module(self, namespace: dict[str, Any]) -> None:
-        self._add_scope(namespace, str(namespace.get("__name__")), _read_globals)
+        self._add_scope(namespace, str(namespace.get("__name__")), self._read_module)
 
     def _add_scope(self, owner: Any, prefix: str, read: Callable[[Any], dict[str, Any]]) -> None:
         self._scopes.setdefault(id(owner), (prefix, functools.partial(read, owner)))

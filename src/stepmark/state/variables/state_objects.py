@@ -1,18 +1,42 @@
 """Recognizes the objects of the state, and views of their memory, in the job's variables."""
 
 import bisect
+import datetime
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
+from stepmark.encoding import is_library_instance
+from stepmark.state.codec.jax_values import is_tree_definition_class
 from stepmark.state.memory.ranges import describe_array, get_layout
 from stepmark.state.snapshot.capture import Region, group_regions
-from stepmark.state.snapshot.format import Composite
+from stepmark.state.snapshot.format import Composite, list_reachable
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins, requires_target
 from stepmark.state.torch.callables import list_hooks
 
 _CONSTANT_KINDS = ("enum", "global")
+
+
+def list_immutable_indexes(graph: Graph) -> list[int]:
+    """Return the libraries' values that a copy can replace, because nothing changes them."""
+    return [
+        index
+        for index, node in enumerate(graph.nodes)
+        if node.kind in ("jax.Array", "reduced", "instance") and _is_immutable(graph, index)
+    ]
+
+
+def _is_immutable(graph: Graph, index: int) -> bool:
+    kind, value = graph.nodes[index].kind, graph.objects[index]
+    cls: Any = type(value)
+    if kind != "reduced":
+        return kind == "jax.Array" or is_tree_definition_class(cls)
+    return (
+        cls.__hash__ not in (None, object.__hash__)
+        or isinstance(value, datetime.tzinfo)
+        or is_library_instance(value, "pandas", "Index")
+    )
 
 
 class StateObjects:
@@ -23,7 +47,10 @@ class StateObjects:
             A restore creates them anew, which separates them from the variable.
     """
 
-    def __init__(self, graph: Graph, origins: Origins) -> None:
+    def __init__(
+        self, graph: Graph, origins: Origins, constant_indexes: Iterable[int] = ()
+    ) -> None:
+        """The nodes at `constant_indexes`, and their parts, count as any other variable's."""
         self.lost_alias_count = 0
         self._graph, self._origins = graph, origins
         self._owner_ids = {id(item) for owner in graph.owners for item in owner.members.values()}
@@ -34,10 +61,13 @@ class StateObjects:
             if graph.nodes[graph.references[id(owner.root)][0]].kind == "optimizer"
             for index, group in enumerate(vars(owner.root).get("param_groups", ()))
         }
+        roots = [(index,) for index in constant_indexes]
+        self._constant_indexes = list_reachable(graph.nodes, roots, self._may_be_constant)
         self._ids = (self._owner_ids | graph.unchanged_ids).union(
             identity
             for identity, (index,) in graph.references.items()
             if graph.nodes[index].kind not in _CONSTANT_KINDS
+            if index not in self._constant_indexes
         )
 
     def __contains__(self, value: object) -> bool:
@@ -82,6 +112,10 @@ class StateObjects:
                 return *location, node.dtype, node.shape, node.strides
         return self._group_paths.get(id(value))
 
+    def _may_be_constant(self, index: int) -> bool:
+        value = self._graph.objects[index]
+        return self._origins.find_path(value) is None or _is_immutable(self._graph, index)
+
     def _locate_memory(self, start: int, end: int) -> tuple[str, int] | None:
         """Return the origin of an array that contains the range, and the offset in it."""
         position = bisect.bisect_right(self._regions, start, key=lambda region: region.end)
@@ -89,6 +123,8 @@ class StateObjects:
             return None
         graph, has_new_member = self._graph, False
         for index in self._regions[position].members:
+            if index in self._constant_indexes:
+                continue
             node: Any = graph.nodes[index]
             low, high, is_dense = get_layout(node)
             address, origin = graph.addresses[index], self._origins.find_path(graph.objects[index])

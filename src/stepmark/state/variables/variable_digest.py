@@ -1,0 +1,139 @@
+"""The digest of a variable, which a read does not change, and a hidden write does."""
+
+import contextlib
+import functools
+import types
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from stepmark.state.codec.instances import get_fields, get_package
+from stepmark.state.codec.jax_values import is_array_class
+from stepmark.state.torch.callables import is_on_demand_hook
+from stepmark.state.variables.digest import Digester, Parts
+from stepmark.state.variables.exemptions import is_exempt_class
+from stepmark.state.variables.library_values import find_content_reader, is_stream_class
+
+_CACHE_NAMES = {
+    "pandas": ("_cache", "_readonly"),
+    "torch": ("_output_capturing_hooks_installed",),  # A flag of `transformers`.
+}
+_jax_tokens: dict[int, object] = {}
+"""By id. A JAX array is immutable, and cannot be read after a step has donated it."""
+
+
+class VariableDigester(Digester):
+    """Batches and attributes have stored digests, so those use the base class."""
+
+    def __init__(self, is_job_module: Callable[[str], bool]) -> None:
+        super().__init__(is_job_module)
+        self._library_cell_ids: set[int] = set()
+
+    def split_code(self, value: Any) -> Parts:
+        parts = super().split_code(value)
+        if type(value) is types.FunctionType and id(value) not in self.job_code:
+            self._library_cell_ids.update(map(id, value.__closure__ or ()))
+        return parts
+
+    def _choose_splitter(self, cls: type) -> Callable[[Any], Parts]:
+        split = super()._choose_splitter(cls)
+        if cls is types.CellType:
+            return self._split_cell
+        if is_stream_class(cls):
+            return self._split_stream
+        if is_array_class(cls) and get_package(cls) == "jaxlib":
+            return _split_jax_array
+        if read_contents := find_content_reader(cls):
+            return functools.partial(_split_contents, read_contents)
+        library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
+        if is_exempt_class(cls) and cls not in library_bases:
+            return functools.partial(_split_own_fields, _list_used_names(library_bases))
+        if cache_names := _list_cache_names(library_bases):
+            return functools.partial(_split_without_caches, split, cache_names)
+        return split
+
+    def _split_cell(self, cell: Any) -> Parts:
+        """A library's function may convert its parameter at its first call, as from 30 to 30.0."""
+        token, contents = self._split_object(cell)
+        if id(cell) in self._library_cell_ids:
+            contents = [int(c) if type(c) is float and c.is_integer() else c for c in contents]
+        return token, contents
+
+    def _split_stream(self, _stream: Any) -> Parts:
+        self.has_unreadable_iterator = True
+        return None, ()
+
+
+def _split_jax_array(array: Any) -> Parts:
+    if id(array) not in _jax_tokens and not array.is_deleted():
+        checksum = xxhash.xxh3_64_intdigest(np.asarray(array).ravel().view(np.uint8).data)
+        _jax_tokens[id(array)] = str(array.dtype), array.shape, array.weak_type, checksum
+        weakref.finalize(array, _jax_tokens.pop, id(array))
+    return _jax_tokens.get(id(array)), ()
+
+
+def _split_contents(read_contents: Callable[[Any], object], value: Any) -> Parts:
+    with contextlib.suppress(Exception):
+        return None, [read_contents(value)]
+    return "closed", ()
+
+
+def _split_own_fields(inherited_names: frozenset[str], value: Any) -> Parts:
+    """Read what the job's subclass of an exempt class adds to it."""
+    return None, [{n: v for n, v in get_fields(value).items() if n not in inherited_names}]
+
+
+def _split_without_caches(
+    split: Callable[[Any], Parts], names: frozenset[str], value: Any
+) -> Parts:
+    """The attributes are one of the parts, or an item of the tuple that is the pickled state."""
+
+    def omit_caches(part: Any) -> Any:
+        if type(part) is not dict:
+            return part
+        fields = {name: item for name, item in part.items() if name not in names}
+        if hooks := fields.get("_forward_hooks"):
+            hooks = {key: hook for key, hook in hooks.items() if not is_on_demand_hook(hook)}
+            fields["_forward_hooks"] = type(part["_forward_hooks"])(hooks)
+        return fields or None
+
+    token, parts = split(value)
+    return token, [
+        [item for item in map(omit_caches, part) if item is not None]
+        if type(part) is tuple and index > 1
+        else omit_caches(part)
+        for index, part in enumerate(parts)
+    ]
+
+
+@functools.lru_cache(maxsize=4096)
+def _list_cache_names(library_bases: tuple[type, ...]) -> frozenset[str]:
+    """A `cached_property` of the job's own class may hold progress, such as a generator."""
+    names = {name for base in library_bases for name in _CACHE_NAMES.get(get_package(base), ())}
+    return frozenset(names).union(
+        name
+        for base in library_bases
+        for name, member in vars(base).items()
+        if type(member).__name__.strip("_") == "cached_property"
+    )
+
+
+@functools.lru_cache(maxsize=4096)
+def _list_used_names(classes: tuple[type, ...]) -> frozenset[str]:
+    """Return the attribute names that occur in the methods of `classes`."""
+    names: set[str] = set()
+    pending = [member for cls in classes for member in vars(cls).values()]
+    for member in pending:
+        if type(member) is types.CodeType:
+            names.update(member.co_names)
+            pending += member.co_consts
+        elif type(member) is types.FunctionType:
+            pending += member.__code__, vars(member).get("__wrapped__")
+        elif type(member) is property:
+            pending += member.fget, member.fset
+        elif type(member) in (classmethod, staticmethod):
+            pending.append(member.__func__)
+    return frozenset(names)

@@ -1,0 +1,108 @@
+"""A variable that the loop only reads is not named, whatever the read does inside a library."""
+
+import datetime
+import functools
+import random
+import sqlite3
+import zoneinfo
+
+import pytest
+
+from tests.unit.state.helpers import check_job, list_lost_names
+
+
+def create_prices():
+    pandas = pytest.importorskip("pandas")
+    columns = {"price": [1.5, 2.5, 4.0], "shop": ["x", "y", "x"]}
+    return pandas.DataFrame(columns, pandas.date_range("2025-03-01", periods=3))
+
+
+def create_graph():
+    return pytest.importorskip("networkx").path_graph(5)
+
+
+def create_graph_of_subclass():
+    class RoadMap(pytest.importorskip("networkx").DiGraph):
+        pass
+
+    return RoadMap(create_graph())
+
+
+def create_database():
+    connection = sqlite3.connect(":memory:")
+    connection.executescript("CREATE TABLE t (x); INSERT INTO t VALUES (2)")
+    return connection
+
+
+def create_teacher():
+    transformers = pytest.importorskip("transformers")
+    transformers.set_seed(0)
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 1}
+    config = transformers.BertConfig(vocab_size=32, num_hidden_layers=1, **sizes)
+    return transformers.BertModel(config).eval().requires_grad_(False)
+
+
+def read_hidden_state(teacher, step):
+    tokens = pytest.importorskip("torch").tensor([[step]])
+    return teacher(tokens, output_hidden_states=True).hidden_states[1][0, 0, 0].item()
+
+
+def train_with_constant(worker, create_constant, read_constant):
+    constant = create_constant()
+    for step in worker.steps(state := []):
+        state.append(read_constant(constant, step))
+    return repr(state)
+
+
+READS = {
+    "label": (create_prices, lambda prices, step: prices.loc[f"2025-03-0{1 + step}", "price"]),
+    "groups": (
+        lambda: create_prices().groupby("shop"),
+        lambda groups, _: (groups.get_group("x")["price"].sum(), groups["price"].mean().tolist()),
+    ),
+    "graph": (create_graph, lambda graph, step: (graph.degree[step], list(graph.edges))),
+    "graph subclass": (create_graph_of_subclass, lambda graph, step: graph.in_degree[step]),
+    "database": (
+        create_database,
+        lambda database, _: database.execute("SELECT * FROM t").fetchone(),
+    ),
+    "teacher": (create_teacher, read_hidden_state),
+    "shared zone": (
+        lambda: zoneinfo.ZoneInfo("Europe/Oslo"),
+        lambda zone, step: datetime.datetime.fromtimestamp(step * 10**6, zone),
+    ),
+    "shared index": (create_prices, lambda prices, step: prices["price"] * step),
+    "shared timestamp": (create_prices, lambda prices, step: prices.index[step]),
+}
+
+
+@pytest.mark.parametrize("name", READS)
+def test_constant_that_is_read_is_not_named(name):
+    check_job(train_with_constant, *READS[name], step_count=3)
+
+
+WRITES = {
+    "cell": (create_prices, lambda prices, step: prices.iloc.__setitem__((0, 0), step)),
+    "edge": (create_graph, lambda graph, step: graph.edges[0, 1].update(weight=step)),
+    "row": (create_database, lambda database, _: database.execute("DELETE FROM t").rowcount),
+    "table": (
+        create_database,
+        lambda database, step: database.execute(f"CREATE TABLE t{step} AS SELECT 1").rowcount,
+    ),
+    "hook": (create_teacher, lambda teacher, _: teacher.register_forward_hook(print).id),
+}
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_write_beside_a_cache_is_named(name):
+    assert list_lost_names(train_with_constant, *WRITES[name]) == ["constant"]
+
+
+def test_cached_property_of_the_job_is_named():
+    class Sampler:
+        @functools.cached_property
+        def rng(self):
+            return random.Random(0)
+
+    arguments = lambda: [Sampler()], lambda samplers, _: samplers[0].rng.random()
+    assert list_lost_names(train_with_constant, *arguments, kill_step=1) == ["constant"]

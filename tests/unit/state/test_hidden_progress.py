@@ -1,0 +1,172 @@
+"""Progress is named also where a library, a name or an earlier restore hides it."""
+
+import bz2
+import hashlib
+import hmac
+import io
+import logging
+import multiprocessing
+import threading
+import types
+import zlib
+
+import numpy as np
+import pytest
+
+from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, list_lost_names
+
+__event_count = 0
+LIBRARY_SOURCE = """
+class Trainer:
+    best = 0
+
+    def fit(self, worker, **options):
+        total, state = 0, {"total": 0}
+        for step in worker.steps(state, loop_module=__name__, **options):
+            state["total"] += step
+            total, self.best = total + step, step
+        return state
+
+def consume_batches(batches):
+    total = 0
+    for step in batches:
+        total += step
+"""
+
+
+def train_with_value(worker, create_value, use_value):
+    value = create_value()
+    for step in worker.steps(state := []):
+        state.append(use_value(value, step))
+    return state
+
+
+def create_duckdb_table():
+    connection = pytest.importorskip("duckdb").connect(config={"threads": 1})
+    return connection.execute('CREATE TABLE "my ""t" AS SELECT 1 AS t, 2 AS x')
+
+
+@pytest.mark.parametrize(
+    "create_hasher",
+    [hashlib.sha256, hashlib.blake2b, hashlib.shake_128, lambda: hmac.new(b"", digestmod="md5")],
+)
+def test_hash_object_is_named_only_if_it_changes(create_hasher):
+    check_job(train_with_value, create_hasher, lambda hasher, _: hasher.copy().update(b"a"))
+    names = list_lost_names(train_with_value, create_hasher, lambda hasher, _: hasher.update(b"a"))
+    assert names == ["value"]
+
+
+@pytest.mark.parametrize("create_compressor", [zlib.compressobj, bz2.BZ2Compressor])
+def test_compressor_is_named(create_compressor):
+    names = list_lost_names(train_with_value, create_compressor, lambda c, _: c.compress(b"a"))
+    assert names == ["value"]
+
+
+def test_duckdb_table_is_named_only_if_it_changes():
+    def read_row(connection, step):
+        pending_rows = connection.fetchall() if step % 2 else []
+        connection.execute('SELECT * FROM "my ""t"')
+        return len(pending_rows)
+
+    def update_row(connection, step):
+        connection.execute('UPDATE "my ""t" SET x = ?', [step])
+
+    worker = LocalWorker(4, [2])
+    assert worker.run_job(train_with_value, create_duckdb_table, read_row) == [0, 1, 0, 1]
+    assert list_lost_names(train_with_value, create_duckdb_table, update_row) == ["value"]
+
+
+def test_proxy_of_a_manager_is_named_only_if_its_referent_changes():
+    def train(worker, manager):
+        counts, rows, best = manager.dict(), manager.list(), manager.Value("i", 0)
+        constant, queue = manager.dict(scale=2), manager.Queue()
+        for step in worker.steps({}):
+            queue.put(step)
+            counts[step] = best.value = queue.get() * constant["scale"]
+            rows.append(step)
+
+    with multiprocessing.get_context("spawn").Manager() as manager:
+        assert list_lost_names(train, manager) == ["best", "counts", "rows"]
+
+
+@pytest.mark.parametrize("base", [threading.Thread, logging.Handler, multiprocessing.Process])
+def test_own_attribute_of_an_exempt_subclass_is_named(base):
+    class History(base):
+        def __init__(self):
+            super().__init__()
+            self.losses = []
+
+    names = list_lost_names(train_with_value, History, lambda h, step: h.losses.append(step))
+    assert names == ["value"]
+
+
+def test_inherited_attributes_of_an_exempt_subclass_are_not_named():
+    tqdm = pytest.importorskip("tqdm").tqdm
+
+    class Bar(tqdm):
+        pass
+
+    class Task(threading.Thread):
+        def run(self):
+            pass
+
+    class Logger(logging.Logger):
+        pass
+
+    def use_objects(objects, step):
+        bar, task, logger = objects
+        bar.update()
+        bar.set_postfix(step=step)
+        logger.debug("step %d", step)
+        if task.ident is None:
+            task.start()
+            task.join()
+
+    check_job(train_with_value, lambda: (Bar(file=io.StringIO()), Task(), Logger("")), use_objects)
+
+
+def test_names_with_two_leading_underscores_are_named():
+    def train(worker):
+        global __event_count
+
+        class Meter:
+            pass
+
+        for step in worker.steps({}):
+            __event_count += 1
+            Meter.__total = step
+
+    assert list_lost_names(train) == ["Meter.__total", "__event_count"]
+
+
+@pytest.fixture
+def library():
+    exec(LIBRARY_SOURCE, vars(module := types.ModuleType("installed_trainer.loop")))
+    return module
+
+
+def test_variables_of_an_installed_loop_are_named(library):
+    def train(worker, names):
+        return library.Trainer().fit(worker, process_local=names)
+
+    assert list_lost_names(train, []) == ["self.best", "total"]
+    check_job(train, ["self.best", "total"])
+
+
+def test_locals_of_an_installed_function_that_gets_the_batches_are_named(library):
+    assert list_lost_names(lambda worker: library.consume_batches(worker.steps({}))) == ["total"]
+
+
+@pytest.mark.parametrize("create_losses", [lambda: [0], lambda: np.zeros(1)])
+def test_change_before_an_earlier_restore_is_named_once_the_state_drops_it(create_losses):
+    def train(worker, increment):
+        first_epoch = create_losses()
+        for step in worker.steps(state := {"losses": first_epoch}):
+            if step == 3:
+                state["losses"] = create_losses()
+            state["losses"][0] += increment * (step == 0)
+        return list(first_epoch)
+
+    check_job(train, 0)
+    with pytest.raises(LostVariablesError, match="first_epoch"):
+        LocalWorker(6, [2, 5]).run_job(train, 1)
