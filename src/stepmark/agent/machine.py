@@ -54,7 +54,7 @@ class AgentMachine:
         options: LaunchOptions | None = None,
     ) -> None:
         self._index = index or BufferIndex()
-        self.directive = AgentDirective(generation=0)
+        self.directive = AgentDirective(generation=0, job_id=info.job_id)
         self.buffers = BufferState(list(self._index.contents))
         self.transferred_bytes = self.archive_progress = self.rewrite_progress = self.part_size = 0
         self.standby_is_ready = False

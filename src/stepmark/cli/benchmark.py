@@ -23,9 +23,8 @@ from stepmark.cli.options import (
     create_positive_option,
     use_options,
 )
-from stepmark.cli.run import MAX_COORDINATORS
 from stepmark.errors import UsageError
-from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
+from stepmark.protocol.config import MAX_COORDINATORS, MINIMUM_VOTERS, JobConfig
 
 SPEC_DEFAULTS = JobSpec()
 

@@ -60,6 +60,9 @@ def format_launch_warnings(status: JobStatus) -> list[str]:
         f"warning: the spare {name} cannot run the job: {reason.removeprefix(f'{name} ')}"
         for name, reason in list(status.refused_spares.items())[:MAX_LISTED_NAMES]
     ]
+    if status.foreign_machines:
+        names = join_names(status.foreign_machines)
+        lines.append(f"warning: ignoring {names}, whose --dir belongs to another job")
     if status.archive and not status.archive.is_active:
         lines.append(
             f"warning: the job runs without --archive, so {status.archive.url} gets no copy"
@@ -195,6 +198,7 @@ class ProgressDisplay:
             self._print_line(sys.stderr, line)
         if status.state == "running":  # An earlier status may be that of the last launch's code.
             self.show_variables(status)
+        if status.state == "running" or (status.state == "waiting" and status.foreign_machines):
             self.show_launch_warnings(status)
 
     def show_launch_warnings(self, status: JobStatus) -> None:

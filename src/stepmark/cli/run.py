@@ -28,11 +28,10 @@ from stepmark.errors import UsageError
 from stepmark.launch.launcher import run_launch
 from stepmark.launch.plan import LaunchPlan, MachineOptions, plan_local_cluster, plan_machine
 from stepmark.parts.archive import read_archive_record
-from stepmark.protocol.config import MINIMUM_VOTERS, JobConfig
+from stepmark.protocol.config import MAX_COORDINATORS, MINIMUM_VOTERS, JobConfig
 from stepmark.transport.handshake import Credentials
 
 EXIT_CODES = {"finished": 0, "failed": 1, "stopped": os.EX_TEMPFAIL}
-MAX_COORDINATORS = 9
 TARGET_HELP = "FILE.py:FUNCTION or MODULE:FUNCTION."
 Arguments = Annotated[list[str] | None, Argument(help="After --: the strings in worker.args.")]
 RunDirectory = Annotated[

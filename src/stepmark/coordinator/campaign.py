@@ -39,6 +39,7 @@ class Campaign:
         self.message = "waiting for storage nodes"
         self.is_unrecoverable = False
         """No election can succeed without an operator."""
+        self.created_job_id = 0
         self._id = coordinator_id
         self._priority = priority
         self._coordinator_count = coordinator_count
@@ -170,9 +171,12 @@ class Campaign:
             self.message += f"; {describe_disk_errors(errors)}"
         if len(founders) < config.storage_nodes:
             return None
-        if self._may_create and not any(r.job_id for r in self._registry.agents.values()):
+        job_ids = self._registry.list_job_ids() - {self._archived and self._archived.job_id}
+        has_job = bool(job_ids) or any(r.job_id for r in self._registry.agents.values())
+        if self._may_create and not has_job:
             if self._priority == 0:
-                self._proposer.known = self._create_record(founders)
+                self._proposer.known = record = self._create_record(founders)
+                self.created_job_id = record.job_id
             return None
         problem = f"none of the {len(nodes)} storage nodes holds a job"
         if (count := 1 + len(self._registry.coordinators)) < self._coordinator_count:
@@ -181,6 +185,8 @@ class Campaign:
                 f"{count} of {self._coordinator_count} coordinators are up"
             )
             return None
+        if has_job:
+            return f"{problem}: their data is lost. For a new job, empty the --dir of every machine"
         return (
             f"{problem}: their data is lost, "
             "or this is a new job on many machines, which needs --create"

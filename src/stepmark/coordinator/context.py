@@ -63,6 +63,8 @@ class CoordinatorContext:
     """The generation that repeats a milestone continues the backoff of the aborted attempts."""
     milestone_error: str = ""
     """Why the last of those attempts was aborted."""
+    job_conflict: str = ""
+    """Why the job must fail in favor of an earlier one on the same machines."""
 
     def send(self, process_id: int, message: object) -> None:
         self.actions.append(Send(process_id, message))

@@ -118,6 +118,8 @@ class Leader:
             if self._outcome is None and self.record.outcome is None:
                 self.recorder.observe_machines(self.record, self.draining)
                 self.archive.check_owner(self.record)
+                if self._context.job_conflict:
+                    raise StepmarkError(self._context.job_conflict)
                 decision = self._advance_job(now)
             if decision is LeaderDecision.CONTINUE:
                 self._advance_rewrites(now)

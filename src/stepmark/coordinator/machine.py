@@ -13,9 +13,11 @@ from stepmark.coordinator.drains import should_yield_leadership
 from stepmark.coordinator.leader import Leader, LeaderDecision
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
+from stepmark.coordinator.other_jobs import OtherJobs
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
+from stepmark.coordinator.scheduling.launches import list_superseded_launchers
 from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
 from stepmark.protocol.agent import AgentReport
@@ -54,6 +56,8 @@ class CoordinatorMachine:
         coordinator_count: int = 1,
     ) -> None:
         self.registry = Registry(config.failure_timeout)
+        self.registry.job_id, self.registry.is_bound = info.job_id, bool(info.job_id)
+        self.other_jobs = OtherJobs(info, self.registry, config.failure_timeout)
         self.context = context = CoordinatorContext(info, config, self.registry)
         self.proposer = Proposer(info.process_id, config.retry_seconds, context.send)
         self.proposer.accept_bare_majority = config.accept_bare_majority
@@ -77,6 +81,7 @@ class CoordinatorMachine:
         self._clock: float | None = None
         self._announcement_time = self._reader_deadline = 0.0
         self._report_count = 0
+        self._superseded_launch_ids: tuple[int, ...] = ()
         self._minority_start_time: float | None = None
 
     def handle_message(self, now: float, message: CoordinatorMessage) -> bool:
@@ -85,11 +90,15 @@ class CoordinatorMachine:
         match message:
             case AgentReport() | StorageReport() | CoordinatorReport():
                 is_own = message.info.process_id == self.context.info.process_id
-                return not is_own and self.registry.add_report(now, message)
+                if is_own or self.other_jobs.filter_report(now, message):
+                    return False
+                return self.registry.add_report(now, message)
             case RecordContent():
                 self.proposer.handle_content(message)
             case FragmentsConfirmed():
                 return self.leader is not None and self.leader.handle_confirmation(message)
+            case Command() if message.job_id not in (0, self.registry.job_id):
+                return False
             case Command(action="lease"):
                 self.context.leases[message.step] = now + LEASE_SECONDS
                 return False
@@ -109,6 +118,7 @@ class CoordinatorMachine:
         context, proposer, registry = self.context, self.proposer, self.registry
         group = self.leader.group if self.leader else None
         registry.remove_silent_processes(now, group.choose_awaited_agents(now) if group else ())
+        self.other_jobs.remove_silent_processes(now)
         context.leases = {step: end for step, end in context.leases.items() if end > now}
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
@@ -142,16 +152,27 @@ class CoordinatorMachine:
     def create_report(self) -> CoordinatorReport:
         """Return the heartbeat for the other coordinators."""
         self._report_count += 1
-        return CoordinatorReport(self.context.info, self._report_count, len(self.registry.agents))
+        has_quorum = self._clock is not None and self._has_quorum(self._clock)
+        registry = self.registry
+        return CoordinatorReport(
+            self.context.info, self._report_count, len(registry.agents), registry.job_id, has_quorum
+        )
 
     def get_coordinator_list(self) -> CoordinatorList:
-        return CoordinatorList(self.proposer.coordinators)
+        return CoordinatorList(self.proposer.coordinators, self.registry.job_id)
 
     def get_record(self, now: float) -> RecordReply:
         self._observe_clock(now)
         record, leader = self.proposer.committed, self.leader
         if record is None or leader is None or not self.proposer.is_proven():
-            return RecordReply(b"", (), False, self.proposer.coordinators)
+            return RecordReply(
+                b"",
+                (),
+                False,
+                self.proposer.coordinators,
+                job_id=self.registry.job_id,
+                join_digest=self.context.info.join_digest,
+            )
         holders = leader.storage.resolve_holders(record, record.node_names)
         return RecordReply(
             encode_envelope(record),
@@ -159,10 +180,20 @@ class CoordinatorMachine:
             self._has_quorum(now),
             self.proposer.coordinators,
             self.context.live_timeline.encode(self.context.unix_time),
+            job_id=record.job_id,
+            join_digest=self.context.info.join_digest,
         )
 
     def get_status(self, now: float, include_nodes: bool) -> JobStatus:
-        status = self._create_status(now, include_nodes)
+        status = replace(
+            self._create_status(now, include_nodes),
+            job_id=self.registry.job_id,
+            join_digest=self.context.info.join_digest,
+            foreign_machines=self.other_jobs.list_machines(),
+            superseded_launch_ids=self._superseded_launch_ids
+            if self.leader and self.leader.get_outcome()
+            else (),
+        )
         if (warning := self._campaign.describe_copied_disks()) and status.state not in FINAL_STATES:
             return replace(status, message="; ".join(filter(None, (status.message, warning))))
         return status
@@ -281,7 +312,8 @@ class CoordinatorMachine:
             self.leader = Leader(
                 context, proposer, self._history, self.membership, self._operations, self._recorder
             )
-            self.registry.job_id = self.leader.record.job_id
+            self.registry.job_id, self.registry.is_bound = self.leader.record.job_id, True
+            self._superseded_launch_ids = list_superseded_launchers(context, self.leader.record)
             context.generation = proposer.generation
             self._recorder.start_generation(now, self.leader.record)
             context.log_event(
@@ -290,6 +322,8 @@ class CoordinatorMachine:
                 launch_id=context.info.launch_id,
                 uptime_seconds=now - self.registry.start_time,
             )
+        is_creator = self._campaign.created_job_id == self.registry.job_id
+        context.job_conflict = self.other_jobs.find_conflict(now, self.leader.record, is_creator)
         # A generation has one configuration, because its parts keep values that they derive.
         decision = LeaderDecision.START_GENERATION
         if config == context.config:

@@ -72,7 +72,7 @@ class CoordinatorNode:
             config.credentials,
             config.job.failure_timeout,
             msgspec.msgpack.Decoder(CoordinatorList),
-            lambda message, _: self._links.add_addresses(message.coordinators),
+            self._handle_coordinator_list,
             lambda channel, _: channel.send(self._machine.create_report()),
         )
 
@@ -101,6 +101,10 @@ class CoordinatorNode:
 
     def close(self) -> None:
         self._event_writer.shutdown()
+
+    def _handle_coordinator_list(self, message: CoordinatorList, _: Channel) -> None:
+        self._machine.other_jobs.joined_job_ids.add(message.job_id)
+        self._links.add_addresses(message.coordinators)
 
     def _read_archive_owner(self, url: str) -> None:
         """Nothing waits for this thread, so an unreachable store delays no step and no exit."""
@@ -205,7 +209,10 @@ class CoordinatorNode:
                     self._polled_status = None
                 if machine.handle_message(now, message):
                     self._wake.set()
-                if isinstance(message, CoordinatorReport):
+                if (
+                    isinstance(message, CoordinatorReport)
+                    and message.info.process_id not in machine.other_jobs
+                ):
                     self._links.add_addresses([message.info.address])
                     channel.send(machine.get_coordinator_list())
 

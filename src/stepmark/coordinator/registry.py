@@ -14,6 +14,11 @@ VERIFICATION_FAILURE_LIMIT = 2
 AVOID_SECONDS = 600.0
 
 
+def get_job_id(report: Report) -> int:
+    """Return 0 for a process that belongs to no job yet."""
+    return report.job_id or report.info.job_id
+
+
 class Registry:
     def __init__(self, failure_timeout: float) -> None:
         self.storage: dict[int, StorageReport] = {}
@@ -33,6 +38,8 @@ class Registry:
         self.storage_revision = 0
         """Grows when a change affects where fragments are, or may be put."""
         self.job_id = 0
+        self.is_bound = False
+        """job_id is final: the run directory names it, or this coordinator has led it."""
         self.launch_ids: set[int] = set()
         """Of every process that has reported, also if it is down now."""
         self.timed_out: dict[int, float] = {}
@@ -157,13 +164,16 @@ class Registry:
     def list_processes(self) -> list[NodeInfo]:
         return [report.info for report in self._reports.values()]
 
+    def list_job_ids(self) -> set[int]:
+        return set(map(get_job_id, self._reports.values())) - {0}
+
     def select_most_common_job(self) -> None:
         """Before this coordinator has led, follow the job that most storage nodes hold."""
         reports = [
             r for r in self._reports.values() if isinstance(r, StorageReport) and not r.is_witness
         ]
         counts = Counter(report.job_id for report in reports if report.job_id)
-        if counts and counts[self.job_id] < max(counts.values()):
+        if counts and not self.is_bound and counts[self.job_id] < max(counts.values()):
             self.job_id = counts.most_common(1)[0][0]
             self.excluded = {}
             self.storage = {r.node_id: r for r in reports if self._may_join(r)}

@@ -11,7 +11,6 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
-from stepmark.files import replace_file
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.serving import (
@@ -23,7 +22,7 @@ from stepmark.launch.serving import (
 from stepmark.launch.supervisor import EXIT_TIMEOUT_SECONDS, Supervisor
 from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.reader.client import TIMEOUT_SECONDS, ControlClient
-from stepmark.reader.run_directory import CREATED_NAME
+from stepmark.reader.run_directory import write_job_id
 
 POLL_SECONDS = 0.05
 TOTAL_POLLS_PER_SECOND = 200
@@ -56,7 +55,7 @@ class _StatusPoller:
         self.status: JobStatus | None = None
         self.commands: Sequence[Command] = ()
         self.include_nodes = False
-        self.client = ControlClient(plan.coordinators, plan.credentials)
+        self.client = ControlClient(plan.coordinators, plan.credentials, job_id=plan.job_id)
         self._interval, job = POLL_SECONDS, plan.job
         if plan.machine:
             minimum_seconds = min(job.workers / TOTAL_POLLS_PER_SECOND, job.failure_timeout / 2)
@@ -78,7 +77,11 @@ class _StatusPoller:
 
 def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
     """During a failover the answer comes from a coordinator that does not know the progress."""
-    if previous is None or status.generation >= previous.generation:
+    if (
+        previous is None
+        or status.job_id not in (0, previous.job_id)
+        or status.generation >= previous.generation
+    ):
         return status
     keeps_reported_state = status.state in ("waiting", "failed")
     return replace(
@@ -129,7 +132,8 @@ def run_launch(
                     time.sleep(max(MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS, plan.job.failure_timeout))
                 _wait_for_readers(supervisor, poller, is_terminating)
                 supervisor.stop_nodes(["storage"])
-                _wait_for_other_machines(plan, supervisor, poller, status)
+                if not status.superseded_launch_ids:  # Otherwise they wait for this one.
+                    _wait_for_other_machines(plan, supervisor, poller, status)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
             supervisor.stop_nodes(["agent", "coordinator", "storage"], exit_timeout)
@@ -170,17 +174,28 @@ def _wait_for_end(
         elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
             message = "no checkpoint could be committed after SIGTERM"
             return replace(shown or JobStatus(state="stopped"), state="stopped", message=message)
+        end_time = poller.client.other_job_end_time
+        if plan.job_id and end_time and time.monotonic() - end_time > 3 * plan.job.failure_timeout:
+            raise UsageError(
+                f"{plan.run_dir} belongs to the job {plan.job_id:x}, which has no quorum, and "
+                "another job with the same --join has ended. To join that one, empty the directory."
+            )
         if status is None:
             if (error := poller.client.authentication_error) and not is_created:
                 raise UsageError(error)
             if time.monotonic() - reply_time > plan.job.failure_timeout:
-                silent = JobStatus(state="waiting", message="no coordinator answers")
+                silent = JobStatus(
+                    state="waiting", message=poller.client.job_error or "no coordinator answers"
+                )
                 observer.show_status(retain_progress(shown, silent))
             continue
         reply_time = time.monotonic()
-        if status.generation and not is_created:
-            replace_file(plan.run_dir / CREATED_NAME, b"")
-            supervisor.forbid_creation()
+        # A leader without a quorum may be that of an abandoned job.
+        is_settled = not plan.machine or status.has_quorum or status.state in FINAL_STATES
+        if status.generation and status.job_id and is_settled and not is_created:
+            write_job_id(plan.run_dir, status.job_id)
+            supervisor.bind_nodes(status.job_id if plan.machine else 0)
+            poller.client.job_id = status.job_id
             is_created = True
         if _has_left(plan, status):
             message = f"machine {plan.machine} is drained"
@@ -190,6 +205,10 @@ def _wait_for_end(
                     f"{plan.run_dir} until the machine rejoins, or another one has replaced it"
                 )
             return replace(status, state="stopped", message=message)
+        superseded_ids = status.superseded_launch_ids
+        if plan.job.target and superseded_ids and plan.launch_id not in superseded_ids:
+            message = "waiting for a coordinator of the ended launch to exit"
+            status = replace(status, state="waiting", message=message)
         if status.state in FINAL_STATES:
             return status if has_joined else explain_missed_job(plan, status)
         has_joined |= status.is_leader

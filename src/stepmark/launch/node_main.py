@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
-from stepmark.protocol.config import NodeConfig, Role
+from stepmark.protocol.config import NodeConfig, Role, digest_join_list
 from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import bind_to_parent
 from stepmark.quorum.messages import NodeInfo
@@ -87,6 +87,7 @@ async def _run_node(config: NodeConfig, launcher: socket.socket) -> None:
         config.data_dir,
         has_target=config.job.target is not None,
     )
+    info = replace(info, job_id=config.job_id, join_digest=digest_join_list(config.coordinators))
     exit_code = 0
     try:
         async with asyncio.TaskGroup() as tasks:

@@ -24,6 +24,7 @@ from stepmark.reader.run_directory import (
     TOKEN_NAME,
     list_storage_directories,
     list_witness_directories,
+    read_job_id,
     write_launch_info,
 )
 from stepmark.transport.handshake import Credentials, TlsFiles
@@ -49,6 +50,8 @@ class LaunchPlan:
     lease: DirectoryLease
     nodes: list[NodeConfig] = field(default_factory=list)
     coordinators: tuple[Address, ...] = ()
+    job_id: int = 0
+    """The job of a machine's run directory, or 0. No other job can reach a local cluster."""
     launch_id: int = field(default_factory=lambda: 1 + secrets.randbits(62))
 
     def add_node(
@@ -79,6 +82,7 @@ class LaunchPlan:
             coordinators=(),
             credentials=self.credentials,
             job=self.job,
+            job_id=self.job_id,
         )
         self.nodes.append(config)
         return config.address
@@ -170,10 +174,13 @@ def plan_machine(
     check_token_file(options.token_file)
     check_token_strength(options.token_file, options.credentials.job_name)
     run_dir, lease = _prepare_directory(resources, run_dir, job)
-    job = replace(job, create=job.create and not (run_dir / CREATED_NAME).exists())
+    # With --from-archive, a machine that stores nothing may join its job's successor.
+    job_id = read_job_id(run_dir) if options.has_storage or job.archive_url is None else 0
+    job = replace(job, create=job.create and not (job_id or (run_dir / CREATED_NAME).exists()))
     host, port = options.host, options.port
     own_entry = next((entry for entry in options.join if _is_same(entry, (host, port))), None)
     plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
+    plan.job_id = job_id
 
     # No other machine reaches LOOPBACK, so each command there counts as one, as in a local run.
     domain = options.failure_domain or (None if host in (LOOPBACK, "localhost") else host)

@@ -79,6 +79,7 @@ class Supervisor:
         self._log_descriptor = log_descriptor
         self._selector = selectors.DefaultSelector()
         self._lease = lease
+        self._job_id = 0
         self._suspension_check_time = self._lease_check_time = 0.0
 
     def poll_nodes(self, timeout_seconds: float, is_terminating: bool = False) -> None:
@@ -112,12 +113,17 @@ class Supervisor:
             slot.start_time = time.monotonic() + slot.restart_delay
 
     def add_node(self, config: NodeConfig) -> None:
-        self._slots.append(_Slot(config))
+        self._slots.append(_Slot(replace(config, job_id=self._job_id or config.job_id)))
 
-    def forbid_creation(self) -> None:
-        """The job exists, so a coordinator that restarts must never create it again."""
+    def bind_nodes(self, job_id: int) -> None:
+        """The job exists, so a coordinator that restarts must never create it again.
+
+        A node that restarts accepts only job_id, unless that is 0.
+        """
+        self._job_id = job_id
         for slot in self._slots:
-            slot.config = replace(slot.config, job=replace(slot.config.job, create=False))
+            job = replace(slot.config.job, create=False)
+            slot.config = replace(slot.config, job=job, job_id=job_id)
 
     def stop_nodes(
         self, roles: Collection[Role], timeout_seconds: float = EXIT_TIMEOUT_SECONDS

@@ -2,9 +2,11 @@
 
 import math
 import sys
+from collections.abc import Iterable
 from typing import Literal
 
-from msgspec import Struct
+import xxhash
+from msgspec import Struct, msgpack
 
 from stepmark.errors import UsageError
 from stepmark.transport.handshake import Credentials
@@ -13,6 +15,7 @@ from stepmark.transport.sockets import Address
 Role = Literal["storage", "coordinator", "agent"]
 EVENT_LOG_NAME = "events.jsonl"
 MINIMUM_VOTERS = 3
+MAX_COORDINATORS = 9
 ABSENCE_TIMEOUTS = 3
 """A node keeps its vote and its fragments for this many failure timeouts, to allow a restart."""
 SPEED_SAMPLE_SECONDS = 1.5
@@ -143,11 +146,17 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     """The name and the data directory of each witness that this process also runs."""
     args_fingerprint: str = ""
     """The launcher computes it once for all workers, because that is slow."""
+    job_id: int = 0
+    """See NodeInfo."""
 
     def list_shared_descriptors(self) -> tuple[int, ...]:
         """Return those that a node and an agent's workers inherit, apart from `memory`."""
         gate = self.gate
         return (self.listener_descriptor, *((gate.memory, gate.event) if gate else ()))
+
+
+def digest_join_list(coordinators: Iterable[Address]) -> int:
+    return xxhash.xxh3_64_intdigest(msgpack.encode(sorted(coordinators)))
 
 
 def split_target(target: str) -> tuple[str, str]:

@@ -22,10 +22,13 @@ class CoordinatorReport(Struct, frozen=True, tag=True):
     info: NodeInfo
     counter: int
     agent_count: int
+    job_id: int = 0
+    has_quorum: bool = False
 
 
 class CoordinatorList(Struct, frozen=True, tag=True):
     coordinators: tuple[Address, ...]
+    job_id: int = 0
 
 
 class NodeStatus(Struct, frozen=True):
@@ -148,6 +151,12 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """Why each of these agents cannot take a rank."""
     ended_launch_ids: tuple[int, ...] = ()
     """After an outcome: the launchers whose live coordinators would not start the job again."""
+    job_id: int = 0
+    join_digest: int = 0
+    foreign_machines: tuple[str, ...] = ()
+    """They have this job's --join, but their directories belong to another job."""
+    superseded_launch_ids: tuple[int, ...] = ()
+    """If not empty, a final state applies only to these launchers: the others are a new launch."""
 
     def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
         """error is that of a copy which the leader is still retrying."""
@@ -199,6 +208,8 @@ class Command(Struct, frozen=True, tag=True):
     """pin, unpin, rollback: random. The record lists it once the edit is committed."""
     previous_edit_id: int = 0
     """The edit applies only while this is the record's last one."""
+    job_id: int = 0
+    """Only that job obeys it. 0 while no job exists."""
 
 
 class RecordRequest(Struct, frozen=True, tag=True):
@@ -214,3 +225,5 @@ class RecordReply(Struct, frozen=True, tag=True):
     coordinators: tuple[Address, ...] = ()
     timeline: bytes = b""
     """Unlike the record's, it extends to the present."""
+    job_id: int = 0
+    join_digest: int = 0

@@ -20,6 +20,9 @@ class NodeInfo(Struct, frozen=True, array_like=True):
     data_dir: str = ""
     has_target: bool = True
     """False if the process only serves a stored job."""
+    job_id: int = 0
+    """The job that its run directory belonged to when it started; 0 if there was none."""
+    join_digest: int = 0
 
     @property
     def is_in_local_cluster(self) -> bool:

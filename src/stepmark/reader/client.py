@@ -3,12 +3,15 @@
 import queue
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
 
+from stepmark.protocol.config import MAX_COORDINATORS, digest_join_list
 from stepmark.protocol.control import (
+    FINAL_STATES,
     Command,
     JobStatus,
     RecordReply,
@@ -30,17 +33,26 @@ ReplyT = TypeVar("ReplyT", JobStatus, RecordReply)
 class ControlClient:
     def __init__(
         self,
-        seeds: Iterable[Address],
+        seeds: Sequence[Address],
         credentials: Credentials,
         timeout_seconds: float = TIMEOUT_SECONDS,
         leader_wait_seconds: float = LEADER_WAIT_SECONDS,
+        job_id: int = 0,
     ) -> None:
+        self.job_id = job_id
+        """Only this job's replies count. With 0, each request chooses, until a command is sent."""
+        self.job_error: str | None = None
+        """Why the last request's replies did not count."""
+        self.other_job_end_time: float | None = None
+        """When another job with the same --join had ended, if this one has had no quorum since."""
         self.authentication_error: str | None = None
         self._seeds = self._addresses = set(seeds)
+        self._join_digests = {digest_join_list(seeds[:n]) for n in range(1, MAX_COORDINATORS + 1)}
+        """A job's coordinators are the first entries of its --join."""
         self._timeout_seconds = timeout_seconds
         self._leader_wait_seconds = leader_wait_seconds
         self._pool = ConnectionPool(credentials)
-        self._generation = 0
+        self._generation = self._generation_job_id = 0
         self._leader_address: Address | None = None
         self._busy: set[Address] = set()
         self._is_refusing: dict[Address, bool] = {}
@@ -49,9 +61,17 @@ class ControlClient:
         self, include_nodes: bool = True, commands: Sequence[Command] = ()
     ) -> JobStatus | None:
         """Send commands to every coordinator. Return the leader's status, else any, else None."""
-        commands = [msgspec.structs.replace(c, generation=self._generation) for c in commands]
+        if commands and not self.job_id:
+            status = self.get_status(include_nodes=False)
+            if status is None:
+                return None
+            self.job_id = status.job_id
+        commands = [
+            msgspec.structs.replace(c, generation=self._generation, job_id=self.job_id)
+            for c in commands
+        ]
         replies = self._find_leader([*commands, StatusRequest(include_nodes)], JobStatus)
-        self._generation = max([self._generation, *(reply.generation for reply in replies)])
+        self._observe_replies(replies)
         return max(
             replies,
             key=lambda s: (s.is_leader, s.generation, s.state == "failed", len(s.nodes)),
@@ -64,8 +84,8 @@ class ControlClient:
         request, wait_seconds = StatusRequest(include_nodes=False), self._leader_wait_seconds
         addresses = {address} if address else set()
         for reply in self._query_coordinators(addresses, [request], JobStatus, wait_seconds):
-            if reply.has_quorum:
-                self._generation = max(self._generation, reply.generation)
+            if reply.has_quorum and self.job_id in (0, reply.job_id):
+                self._observe_replies([reply])
                 self._addresses = self._seeds.union(reply.coordinators)
                 return reply
         return self.get_status(include_nodes=False)
@@ -82,17 +102,48 @@ class ControlClient:
     def close(self) -> None:
         self._pool.close()
 
+    def _observe_replies(self, replies: list[JobStatus]) -> None:
+        job_id = max((reply.job_id for reply in replies), default=0) or self._generation_job_id
+        known = self._generation if job_id == self._generation_job_id else 0
+        self._generation = max([known, *(reply.generation for reply in replies)])
+        self._generation_job_id = job_id
+        if any(reply.has_quorum for reply in replies):
+            self.other_job_end_time = None
+
     def _find_leader(self, messages: Sequence[object], reply_type: type[ReplyT]) -> list[ReplyT]:
         """Ask the known coordinators; if none has a quorum, also those that their replies name."""
         queried_addresses = self._addresses
         replies = self._query_coordinators(queried_addresses, messages, reply_type)
-        if replies:
-            self._addresses = self._seeds.union(*(reply.coordinators for reply in replies))
-        if not any(reply.has_quorum for reply in replies):
+        if selected := self._select_job(replies):
+            self._addresses = self._seeds.union(*(reply.coordinators for reply in selected))
+        if not any(reply.has_quorum for reply in selected):
             replies += self._query_coordinators(
                 self._addresses - queried_addresses, messages, reply_type
             )
-        return replies
+        return self._select_job(replies)
+
+    def _select_job(self, replies: list[ReplyT]) -> list[ReplyT]:
+        """Without a job_id, prefer a job with this --join, then a quorum, then most replies."""
+        counts = Counter(reply.job_id for reply in replies if reply.job_id)
+        quorate = {reply.job_id for reply in replies if reply.has_quorum}
+        named = {reply.job_id for reply in replies if reply.join_digest in self._join_digests}
+        scores = {key: (key in named, key in quorate, count) for key, count in counts.items()}
+        best = [key for key, score in scores.items() if score == max(scores.values())]
+        job_id, self.job_error = self.job_id or max(best, default=0), None
+        if not self.job_id and len(quorate.intersection(best)) > 1:
+            self.job_error = "two jobs answer at these coordinators; name only those of one"
+            return []
+        others = [reply for reply in replies if reply.job_id not in (0, job_id)]
+        if others:
+            self.job_error = (
+                f"another job ({others[0].job_id:x}) answers at the coordinators of this "
+                f"directory's job ({job_id:x})"
+            )
+        for reply in others:
+            is_ended = isinstance(reply, JobStatus) and reply.state in FINAL_STATES
+            if is_ended and reply.join_digest == digest_join_list(self._seeds):
+                self.other_job_end_time = self.other_job_end_time or time.monotonic()
+        return [reply for reply in replies if reply.job_id in (0, job_id)]
 
     def _query_coordinators(
         self,
@@ -110,7 +161,7 @@ class ControlClient:
                     for message in messages:
                         send_message(connection, message)
                     reply = receive_message(connection, msgspec.msgpack.Decoder(reply_type))
-                if reply.has_quorum:
+                if reply.has_quorum and self.job_id == reply.job_id:
                     self._leader_address = address
             except AuthenticationError as error:
                 self.authentication_error = f"coordinator {address[0]}:{address[1]}: {error}"
@@ -126,7 +177,7 @@ class ControlClient:
         for address in addresses:
             threading.Thread(target=query_coordinator, args=(address,), daemon=True).start()
         replies: list[ReplyT] = []
-        deadline = time.monotonic() + (wait_seconds or self._timeout_seconds)
+        deadline = last_deadline = time.monotonic() + (wait_seconds or self._timeout_seconds)
         for _ in addresses:
             try:
                 reply = results.get(timeout=max(0.0, deadline - time.monotonic()))
@@ -134,6 +185,10 @@ class ControlClient:
                 break
             if reply is not None:
                 replies.append(reply)
+                if self.job_id and reply.job_id not in (0, self.job_id):
+                    continue
                 wait = GRACE_SECONDS if reply.has_quorum else self._leader_wait_seconds
                 deadline = min(deadline, time.monotonic() + wait)
+                if not self.job_id and len({other.job_id for other in replies} - {0}) > 1:
+                    deadline = last_deadline  # Either job's leader may be yet to answer.
         return replies

@@ -30,6 +30,7 @@ from stepmark.reader.run_directory import (
     CREATED_NAME,
     count_nodes_per_disk,
     is_running_on_this_host,
+    read_job_id,
     read_launch_info,
 )
 from stepmark.reader.view import CommittedView
@@ -89,14 +90,20 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
 
 class Job:
     def __init__(
-        self, coordinators: Sequence[Address], credentials: Credentials, local_dir: Path | None
+        self,
+        coordinators: Sequence[Address],
+        credentials: Credentials,
+        local_dir: Path | None,
+        job_id: int = 0,
     ) -> None:
         """local_dir is set if it holds every storage node. The methods are thread-safe."""
         self.local_dir = local_dir
         self._coordinators = coordinators
         # Without the files, only the leader's reply shows that another reply is stale.
         wait_seconds = LEADER_WAIT_SECONDS if local_dir else TIMEOUT_SECONDS
-        self._client = ControlClient(coordinators, credentials, leader_wait_seconds=wait_seconds)
+        self._client = ControlClient(
+            coordinators, credentials, leader_wait_seconds=wait_seconds, job_id=job_id
+        )
         self._leader_status: JobStatus | None = None
         self._remote_source = RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)
         self._view: CommittedView | None = None
@@ -108,7 +115,12 @@ class Job:
         info = read_launch_info(run_dir, LAUNCH_TIMEOUT_SECONDS)
         if info.is_local and not is_running_on_this_host(run_dir, info):
             return cls((), Credentials(""), run_dir)
-        return cls(info.coordinators, info.load_credentials(), run_dir if info.is_local else None)
+        if info.is_local:
+            return cls(info.coordinators, info.load_credentials(), run_dir)
+        job_id = read_job_id(run_dir)
+        if not (job_id or is_running_on_this_host(run_dir, info) or find_remote_holder(run_dir)):
+            raise UsageError(f"{run_dir} holds no job: its `node` command never joined one")
+        return cls(info.coordinators, info.load_credentials(), None, job_id)
 
     def is_running(self) -> bool:
         run_dir = self.local_dir
@@ -279,6 +291,8 @@ class Job:
     def _raise_unreachable(self) -> NoReturn:
         if error := self._client.authentication_error:
             raise UsageError(error)
+        if error := self._client.job_error:
+            raise UnreachableError(error)
         addresses = join_names(f"{host}:{port}" for host, port in self._coordinators)
         raise UnreachableError(
             f"no coordinator answers at {addresses}; after a run, `stepmark node` without a "

@@ -13,13 +13,17 @@ from stepmark.files import replace_file
 from stepmark.protocol.process import read_stat_fields
 from stepmark.protocol.text import get_natural_order
 from stepmark.reader.lease import find_remote_holder
+from stepmark.storage.control_files import read_state
 from stepmark.transport.handshake import Credentials, TlsFiles
 from stepmark.transport.sockets import Address
 from stepmark.transport.tokens import read_secret
 
 TOKEN_NAME = "token"
 CREATED_NAME = "created"
-"""Exists once the job is created. From then on, empty storage is an error, not a new job."""
+"""Exists once the job is created. From then on, empty storage is an error, not a new job.
+
+It holds the job's id, except in a format before version 4.
+"""
 LAUNCH_NAME = "launch.json"
 
 
@@ -34,6 +38,8 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     job_name: str
     tls: TlsFiles | None
     is_network_trusted: bool = False
+    directory_inode: int | None = None
+    """Tells the run directory from a copy of it."""
 
     def load_credentials(self) -> Credentials:
         secret = read_secret(Path(self.token_file), self.job_name)
@@ -66,6 +72,7 @@ def write_launch_info(
         credentials.job_name,
         credentials.tls,
         credentials.is_network_trusted,
+        run_dir.stat().st_ino,
     )
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 
@@ -81,7 +88,26 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
 
 
 def is_running_on_this_host(run_dir: Path, info: LaunchInfo) -> bool:
-    return read_start_ticks(info.pid) == info.start_ticks and not find_remote_holder(run_dir)
+    is_alive = read_start_ticks(info.pid) == info.start_ticks
+    is_original = info.directory_inode in (None, run_dir.stat().st_ino)
+    return is_alive and is_original and not find_remote_holder(run_dir)
+
+
+def write_job_id(run_dir: Path, job_id: int) -> None:
+    replace_file(run_dir / CREATED_NAME, b"%x\n" % job_id)
+
+
+def read_job_id(run_dir: Path) -> int:
+    """Return the job that the directory of a `node` command belongs to, or 0."""
+    try:
+        return int((run_dir / CREATED_NAME).read_bytes(), 16)
+    except (FileNotFoundError, ValueError):
+        pass
+    for name in ("storage", "witness"):
+        with suppress(OSError):  # The node reports an unreadable file itself.
+            if (state := read_state(run_dir / name)) and state.job_id:
+                return state.job_id
+    return 0
 
 
 def count_nodes_per_disk(run_dir: Path) -> int | None:

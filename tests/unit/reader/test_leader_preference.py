@@ -9,6 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from stepmark.protocol.config import digest_join_list
 from stepmark.protocol.control import JobStatus, RecordReply, RecordRequest, StatusRequest
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import ControlRecord, Version
@@ -48,7 +49,14 @@ class Coordinator(socketserver.ThreadingTCPServer):
         status = self.status
         record = ControlRecord(7, Version(status.generation, status.committed_step), 1, ())
         encoded = encode_envelope(record) if status.is_leader else b""
-        return RecordReply(encoded, (), status.has_quorum, status.coordinators)
+        return RecordReply(
+            encoded,
+            (),
+            status.has_quorum,
+            status.coordinators,
+            job_id=status.job_id,
+            join_digest=status.join_digest,
+        )
 
 
 @pytest.fixture
@@ -119,3 +127,29 @@ def test_poll_asks_a_standby_only_once_the_leader_has_no_quorum(start_coordinato
         assert standby.request_count == 1
         leader.status, standby.status = SUPERSEDED, replace(LEADER, generation=3)
         assert poller.poll_status().generation == 3
+
+
+def test_job_with_a_quorum_outranks_the_leader_of_an_abandoned_one(start_coordinator):
+    abandoned = start_coordinator(replace(SUPERSEDED, generation=9, job_id=1))
+    with open_job(abandoned, start_coordinator(replace(LEADER, job_id=2))) as job:
+        assert read_committed_steps(job) == (40, 40)
+
+
+def test_job_with_this_join_list_outranks_one_on_a_drained_host(start_coordinator, monkeypatch):
+    monkeypatch.setattr(client, "GRACE_SECONDS", 60)
+    other = start_coordinator(replace(LEADER, generation=9, committed_step=7, job_id=1))
+    own = start_coordinator(LEADER)
+    digest = digest_join_list([other.server_address, own.server_address])
+    own.status = replace(SUPERSEDED, job_id=2, join_digest=digest)
+    with open_job(own, other) as job:
+        assert job.get_status().committed_step == 20
+
+
+def test_two_equal_jobs_are_refused(start_coordinator, monkeypatch):
+    monkeypatch.setattr(client, "GRACE_SECONDS", 60)
+    coordinators = [start_coordinator(replace(LEADER, job_id=job_id)) for job_id in (1, 2)]
+    with (
+        open_job(*coordinators) as job,
+        pytest.raises(job_module.UnreachableError, match="two jobs"),
+    ):
+        job.get_status()

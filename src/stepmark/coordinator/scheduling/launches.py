@@ -7,7 +7,7 @@ that starts meanwhile joins it. No rank is assigned before the record names the 
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.record import ControlRecord, has_majority
 
 
 def list_launcher_ids(context: CoordinatorContext) -> tuple[int, ...]:
@@ -23,6 +23,22 @@ def is_launch_recorded(context: CoordinatorContext, record: ControlRecord) -> bo
 def is_recovery(context: CoordinatorContext, record: ControlRecord) -> bool:
     """Whether the next generation resumes from a checkpoint that its own launch has committed."""
     return record.get_launch_checkpoint() is not None and is_launch_recorded(context, record)
+
+
+def list_superseded_launchers(
+    context: CoordinatorContext, record: ControlRecord
+) -> tuple[int, ...]:
+    """Call it after an election. Return the outcome's launchers if a new launch has elected one.
+
+    That leader has missed the end of its own launch. Unlike the late machines of that launch, the
+    new one's launchers must not take the outcome for theirs.
+    """
+    launch_ids = record.outcome.launch_ids if record.outcome else ()
+    if context.info.launch_id not in launch_ids:
+        return ()
+    nodes = context.registry.get_acceptors()
+    survivors = [node for node, report in nodes.items() if report.info.launch_id in launch_ids]
+    return () if has_majority(record, survivors) else launch_ids
 
 
 def list_accepted_changes(context: CoordinatorContext, record: ControlRecord) -> tuple[str, ...]:

@@ -1,0 +1,67 @@
+"""Keeps the processes of other jobs, which share this job's token and addresses, out of it."""
+
+from stepmark.coordinator.registry import Registry, Report, get_job_id
+from stepmark.protocol.agent import AgentReport
+from stepmark.protocol.control import CoordinatorReport
+from stepmark.protocol.text import join_names
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ControlRecord
+
+
+class OtherJobs:
+    def __init__(self, info: NodeInfo, registry: Registry, failure_timeout: float) -> None:
+        self.joined_job_ids: set[int] = set()
+        """Of the coordinators that this one's --join leads to."""
+        self._info = info
+        self._registry = registry
+        self._failure_timeout = failure_timeout
+        self._reports: dict[int, tuple[float, Report]] = {}
+        self._shortage_time: float | None = None
+
+    def __contains__(self, process_id: int) -> bool:
+        return process_id in self._reports
+
+    def filter_report(self, now: float, report: Report) -> bool:
+        """Return whether the report is another job's, and must stay out of the registry.
+
+        A coordinator that has no job yet ignores one with another --join, unless it has joined it:
+        that job's nodes may only be looking for a coordinator that once had this address.
+        """
+        registry, job_id, info = self._registry, get_job_id(report), report.info
+        is_candidate = info.join_digest == self._info.join_digest or job_id in self.joined_job_ids
+        if job_id in (0, registry.job_id) or (is_candidate and not registry.is_bound):
+            self._reports.pop(info.process_id, None)
+            return False
+        self._reports[info.process_id] = (now, report)
+        registry.remove_process(info.process_id)
+        return True
+
+    def remove_silent_processes(self, now: float) -> None:
+        deadline = now - self._failure_timeout
+        self._reports = {key: entry for key, entry in self._reports.items() if entry[0] > deadline}
+
+    def list_machines(self) -> tuple[str, ...]:
+        """Return those that were started with this job's --join, but belong to another job."""
+        return tuple(sorted({report.info.machine for report in self._list_reports()}))
+
+    def find_conflict(self, now: float, record: ControlRecord, is_creator: bool) -> str:
+        """Return why the job should not have been created, if machines that came late show it."""
+        origin_id = record.archive.origin[0] if record.archive.origin else 0
+        reports = [report for report in self._list_reports() if get_job_id(report) != origin_id]
+        has_rival = any(isinstance(r, CoordinatorReport) and r.has_quorum for r in reports)
+        missing_count = record.world_size - len(self._registry.agents)
+        is_short = 0 < missing_count <= sum(isinstance(r, AgentReport) for r in reports)
+        is_short &= not any(checkpoint.generation for checkpoint in record.checkpoints)
+        self._shortage_time = (self._shortage_time or now) if is_short else None
+        is_blocked = now - (self._shortage_time or now) > self._failure_timeout
+        if not (is_blocked or (is_creator and has_rival)):
+            return ""
+        return (
+            f"this job is new, but {join_names({report.info.machine for report in reports})} with "
+            "the same --join belong to an earlier one. To resume that, empty the --dir of the "
+            "other machines, and omit --create. To discard it, empty theirs."
+        )
+
+    def _list_reports(self) -> list[Report]:
+        digest = self._info.join_digest
+        return [report for _, report in self._reports.values() if report.info.join_digest == digest]

@@ -1,0 +1,136 @@
+"""Jobs that share a token and addresses stay apart, on real processes."""
+
+import json
+import shutil
+from contextlib import suppress
+
+import psutil
+import pytest
+
+from tests.cluster.acceptance.machines import Machines
+from tests.cluster.acceptance.support import list_descendants
+from tests.cluster.harness import kill_launchers, read_command_output, run_command, wait_until
+
+OPTIONS = ("--create", "--checkpoint-steps", 2, "--failure-timeout", 2)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    machines = Machines(tmp_path, host_count=6)
+    yield machines
+    machines.kill()
+
+
+def run_until_commit(machines, indexes, *options, workers=1):
+    machines.hold_at("step-5")
+    machines.start(indexes, *OPTIONS, *options, workers=workers)
+    return wait_for_commit(machines)
+
+
+def wait_for_commit(machines):
+    return machines.wait_for_status(lambda s: s["committed_step"] == 4 and s["has_quorum"])
+
+
+def get_directory(machines, index):
+    return machines.root / machines.hosts[index]
+
+
+def set_join_list(machines, indexes):
+    machines.connection_options[1] = ",".join(machines.hosts[index] for index in indexes)
+
+
+def test_directory_does_not_reach_the_next_job_on_its_ports(machines):
+    run_until_commit(machines, range(3))
+    machines.kill()
+    first = get_directory(machines, 0).rename(machines.root / "first")
+    for index in (1, 2):
+        shutil.rmtree(get_directory(machines, index))
+    run_until_commit(machines, range(3))
+    for command in ("output", "stop"):
+        result = run_command(command, "--dir", first, check=False)
+        assert result.returncode == 1 and b"another job" in result.stderr
+    machines.hold_at(None)
+    machines.wait(0)
+
+
+def test_copy_of_a_running_local_job_is_not_that_job(job, tmp_path):
+    job.run_until("step-5", 4, checkpoint_steps=2)
+    copy = tmp_path / "copy"
+    shutil.copytree(job.cluster.run_dir, copy, ignore=shutil.ignore_patterns("staging-*", "*.tmp"))
+    assert not json.loads(read_command_output("status", "--dir", copy, "--json"))["nodes"]
+
+
+@pytest.mark.parametrize("are_workers_late", [False, True])
+def test_create_is_refused_if_only_the_workers_have_their_directories(machines, are_workers_late):
+    def start_storage():
+        machines.start(range(3), *OPTIONS, "--agents", 0, workers=1)
+
+    start_storage()
+    run_until_commit(machines, [3], "--no-storage")
+    machines.kill()
+    for index in range(3):
+        shutil.rmtree(get_directory(machines, index))
+    machines.hold_at(None)
+    step_count = len(machines.list_executed_steps())
+    if are_workers_late:
+        start_storage()
+        machines.wait_for_status(lambda status: status["has_quorum"])
+    machines.start([3], *OPTIONS, "--no-storage", workers=1)
+    if not are_workers_late:
+        start_storage()
+    wait_until(
+        lambda: None not in [p.poll() for p in machines.processes.values()], machines.read_logs
+    )
+    assert 0 not in [process.poll() for process in machines.processes.values()]
+    assert "--dir of" in machines.read_logs()
+    assert len(machines.list_executed_steps()) == step_count
+
+
+def test_job_that_empty_machines_created_yields_to_the_intact_one(machines):
+    first_id = run_until_commit(machines, range(4), "--storage-nodes", 4)["job_id"]
+    machines.kill()
+    shutil.rmtree(get_directory(machines, 0))
+    assert run_until_commit(machines, [0, 4, 5])["job_id"] != first_id
+    machines.start([1, 2, 3], *OPTIONS, "--accept-bare-majority", workers=1)
+    machines.wait(1, [0, 4, 5])
+    assert "belong to an earlier one" in machines.read_logs()
+    assert wait_for_commit(machines)["job_id"] == first_id
+    machines.hold_at(None)
+    machines.wait(0)
+
+
+def test_new_job_on_a_former_coordinator_host_runs_by_itself(machines):
+    machines.start(range(3), *OPTIONS, "--agents", 0, "--storage-nodes", 4, workers=1)
+    first_id = run_until_commit(machines, [3], "--storage-nodes", 4)["job_id"]
+    kill_launchers([machines.processes.pop(0)])
+    shutil.rmtree(get_directory(machines, 0))
+    first_join = machines.connection_options[1]
+    set_join_list(machines, [0, 4, 5])
+    machines.start([0, 4, 5], *OPTIONS, workers=2)
+    status = machines.wait_for_status(lambda s: s["workers"] == 2 and s["committed_step"] == 4)
+    assert status["job_id"] != first_id and len(status["nodes"]) <= 9
+    machines.connection_options[1] = first_join
+    assert wait_for_commit(machines)["job_id"] == first_id
+    machines.hold_at(None)
+    machines.wait(0)
+
+
+def test_machine_that_missed_the_end_does_not_end_the_next_launch(machines):
+    machines.configure(epochs=1)
+    run_until_commit(machines, range(5), "--storage-nodes", 5)
+    processes = [
+        psutil.Process(machines.processes[0].pid),
+        *list_descendants(machines.processes[0]),
+    ]
+    for process in processes:
+        process.suspend()
+    machines.wait_for_status(lambda s: s["has_quorum"] and s["generation"] > 1)
+    machines.hold_at(None)
+    machines.wait(0, range(1, 5))
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.resume()
+    machines.configure(epochs=2)
+    machines.start(range(1, 5), *OPTIONS, workers=1)
+    machines.wait(0, range(1, 5))
+    assert max(machines.list_executed_steps()) == 59
