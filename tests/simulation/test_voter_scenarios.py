@@ -17,8 +17,8 @@ from tests.simulation.scenario_steps import (
 )
 
 
-def start_cluster_in_domains(sizes):
-    cluster = Cluster(Settings(storage_nodes=sum(sizes), step_count=200))
+def start_cluster_in_domains(sizes, **settings):
+    cluster = Cluster(Settings(storage_nodes=sum(sizes), step_count=200, **settings))
     assign_domains(cluster, sizes)
     cluster.run_until_step(4)
     return cluster
@@ -70,6 +70,21 @@ def test_absent_voters_lose_their_votes_if_that_is_safer(node_count, absent_coun
     cluster.run_for(LONG_WAIT_SECONDS)
     assert len(cluster.checker.newest.voters) == node_count - absent_count
     assert get_redundancy(cluster) == expected
+
+
+@pytest.mark.parametrize(
+    ("sizes", "lost"), [((2, 2, 1), "rack0"), ((2, 1, 1), "rack2"), ((3, 3, 1), "rack0")]
+)
+def test_storage_node_restarts_after_one_of_three_domains_is_lost(sizes, lost):
+    cluster = start_cluster_in_domains(sizes, has_witnesses=False)
+    for host in wipe_domains(cluster, [lost]):
+        cluster.destroy_host(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    voters = list_voter_names(cluster)
+    node = next(node for node in cluster.list_nodes("storage") if node.host.name in voters)
+    cluster.crash_node(node)
+    cluster.start(node.host)
+    cluster.run_to_end()
 
 
 def test_redundancy_counts_the_voters_after_a_drain():

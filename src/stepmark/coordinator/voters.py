@@ -86,14 +86,16 @@ class VoterSelection:
             redundancy = count_losses(voters, available_domains)
             after_return = count_losses(voters, intact_domains)
             available_count = len(voters & available)
+            surplus = available_count - (len(voters) // 2 + 1)
             return (
                 redundancy >= 0,
                 -len(voters & self.drained),
                 protected <= voters or after_return >= current_after_return,
                 redundancy,
+                surplus > 0,  # A bare majority survives neither a lost disk nor a restart.
                 after_return,
                 -len(voters & self.terminating),
-                available_count - len(voters) // 2,
+                surplus,
                 available_count,
             )
 
