@@ -6,7 +6,6 @@
 - **Fix.** The call compares the fingerprint, arguments and step count in a collective that the replay check does not
   hash, so stored digests still apply. A differing dataset is a `DataError` of the rank in the minority, with the file's
   name. Jobs of rules version 1 log the difference.
-- **Test.** `tests/unit/data/test_file_lists.py::test_iterate_share_*`. The script is now inconclusive: the machine
-  is quarantined with a `DataError` and the job waits for a spare, but the file's name is in the rank's log, which the script
-  does not read.
+- **Test.** `tests/unit/data/test_file_lists.py::test_iterate_share_*`. The script passes. It first showed that nothing
+  named the file while the job waited for a spare, so a rank now logs its own `DataError`.
 - **Cost.** One `all_gather` for each call. The dataset is opened by the call instead of the first `next`.

@@ -131,6 +131,8 @@ def _create_failure(session: Session, error: BaseException) -> Failure:
     error_type = type(error).__name__
     if isinstance(error, DataError):
         origin = NOT_WAITING if error.is_from_peer else session.assignment.rank
+        if not error.is_from_peer:  # While the job waits for a spare, nothing else names the file.
+            print(message, file=sys.stderr)
         fingerprint = session.input_fingerprint
         return Failure(generation, "input", step, message, origin, error_type, fingerprint)
     is_starting = session.page.read().activity == "starting"

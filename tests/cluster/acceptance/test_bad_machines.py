@@ -130,6 +130,8 @@ def test_machine_that_lacks_shards_of_a_new_job_is_replaced(deployment, tmp_path
     deployment.hold_at(None)
     deployment.check_exact_end()
     assert deployment.list_failures() == [("input", [deployment.names[index]])]
+    logs = deployment.root.glob("*/logs/rank-*")
+    assert any(f"data-{index}/" in path.read_text() for path in logs)
 
 
 def test_rank_moves_when_its_worker_dies_for_the_second_time(deployment):

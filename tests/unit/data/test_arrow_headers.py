@@ -4,8 +4,9 @@ import pyarrow.parquet
 import pytest
 
 from stepmark.data import ArrowDataset, ParquetDataset
+from stepmark.data.index.shard_index import load_changes
 from stepmark.errors import DataError
-from tests.unit.data.support import read_values
+from tests.unit.data.support import open_loader, read_values, simulate_process_restart
 
 WRITERS = [pyarrow.ipc.new_file, pyarrow.ipc.new_stream]
 
@@ -33,6 +34,14 @@ def test_swapped_column_names_change_the_fingerprint(tmp_path, new_writer, shard
     original = ArrowDataset(tmp_path / "*", columns).get_fingerprint()
     write_table(new_writer, tmp_path / f"{shard}", pyarrow.table([[1], [2]], ["b", "a"]))
     assert ArrowDataset(tmp_path / "*", columns).get_fingerprint() != original
+
+
+def test_file_with_an_edited_schema_is_named(tmp_path):
+    for names in (["a", "b"], ["b", "a"]):
+        write_table(pyarrow.ipc.new_file, tmp_path / "0.arrow", pyarrow.table([[1], [2]], names))
+        simulate_process_restart()
+        open_loader(ArrowDataset(tmp_path / "0.arrow"), tmp_path)
+    assert "0.arrow' changed in its schema" in load_changes(tmp_path)
 
 
 @pytest.mark.parametrize("row_count", [5, 40_000])

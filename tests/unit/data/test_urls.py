@@ -25,7 +25,7 @@ class RangeHandler(SimpleHTTPRequestHandler):
         path, _, query = self.path.partition("?")
         if self.server.statuses or query != self.server.query:
             self.send_error(self.server.statuses.pop() if self.server.statuses else 403)
-        elif "Range" in self.headers:
+        elif "Range" in self.headers and self.server.has_ranges:
             first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
             body = Path(self.translate_path(path)).read_bytes()[first : last + 1]
             self.send_response(206)
@@ -46,7 +46,7 @@ def server(tmp_path, monkeypatch):
     monkeypatch.setattr(retries, "RETRY_DELAYS_SECONDS", (0.001,) * 5)
     write_jsonl_shards(tmp_path / "data", [2, 1])
     with ThreadingHTTPServer((HOST, 0), partial(RangeHandler, directory=tmp_path)) as server:
-        server.statuses, server.query = [], ""
+        server.statuses, server.query, server.has_ranges = [], "", True
         server.url = f"http://{HOST}:{server.server_port}/data"
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         yield server
@@ -62,6 +62,13 @@ def read_ids(paths, directory):
 def test_http_outage_is_retried(tmp_path, server, status, name):
     server.statuses += [status] * 4
     assert read_ids(f"{server.url}/{name}", tmp_path) == [0, 1]
+
+
+def test_server_without_range_requests_is_refused(tmp_path, server):
+    server.has_ranges = False
+    (tmp_path / "data/000.jsonl").write_text('{"id": 0}\n' * 100_000)
+    with pytest.raises(DataError, match="does not support range requests"):
+        read_ids(f"{server.url}/000.jsonl", tmp_path)
 
 
 def test_missing_http_file_is_not_retried(tmp_path, server, caplog):

@@ -257,6 +257,8 @@ class _RemoteFiles(ShardFiles):
             if len(data) != length:  # This is transient unless the object has changed.
                 self._filesystem.invalidate_cache(path)
                 check_size(file, self._filesystem.info(path)["size"])
+                if len(data) > length:
+                    raise OSError(errno.EINVAL, "the server does not support range requests")
                 raise ConnectionError(f"expected {length} bytes, got {len(data)}")
             return data
 

@@ -279,6 +279,8 @@ class Indexer(msgspec.Struct, frozen=True):
                     pair[0] or pair[1] for pair in pairs if len(set(pair)) > 1
                 )
                 changes.append((shard.file.name, f"changed in bytes {offset} to {offset + length}"))
+            elif (previous.details, previous.footer) != (shard.details, shard.footer):
+                changes.append((shard.file.name, "changed in its schema or other metadata"))
         changes += [(name, "was removed") for name in old_shards]
         return ", ".join(
             f"{self.files.get_path(name)!r} {change}"
