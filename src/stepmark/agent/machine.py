@@ -42,6 +42,11 @@ KILLED_IMPORT_LIMIT = 5
 """This many kills in a row have a cause in the job, such as the memory that its import needs."""
 REIMPORT_TIMEOUTS = (6, 12, 30, 120)
 """The failure timeouts before each further import of a job that the launch has refused."""
+IMPORT_RETRY_COUNT = 3
+"""After an error, a launch waits for this many more imports, 0, 1 and 2 timeouts apart."""
+BLOCKED_IMPORT_SECONDS = 300.0
+COMPUTING_IMPORT_SECONDS = 1800.0
+"""An import is restarted after these times. Each restart multiplies both by 4."""
 
 
 class AgentMachine:
@@ -68,6 +73,7 @@ class AgentMachine:
         self._environment: dict[str, str] | None = None
         self._load_error: str | None = None
         self._load_seconds = math.inf
+        self._import_error_count = 0
         self._last_rank = self._index.rank
         self._rewrite_result: RewriteResult | None = None
         self._running_rewrite: StartRewrite | None = None
@@ -113,6 +119,7 @@ class AgentMachine:
                 self._worker.ready, self._worker.load_time = message.error is None, now
                 self._environment, self._load_error = message.environment, message.error
                 self._load_seconds = message.load_seconds
+                self._import_error_count = self._import_error_count + 1 if message.error else 0
             case ProgressMessage():
                 self._progress_text = message.text
             case Failure() if message.cause == "replay":
@@ -225,7 +232,7 @@ class AgentMachine:
         worker, directive, buffers = self._worker, self.directive, self.buffers
         if worker.killed:
             return []
-        is_unresponsive = self._is_worker_unresponsive(now)
+        is_unresponsive = self._is_worker_unresponsive(now) or self._is_import_overdue(now)
         if worker.needs_replacement(directive, is_unresponsive) or self._start_reimport(now):
             worker.killed = True
             return [KillWorker()]
@@ -261,10 +268,25 @@ class AgentMachine:
             # The leader then waits for the import, and does not fail the job for an old one.
             self._environment = self._load_error = None
             return True
+        if 0 < self._import_error_count <= IMPORT_RETRY_COUNT:
+            return now - worker.load_time >= (self._import_error_count - 1) * self._failure_timeout
         timeout_count = REIMPORT_TIMEOUTS[min(self._reimport_count, len(REIMPORT_TIMEOUTS) - 1)]
         is_due = now - worker.load_time > timeout_count * self._failure_timeout
         self._reimport_count += is_due
         return is_due
+
+    def _is_import_overdue(self, now: float) -> bool:
+        worker = self._worker
+        worker.start_time = now if worker.start_time is None else worker.start_time
+        if worker.load_time is not None:
+            return False
+        backoff, seconds = 4.0 ** min(self._killed_import_count, 16), now - worker.start_time
+        is_blocked = min(seconds, self.idle_seconds) > BLOCKED_IMPORT_SECONDS * backoff
+        return is_blocked or seconds > COMPUTING_IMPORT_SECONDS * backoff
+
+    def _retries_import(self) -> bool:
+        failure_count = self._import_error_count + self._killed_import_count
+        return bool(self.directive.requirements) and 0 < failure_count <= IMPORT_RETRY_COUNT
 
     def _has_launch_environment(self) -> bool:
         requirements, environment = self.directive.requirements, self._environment or {}
@@ -326,5 +348,6 @@ class AgentMachine:
             options=self._options,
             file_list_requests=self.file_list_requests,
             rewrite_progress=self.rewrite_progress,
+            retries_import=self._retries_import(),
         )
         return [Publish(report)]

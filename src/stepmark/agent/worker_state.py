@@ -14,6 +14,7 @@ class WorkerState:
     killed: bool = False
     assigned_generation: int = 0
     """The one generation that the process runs."""
+    start_time: float | None = None
     load_time: float | None = None
     """When its import ended, also with an error."""
     directive: WorkerDirective = field(default_factory=WorkerDirective)

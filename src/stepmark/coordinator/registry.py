@@ -46,6 +46,8 @@ class Registry:
         """Seconds of silence of the processes that the last check removed."""
         self.agent_exit_time = float("-inf")
         """The time of the last report of the agents that are gone."""
+        self.exited_agent: tuple[float, NodeInfo] | None = None
+        """The last that closed its connection, with the time of its last report."""
         self.unreliable_nodes: dict[int, float] = {}
         """Until when fragments avoid each node that has failed consecutive verifications."""
         self.start_time = 0.0
@@ -82,6 +84,8 @@ class Registry:
         if agent := self.agents.pop(process_id, None):
             self._remove_from_stage(agent)
             self.agent_exit_time = max(self.agent_exit_time, report_time)
+            if process_id not in self.timed_out:
+                self.exited_agent = (report_time, agent.info)
         self.repair_agents.pop(process_id, None)
         self.coordinators.pop(process_id, None)
         self.excluded.pop(process_id, None)

@@ -355,6 +355,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     """The snapshot of the directive's next_permit."""
     rewrite_progress: int = 0
     """It changes while the rewrite makes progress."""
+    retries_import: bool = False
+    """load_error may be transient, and does not fail the job yet."""
     options: LaunchOptions = LaunchOptions()
     """Of the agent's command."""
     file_list_requests: tuple[FileListRequest, ...] = ()

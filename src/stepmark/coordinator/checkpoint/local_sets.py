@@ -130,11 +130,27 @@ class SetCommit(Committer):
                 return
         # An agent that is gone before its timeout has exited, and its launcher restarts it.
         is_restarting = now - registry.agent_exit_time < config.failure_timeout / 2
+        is_restarting = is_restarting or self._is_agent_starting(now)
         may_complete = len(registry.agents) < record.world_size or (
             sets and is_restarting and self._lacks_rank(record)
         )
         if not (record.running_generation and may_complete and may_wait):
             self.phase = SetPhase.ABANDONED
+
+    def _is_agent_starting(self, now: float) -> bool:
+        """Whether a live launcher is still restarting an agent, as on a busy machine."""
+        context, registry = self._context, self._context.registry
+        if registry.exited_agent is None:
+            return False
+        exit_time, agent = registry.exited_agent
+        if now - exit_time > DEADLINE_TIMEOUTS * context.config.failure_timeout:
+            return False
+        processes = [context.info, *registry.list_processes()]
+        return all(info.name != agent.name for info in processes) and any(
+            info.launch_id == agent.launch_id
+            and (info.machine == agent.machine or agent.is_in_local_cluster)
+            for info in processes
+        )
 
     def _lacks_rank(self, record: ControlRecord) -> bool:
         ranks = {report.last_rank for report in self._context.registry.agents.values()}

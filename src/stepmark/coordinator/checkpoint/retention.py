@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
+from stepmark.quorum.record_size import can_retain, check_record_size
 
 MAX_MILESTONES = 100
 """In the cluster, whose record must stay small. An archive holds any number."""
@@ -25,7 +26,9 @@ def append_checkpoint(
     record = replace(
         record, checkpoints=(*record.checkpoints, added), skipped_milestone_count=count
     )
-    return retire_checkpoints(context, record)
+    record = retire_checkpoints(context, record)
+    check_record_size(record)
+    return record
 
 
 def retire_checkpoints(context: CoordinatorContext, record: ControlRecord) -> ControlRecord:
@@ -50,4 +53,5 @@ def _has_capacity(context: CoordinatorContext, record: ControlRecord, added: Che
     fits = not all(capacities.values()) or size <= MILESTONE_DISK_FRACTION * sum(
         capacities.values()
     )
+    fits &= can_retain(replace(record, checkpoints=(*record.checkpoints, added)), added.step)
     return fits and sum(checkpoint.is_milestone for checkpoint in kept) < MAX_MILESTONES

@@ -28,6 +28,8 @@ from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 
+SLOW_IMPORT_TIMEOUTS = 12
+
 
 class _Candidates(NamedTuple):
     agents: list[AgentReport]
@@ -49,6 +51,7 @@ class GroupFormation:
         self._recorder = recorder
         self._refusal_time: float | None = None
         self._loading_time: float | None = None
+        self._import_wait_time: float | None = None
         self._unrecorded_requirements: LaunchRequirements | None = None
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
@@ -178,8 +181,9 @@ class GroupFormation:
     ) -> None:
         usable_count = len(agents) - len(refusals)
         if usable_count >= record.world_size:
-            self.message, self._refusal_time = "", None
+            self.message, self._refusal_time = self._describe_imports(now, agents), None
             return
+        self._import_wait_time = None
         self.message = (
             f"waiting for a node: {usable_count} agents are up for {record.world_size} workers, "
             "and there is no spare"
@@ -190,6 +194,7 @@ class GroupFormation:
         # Once a launch has committed, a minority that cannot load the job is not the job's fault.
         may_wait = is_recovery(self._context, record) and not is_single_host(agents)
         is_refused = len(agents) >= record.world_size
+        is_refused &= not any(report.retries_import for report in agents)
         is_refused &= not (may_wait and len(refusals) <= usable_count)
         self._refusal_time = (self._refusal_time or now) if is_refused else None
         # An agent that is still starting could replace an ineligible spare, and an agent that a
@@ -198,6 +203,13 @@ class GroupFormation:
         timeout = self._context.config.failure_timeout if may_change else 0.0
         if self._refusal_time is not None and now - self._refusal_time >= timeout:
             raise MismatchError(refusals[0])
+
+    def _describe_imports(self, now: float, agents: list[AgentReport]) -> str:
+        self._import_wait_time = self._import_wait_time or now
+        timeout = SLOW_IMPORT_TIMEOUTS * self._context.config.failure_timeout
+        machines = {report.info.machine for report in agents if report.environment is None}
+        is_slow = now - self._import_wait_time > timeout
+        return f"waiting for the job's import on {join_names(machines)}" if is_slow else ""
 
 
 def _describe_quarantines(quarantines: dict[str, Quarantine]) -> str:
