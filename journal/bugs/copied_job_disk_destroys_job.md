@@ -15,6 +15,7 @@ that a standby kept the copy's record after the original had reached the same ve
 **Cost.** An election in which few nodes are ahead and a member is missing waits 3 T. With three voters, the job waits for
 the right directory.
 
-**Not covered.** If the original has not run since the copy was made, and was not stopped in order, a copy that is only ahead
-can look like the one current disk beside a lagging node and an old image. Three voters, or more with one missing for 3 T,
-then adopt it. Refusing would give up the tolerance of one old image. A copy that has most of the disks is adopted too.
+**Not covered.** A copy that is only ahead can look like the one current disk beside lagging nodes and an old image. It is
+adopted unless the others are a quorum, or a majority that shut down in order or directly before the copy's launch. So it can
+still win while other voters stay missing for 3 T. Refusing would give up the tolerance of one old image. A copy that has
+most of the disks is adopted too.

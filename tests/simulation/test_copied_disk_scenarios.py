@@ -115,6 +115,21 @@ def test_election_waits_for_the_late_node_that_exposes_the_copy():
     cluster.run_to_end()
 
 
+def test_later_launch_on_fewer_voters_is_not_taken_for_a_copy():
+    cluster = start_cluster(storage_nodes=5, has_witnesses=False, step_count=120)
+    *absent, rolled_back, _, _ = cluster.list_hosts("storage")
+    image = rolled_back.disk.create_image()
+    cluster.cut_power(*absent)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    stop_and_shut_down(cluster)
+    cluster.relaunch_job()
+    cluster.cut_power(*absent)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.replace_disk(rolled_back, image)
+    cluster.relaunch_job()
+    cluster.run_to_end()
+
+
 def test_witnesses_that_lag_do_not_exclude_the_storage_nodes():
     cluster = start_cluster()
     drop_writes_to(cluster, cluster.list_hosts("witness"))

@@ -96,6 +96,17 @@ def test_redundancy_counts_the_voters_after_a_drain():
     assert get_redundancy(cluster) == 1
 
 
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_redundancy_is_lower_while_every_named_witness_is_absent(node_count):
+    cluster = start_cluster_in_domains((1,) * node_count)
+    for host in cluster.list_hosts("witness"):
+        cluster.crash_node(host.find_acceptor())
+    cluster.run_for(FAILURE_TIMEOUT)
+    assert get_redundancy(cluster) == node_count // 2 - 1
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert get_redundancy(cluster) == node_count // 2
+
+
 def test_parity_rises_when_a_resume_has_five_domains():
     cluster = start_cluster_in_domains((2, 2, 1))
     stop_and_shut_down(cluster)

@@ -91,7 +91,7 @@ class Campaign:
             return ""
         return (
             f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
-            "restart with the right directory, or with an empty one"
+            "keep that directory, and restart with the right one or a new one"
         )
 
     def describe_missing_quorum(self) -> str:

@@ -40,8 +40,8 @@ class CopiedDisks:
         highest = max(report.accepted for report in others.values())
         if record is None or record.version not in (highest, self._get_pending_version()):
             return self.proven | ahead  # The proposer fetches the highest record of the others.
-        launch_generation = min(nodes[node].lineage.launch_generation for node in ahead)
-        if self._rules_out_later_commits(record, others, launch_generation):
+        has_restarted = all(nodes[node].lineage.is_launched_from(record) for node in ahead)
+        if self._rules_out_later_commits(record, others, has_restarted):
             self.proven |= ahead
             return self.proven
         self._deadline = self._deadline or now + self._timeout
@@ -53,22 +53,18 @@ class CopiedDisks:
         return self._proposer.pending.version if self._proposer.pending else None
 
     def _rules_out_later_commits(
-        self, record: ControlRecord, nodes: LiveNodes, launch_generation: int
+        self, record: ControlRecord, nodes: LiveNodes, has_restarted: bool
     ) -> bool:
         """Whether more than one of nodes would have to be an old image to lack a later commit.
 
         The first commit after a majority has restarted reaches two of its disks, or one of them
-        and every witness. Marks of a shutdown show such a restart, and so does a later launch:
-        launch_generation is that of the nodes that are ahead.
+        and every witness. Marks of a shutdown show such a restart, and so does has_restarted:
+        the nodes that are ahead come from a launch that directly followed record.
         """
         if record.version.sequence < self._proposer.minimum_sequence:
             return False
         if self._proposer.has_quorum(record, nodes):
             return True
-        # A write-back, or a write by a launcher that is not yet recorded, may follow the restart.
-        writers = create_lineage(record).writers
-        is_of_launch = record.next_attempt and writers and writers[0][0] in record.launch_ids
-        has_restarted = is_of_launch and launch_generation > record.version.generation
         stopped = [
             node
             for node, report in nodes.items()

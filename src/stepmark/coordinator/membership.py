@@ -62,6 +62,8 @@ class Membership:
                 next_voters=(),
                 next_witnesses=(),
             )
+        if not record.node_locations and _has_overcounted_domains(record, nodes):
+            record = replace(record, parity_count=1)
         eligible = self._list_eligible_nodes(record, nodes, drains)
         parity_count = choose_parity_count(r for r in eligible.values() if not r.is_witness)
         if parity_count > record.parity_count and not is_ending:
@@ -145,3 +147,10 @@ class Membership:
             wiped,
         )
         return tuple(sorted(selection.choose_voters()))
+
+
+def _has_overcounted_domains(record: ControlRecord, nodes: LiveNodes) -> bool:
+    """Before format 4, each command on a host was a domain, which may have raised the parity."""
+    hosts = {record.get_location(voter).machine.partition(":")[0] for voter in record.voters}
+    domains = {report.info.failure_domain for report in nodes.values()}
+    return len(hosts) < min(5, len(record.voters)) and not hosts.isdisjoint(domains)

@@ -12,7 +12,7 @@ from stepmark.protocol.control import JobState, JobStatus, NodeStatus, TimeProfi
 from stepmark.protocol.text import format_count, get_natural_order, join_names
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord
-from stepmark.quorum.redundancy import compute_voter_redundancy
+from stepmark.quorum.redundancy import compute_quorum_redundancy
 
 REPORTED_FAILURE_COUNT = 3
 THROTTLED_MESSAGE = "steps wait for a checkpoint, because a rank has too much uncommitted output"
@@ -145,7 +145,7 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
     if not storage.can_store():
         return "running", (
             f"checkpoints need {storage.parity_count + 1} failure domains, "
-            f"and {storage.domain_count} are up"
+            f"and {storage.domain_count} are up; a domain is one host, or one --failure-domain"
         )
     if ranks := group.list_lagging_ranks():
         return "running", f"waiting for rank {join_names(ranks)}"
@@ -187,14 +187,14 @@ def _describe_repeated_failures(leader: Leader) -> str:
 
 
 def _compute_redundancy(context: CoordinatorContext, leader: Leader) -> int | None:
-    """Return how many domains can be lost with every object and a majority of the voters left."""
+    """Return how many domains can be lost with every object and a quorum left."""
     if leader.rewrites.import_count or leader.rewrites.redundancy is None:
         return None
     domains = {
         node: report.info.failure_domain
-        for node, report in context.registry.storage.items()
+        for node, report in context.registry.get_acceptors().items()
         if report.disk_is_healthy and report.info.process_id not in leader.draining
     }
     electorates = leader.record.list_electorates()
-    voter_redundancy = min(compute_voter_redundancy(e.voters, domains) for e in electorates)
+    voter_redundancy = min(compute_quorum_redundancy(e, domains) for e in electorates)
     return min(leader.rewrites.redundancy, max(0, voter_redundancy))  # Negative means unreadable.

@@ -25,6 +25,19 @@ class Lineage(NamedTuple):
                 return launch_id
         return self.writers[0][0] if self.writers else 0
 
+    def is_launched_from(self, record: ControlRecord) -> bool:
+        """Whether a later launch wrote all that follows record and its pending successor."""
+        writers = create_lineage(record).writers
+        # A write-back, or a write by a launcher that is not yet recorded, may follow the restart.
+        if not (record.next_attempt and writers and writers[0][0] in record.launch_ids):
+            return False
+        sequences = [sequence for key, sequence in self.writers if key in record.launch_ids]
+        return (
+            self.launch_generation > record.version.generation
+            and bool(sequences)
+            and max(sequences) <= record.version.sequence + 1
+        )
+
     def diverges_from(self, other: "Lineage") -> bool:
         return self._lacks_commit_of(other) or other._lacks_commit_of(self)
 
