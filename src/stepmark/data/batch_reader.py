@@ -195,7 +195,7 @@ class BatchReader:
         if schedule.settings.skip_malformed:
             chunk = remove_skipped(chunk)
         if (transform := schedule.transform) is not None:
-            chunk = transform_chunk(transform, chunk, stream, schedule.transform_seed, cancelled)
+            chunk = transform_chunk(transform, chunk, schedule.transform_seed, cancelled)
         return chunk
 
     def _create_monitor(

@@ -10,7 +10,7 @@ import msgspec
 from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.batch_reader import BatchReader, Schedule
-from stepmark.data.compositions import AnyDataset, PackedDataset, check_dataset
+from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset, check_dataset
 from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor
 from stepmark.data.opening import check_packing_options, open_source
 from stepmark.data.order.streams import Position, ReadSettings
@@ -193,6 +193,7 @@ class Loader:
             self._shuffle_blocks,
             self._epochs,
             self._skip_malformed,
+            self._transform is not None or isinstance(self._dataset, MixedDataset | PackedDataset),
         )
         source = open_source(self._dataset, settings)
         total = self._epochs and source.count_steps(Position(), self._epochs)

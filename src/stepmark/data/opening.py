@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
-from stepmark.data.formats.file_dataset import HEADERS_DIGEST, FileDataset
+from stepmark.data.formats.file_dataset import FileDataset, omitted_details
 from stepmark.data.order.mixing import MixedSource
 from stepmark.data.order.packing import PackedSource
 from stepmark.data.order.permutation import derive_key
@@ -42,8 +42,9 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
         layout = dataset.open(settings.context)
     else:
         layout = open_user_dataset(dataset, settings.context)
-        if get_rules_version() == 1:  # Module-level code computes fingerprints by the latest rules.
-            layout = replace(layout, fingerprint=HEADERS_DIGEST.sub("", layout.fingerprint))
+        if get_rules_version() > 1:
+            details = "".join(sorted(omitted_details))
+            layout = replace(layout, fingerprint=layout.fingerprint + details)
     if layout.min_sampler_version > 1:
         used_versions.add(settings.context.sampler_version)
     if layout.record_count == 0:

@@ -10,8 +10,8 @@ import numpy as np
 
 from stepmark.data.global_draws import call_user_code
 from stepmark.data.order.permutation import create_record_generators
-from stepmark.data.order.records import has_length, list_records
-from stepmark.data.order.streams import Chunk, RecordStream
+from stepmark.data.order.records import list_records
+from stepmark.data.order.streams import Chunk
 from stepmark.data.rules import apply_rule
 
 Transform = Callable[[Any, np.random.Generator], Any]
@@ -21,11 +21,10 @@ _GROUP_RECORDS = 32
 
 
 def transform_chunk(
-    transform: Transform, chunk: Chunk, stream: RecordStream, seed: int, cancelled: threading.Event
+    transform: Transform, chunk: Chunk, seed: int, cancelled: threading.Event
 ) -> Chunk:
-    """`chunk` was read from `stream`."""
     ids, epochs, records = chunk
-    records, results = _list_inputs(records, len(ids), stream), []
+    records, results = _list_inputs(records, len(ids)), []
     for start in range(0, len(ids), _GROUP_RECORDS):
         group = slice(start, start + _GROUP_RECORDS)
         results += call_user_code(
@@ -35,21 +34,11 @@ def transform_chunk(
     return ids, epochs, results
 
 
-def _list_inputs(records: Any, count: int, stream: RecordStream) -> list[Any]:
-    if not (isinstance(records, tuple | Mapping) and len(records) == count):
-        return list_records(records, count)
-    if isinstance(records, tuple) and not _has_columns(records, stream):
-        return list(records)
-    if count and not apply_rule(2, "the transform gets the columns or their names, not records"):
+def _list_inputs(records: Any, count: int) -> list[Any]:
+    is_square = isinstance(records, tuple | Mapping) and len(records) == count > 0
+    if is_square and not apply_rule(2, "the transform gets columns or their names, not records"):
         return list(records)
     return list_records(records, count)
-
-
-def _has_columns(records: tuple[Any, ...], stream: RecordStream) -> bool:
-    """A tuple of records is as long as its ids. Only a tuple of columns has items for no ids."""
-    return all(
-        isinstance(item, tuple | Mapping) or has_length(item, len(records)) for item in records
-    ) and not has_length(stream.read_chunk(0)[2], 0)
 
 
 def _transform_group(

@@ -1,9 +1,13 @@
 """Schemas, dictionaries and extension types decide a record's value as much as its batch does."""
 
+import hashlib
+from unittest import mock
+
 import pyarrow.parquet
 import pytest
 
 from stepmark.data import ArrowDataset, ParquetDataset
+from stepmark.data.formats import file_dataset
 from stepmark.data.index.shard_index import load_changes
 from stepmark.errors import DataError
 from tests.unit.data.support import open_loader, read_values, simulate_process_restart
@@ -34,6 +38,31 @@ def test_swapped_column_names_change_the_fingerprint(tmp_path, new_writer, shard
     original = ArrowDataset(tmp_path / "*", columns).get_fingerprint()
     write_table(new_writer, tmp_path / f"{shard}", pyarrow.table([[1], [2]], ["b", "a"]))
     assert ArrowDataset(tmp_path / "*", columns).get_fingerprint() != original
+
+
+class HashedWrapper:
+    def __init__(self, path):
+        inner = ArrowDataset(path)
+        fingerprint = hashlib.sha256(inner.get_fingerprint().encode()).hexdigest()
+        self.get_fingerprint = lambda: fingerprint
+        self.get_shard_sizes, self.read_records = lambda: [2], inner.read_records
+
+
+def test_fingerprint_that_module_level_code_hashes(tmp_path, monkeypatch):
+    def get_fingerprint(label, import_version, job_version):
+        table = pyarrow.table({"label": pyarrow.array(["cat", label]).dictionary_encode()})
+        write_table(pyarrow.ipc.new_file, tmp_path / "0.arrow", table)
+        monkeypatch.setenv("STEPMARK_RULES_VERSION", import_version)
+        with mock.patch.object(file_dataset, "is_importing_job", return_value=True):
+            dataset = HashedWrapper(tmp_path / "0.arrow")
+        monkeypatch.setenv("STEPMARK_RULES_VERSION", job_version)
+        try:
+            return open_loader(dataset, tmp_path).get_fingerprint()
+        finally:
+            file_dataset.omitted_details.clear()
+
+    assert get_fingerprint("dog", "2", "1") == get_fingerprint("dog", "1", "1")
+    assert get_fingerprint("dog", "2", "2") != get_fingerprint("fox", "2", "2")
 
 
 def test_file_with_an_edited_schema_is_named(tmp_path):

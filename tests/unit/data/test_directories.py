@@ -48,7 +48,7 @@ def test_parquet_directory_has_the_rows_that_pyarrow_reads(root, name):
 
 
 def test_parquet_directory_skips_bookkeeping_and_refuses_other_files(root):
-    write_parquet_files(root, ["_id=1/a.parquet", "lost+found/b.parquet"])
+    write_parquet_files(root, ["_id=1/a.parquet", "lost+found/b.parquet", "b.parquet.tmp"])
     for name in ["README.md", "LICENSE", "dataset_infos.json", "_metadata", "x_$folder$"]:
         (root / name).write_text("text")
     assert read_ids(ParquetDataset(root), root) == [0]
@@ -88,3 +88,13 @@ def test_directory_that_is_empty_or_has_matched_files_is_accepted(root, patterns
     create_path(root, "b/b.jsonl").write_text('{"id": 1}')
     create_path(root, "empty/.keep").touch()
     assert read_ids(JsonlDataset([root / pattern for pattern in patterns]), root) == [0, 1]
+
+
+def test_underscore_above_a_matched_directory_is_no_bookkeeping(root):
+    write_parquet_files(root, ["x/train/a.parquet", "_y/train/a.parquet"])
+    assert read_ids(ParquetDataset(root / "*/train"), root) == [0, 1]
+
+
+def test_parquet_directory_beside_files_may_have_its_own_pattern(root):
+    write_parquet_files(root, ["a.parquet", "sub/b.parquet"])
+    assert read_ids(ParquetDataset([root / "*", root / "sub/*"]), root) == [0, 1]

@@ -34,6 +34,10 @@ def read_all(dataset, batch_size, **options):
     return [record for batch in loader for record in batch.records]
 
 
+def list_pairs(ids):
+    return [(index, index + 10) for index in ids.tolist()]
+
+
 def return_record(record, rng):
     return record
 
@@ -47,12 +51,31 @@ def test_transform_gets_the_rows_of_a_table(create_table, batch_size):
 @pytest.mark.parametrize("batch_size", [1, 2, 3])
 @pytest.mark.parametrize(
     "generate",
-    [lambda ids: (ids, ids + 10), lambda ids: tuple((index, index + 10) for index in ids)],
-    ids=["columns", "records"],
+    [
+        lambda ids: (ids, ids + 10),
+        lambda ids: tuple(list_pairs(ids)),
+        lambda ids: tuple(zip(*list_pairs(ids), strict=True)),
+        lambda ids: tuple(map(list, zip(*list_pairs(ids), strict=True))),
+    ],
+    ids=["columns", "records", "zipped tuples", "zipped lists"],
 )
 def test_transform_gets_the_rows_of_a_tuple(generate, batch_size):
     records = read_all(create_dataset(generate), batch_size, transform=return_record)
-    assert records == [(index, index + 10) for index in range(RECORD_COUNT)]
+    expected = list_pairs(np.arange(RECORD_COUNT))
+    assert records == expected
+    mix = MixedDataset([create_dataset(generate)] * 2, [1, 1])
+    assert read_all(mix, 2 * batch_size, transform=return_record)[:16:2] == expected
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 3])
+def test_transform_gets_the_rows_of_nested_columns(batch_size):
+    def generate(ids):
+        return {"text": tuple(f"r{index}" for index in ids), "pair": (ids, ids + 10), "id": (ids,)}
+
+    assert read_all(create_dataset(generate), batch_size, transform=return_record) == [
+        {"text": f"r{index}", "pair": (index, index + 10), "id": (index,)}
+        for index in range(RECORD_COUNT)
+    ]
 
 
 @pytest.mark.parametrize("create_table", TABLE_TYPES[1:])

@@ -13,7 +13,8 @@ from stepmark.errors import DataError
 _STATE_NAME = "state.json"
 _SHARD_PATTERN = "data-*-of-*.arrow"
 _BOOKKEEPING_FILE = re.compile(
-    r"_.*|.*_\$folder\$|README|LICENSE|.*\.(?:md|txt|json|ya?ml|py|crc|md5|sha256)", re.IGNORECASE
+    r"_.*|.*_\$folder\$|README|LICENSE|.*\.(?:md|txt|json|ya?ml|py|crc|md5|sha256|tmp|_COPYING_)",
+    re.IGNORECASE,
 )
 
 

@@ -80,7 +80,7 @@ class ShardFiles(ABC):
         """Return the matching files in sorted path order. Every pattern must match a file."""
         files: dict[str, ShardFile] = {}
         results = list(self.map_calls(self._match_pattern, self.patterns))
-        for pattern, (matches, _) in zip(self.patterns, results, strict=True):
+        for pattern, (matches, _, _) in zip(self.patterns, results, strict=True):
             if not matches:
                 raise DataError(
                     f"no file matches {self.get_path(pattern)!r}; expected a file or a glob "
@@ -90,7 +90,8 @@ class ShardFiles(ABC):
                 if file.name in files:
                     raise self._create_duplicate_error(file, file)
                 files[file.name] = file
-        self._check_directories({name for _, names in results for name in names}, files)
+        files |= {file.name: file for _, extra_shards, _ in results for file in extra_shards}
+        self._check_directories({name for _, _, names in results for name in names}, files)
         return sorted(files.values(), key=lambda file: file.name)
 
     def _check_directories(self, directories: set[str], shard_names: Iterable[str]) -> None:
@@ -154,8 +155,11 @@ class ShardFiles(ABC):
         except OSError as error:
             _raise_read_error(error, repr(self.get_path(pattern)))
 
-    def _match_pattern(self, pattern: str) -> tuple[list[ShardFile], list[str]]:
-        """Return the shards, and the names of the matched directories."""
+    def _match_pattern(self, pattern: str) -> tuple[list[ShardFile], list[ShardFile], list[str]]:
+        """Return the matched shards, further shards, and the names of the matched directories.
+
+        The further ones lie in directories beside matched files. Another pattern may match them.
+        """
         entries = self._match_entries(pattern)
         files = [entry for entry in entries if isinstance(entry, ShardFile)]
         directories = [
@@ -164,19 +168,19 @@ class ShardFiles(ABC):
             if isinstance(entry, str) and not is_bookkeeping_directory(entry, pattern)
         ]
         if self._match_directory is None or (files and not directories):
-            return files, directories
+            return files, [], directories
         if not files:
-            return self._match_directory(self, pattern), directories
+            return self._match_directory(self, pattern), [], directories
         try:
             shards = set(self._match_directory(self, pattern)).difference(files)
         except DataError as error:
             if apply_rule(2, f"a directory is omitted despite this error: {error}"):
                 raise
-            return files, []
+            return files, [], []
         paths = self.describe_paths([shard.name for shard in shards])
         if shards and not apply_rule(2, f"these files are omitted: {paths}"):
-            return files, []
-        return [*files, *shards], directories
+            return files, [], []
+        return files, list(shards), directories
 
     def _match_components(self, directory: str, components: list[str]) -> Iterator[ShardFile | str]:
         """Expand a glob pattern below `directory`, which is empty or ends with a slash.
@@ -251,13 +255,14 @@ class ShardFiles(ABC):
 
 
 def is_bookkeeping_directory(name: str, pattern: str) -> bool:
-    """Whether it lies in a directory such as Spark's _temporary, unless `pattern` names that."""
-    explicit = [part for part in pattern.split("/") if _BOOKKEEPING_DIRECTORY.fullmatch(part)]
-    return any(
-        _BOOKKEEPING_DIRECTORY.fullmatch(part)
-        and not any(fnmatch.fnmatchcase(part, other) for other in explicit)
-        for part in name.split("/")
-    )
+    """Whether it is or lies in a directory such as Spark's _temporary, at or below a match.
+
+    A pattern that ends with such a name, or with one such as "_*", selects it.
+    """
+    *parents, last = pattern.split("/")
+    is_selected = _BOOKKEEPING_DIRECTORY.fullmatch(last) is not None
+    parts = name.split("/")[len(parents) + is_selected :]
+    return any(map(_BOOKKEEPING_DIRECTORY.fullmatch, parts))
 
 
 def check_size(file: ShardFile, size: int) -> None:

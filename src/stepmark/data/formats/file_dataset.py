@@ -1,6 +1,5 @@
 """The base class of datasets that are stored in shard files."""
 
-import re
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping
 from typing import Any, Generic, TypeVar
@@ -13,7 +12,7 @@ from stepmark.data.files.file_reader import FileReader, LoadedBlock
 from stepmark.data.files.file_systems import create_shard_files
 from stepmark.data.files.shard_files import DirectoryMatcher, Paths, Ranges
 from stepmark.data.formats.block_readers import RandomAccessReader, WindowReader
-from stepmark.data.index.contexts import open_outside_steps, wrapper_scope
+from stepmark.data.index.contexts import is_importing_job, open_outside_steps, wrapper_scope
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.indexing import Indexer
 from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
@@ -25,8 +24,8 @@ from stepmark.errors import DataError
 
 WindowT = TypeVar("WindowT")
 
-HEADERS_DIGEST = re.compile(r", headers [0-9a-f]{16}")
-"""Matches the result of ArrowDataset.describe_details."""
+omitted_details: set[str] = set()
+"""The results of describe_details that get_fingerprint has withheld from module-level code."""
 _READ_AHEAD_BYTES = 2**20
 
 
@@ -59,14 +58,22 @@ class FileDataset(ABC, Generic[WindowT]):
         return sizes
 
     def get_fingerprint(self) -> str:
-        return self._open_once()[0].fingerprint
+        layout, reader = self._open_once()
+        if not is_importing_job():
+            return layout.fingerprint
+        # A wrapper may keep or hash it before the rules version of a resumed job is known.
+        omitted_details.add(details := self.describe_details(reader.index.data.shards))
+        return layout.fingerprint.removesuffix(details)
 
     def read_records(self, ids: ArrayLike) -> Any:
         """Return the verified records with these ids, in the form of Batch.records."""
         return (self._opened or self._open_once())[1].read_records(ids)
 
     def get_opened_layout(self) -> DatasetLayout | None:
-        return self._opened[0] if self._opened else None
+        if self._opened is None:
+            return None
+        is_stale = self._opened[0].rules_version != get_rules_version()
+        return (self._open_once() if is_stale else self._opened)[0]
 
     def compare_files(self, context: InputContext) -> None:
         """Raise DataError if the ranks have indexed different files. This is a collective."""

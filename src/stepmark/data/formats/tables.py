@@ -12,6 +12,7 @@ import numpy as np
 import xxhash
 
 from stepmark.data.files.shard_files import ShardFiles
+from stepmark.data.index.shard_index import TYPE_DETAILS_SEPARATOR
 from stepmark.data.layout import IntArray, compute_starts, group_offsets
 from stepmark.data.rules import get_rules_version
 from stepmark.errors import DataError, UsageError
@@ -44,12 +45,14 @@ def describe_fields(fields: list[Any]) -> str:
         f"{field.name!r}: {field.type.value_type if is_dictionary(field.type) else field.type}"
         for field in fields
     )
-    if get_rules_version() > 1:  # The name of an extension type may omit its parameters.
-        text += "".join(part for field in fields for part in _describe_extensions(field.type))
     if len(text) > _MAX_SCHEMA_CHARACTERS:
         digest = xxhash.xxh3_64_hexdigest(text.encode())
         text = f"{text[:_MAX_SCHEMA_CHARACTERS]}... (digest {digest})"
-    return f"{{{text}}}"
+    # The name of an extension type may omit its parameters.
+    extensions = "".join(part for field in fields for part in _describe_extensions(field.type))
+    if not extensions or get_rules_version() == 1:
+        return f"{{{text}}}"
+    return f"{{{text}}}{TYPE_DETAILS_SEPARATOR}{xxhash.xxh3_64_hexdigest(extensions.encode())}"
 
 
 def _describe_extensions(data_type: Any) -> Iterator[str]:

@@ -57,6 +57,10 @@ def begin_job_import(cache_directory: Path, file_lists: FileListStore) -> None:
     _job_import = _JobImport(cache_directory, file_lists)
 
 
+def is_importing_job() -> bool:
+    return _job_import is not None and _index_exchange is None
+
+
 def open_outside_steps(format_name: str, files: ShardFiles, open_dataset: OpenDataset) -> None:
     """Like IndexExchange.open_dataset, but it also works in a process that has no rank."""
     cache_name, key = get_cache_name(format_name, files), get_list_key(format_name, files)

@@ -21,6 +21,8 @@ BLOCK_DTYPE = np.dtype(
 Block = tuple[int, int, int, int]
 _BLOCK_FORMAT = struct.Struct("<QIIQ")
 
+TYPE_DETAILS_SEPARATOR = "\0details "
+"""What follows it in Shard.record_type is covered by the footer or by Shard.details."""
 _CACHE_HEADER = b"stepmark shard index 2\n"
 _CHANGES_NAME = "shard-changes.txt"
 _CHECKSUM_SIZE = 16
@@ -127,7 +129,8 @@ class ShardIndex:
         # Names and versions are excluded, so a copy of the dataset has the same digest.
         digest = xxhash.xxh3_64(table)
         footers = [shard.footer for shard in shards]
-        digest.update(msgspec.msgpack.encode([block_counts, self.record_type, footers]))
+        record_type = self.record_type.partition(TYPE_DETAILS_SEPARATOR)[0]
+        digest.update(msgspec.msgpack.encode([block_counts, record_type, footers]))
         if any(partitions := [shard.partition for shard in shards]):
             digest.update(msgspec.msgpack.encode(partitions))
         self.is_compressed = any(shard.is_compressed for shard in shards)

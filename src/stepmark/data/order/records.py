@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from itertools import chain
-from operator import methodcaller
+from operator import is_, methodcaller
 from typing import Any
 
 import numpy as np
@@ -20,7 +20,7 @@ def list_records(records: Any, count: int) -> list[Any]:
         return [dict(zip(records, row, strict=True)) for row in rows]
     if isinstance(records, tuple):
         return list(zip(*(list_records(column, count) for column in records), strict=True))
-    if has_length(records, count):
+    if _has_length(records, count):
         rows = records if isinstance(records, list) else _list_rows(records)
         if len(rows) == count:
             return rows
@@ -30,7 +30,39 @@ def list_records(records: Any, count: int) -> list[Any]:
     )
 
 
-def has_length(value: Any, length: int) -> bool:
+def replace_row_tuples(records: Any, count: int, read_sample: Callable[[], Any]) -> Any:
+    """Replace each tuple that has one item for each record by a list. The others hold columns.
+
+    A tuple with `count` items of length `count` may be either. read_sample then returns the
+    dataset's result for another number of ids, in which only columns keep their number.
+    """
+
+    def replace_item(key: Any) -> Any:
+        return replace_row_tuples(records[key], count, lambda: read_sample()[key])
+
+    if isinstance(records, Mapping):
+        items = {key: replace_item(key) for key in records}
+        return records if all(items[key] is records[key] for key in records) else items
+    if not isinstance(records, tuple):
+        return records
+    if len(records) == count and not (_has_columns(records, count) and len(read_sample()) == count):
+        return list(records)
+    columns = tuple(map(replace_item, range(len(records))))
+    return records if all(map(is_, columns, records)) else columns
+
+
+def _is_column(value: Any, count: int) -> bool:
+    if isinstance(value, str | bytes):
+        return False
+    return _has_length(value, count) or _has_columns(value, count)
+
+
+def _has_columns(value: Any, count: int) -> bool:
+    columns = list(value.values()) if isinstance(value, Mapping) else value
+    return isinstance(value, tuple | Mapping) and all(_is_column(c, count) for c in columns)
+
+
+def _has_length(value: Any, length: int) -> bool:
     try:
         return len(value) == length
     except TypeError:

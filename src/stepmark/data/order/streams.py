@@ -4,6 +4,7 @@ import threading
 from abc import ABC, abstractmethod
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from itertools import compress
 from typing import Any
 
@@ -14,6 +15,7 @@ import xxhash
 from stepmark.data.layout import DatasetLayout, IntArray, divide_up
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.record_order import EpochOrder, compute_rank_range
+from stepmark.data.order.records import replace_row_tuples
 from stepmark.data.skipping import is_skippable, remove_malformed
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
@@ -32,7 +34,11 @@ def remove_skipped(chunk: Chunk) -> Chunk:
 
 @dataclass(frozen=True)
 class ReadSettings:
-    """The Loader's arguments. A `seed` of None gives the dataset's own order."""
+    """The Loader's arguments. A `seed` of None gives the dataset's own order.
+
+    Attributes:
+        needs_rows: A transform, mix or pack takes the dataset's results apart.
+    """
 
     context: InputContext
     batch_size: int
@@ -40,6 +46,7 @@ class ReadSettings:
     shuffle_blocks: int | None
     epochs: int | None
     skip_malformed: bool = False
+    needs_rows: bool = False
 
 
 class Position(msgspec.Struct, array_like=True, frozen=True):
@@ -119,6 +126,7 @@ class EpochReader:
         self._window_blocks = source.window_blocks
         self._read_records = layout.create_reader(cancelled)
         self._skip_malformed = source.settings.skip_malformed
+        self._needs_rows = source.settings.needs_rows and source.has_user_code
         self._unread = range(0)
         self._ids = NO_IDS
         self._records: list[Any] = []
@@ -162,7 +170,16 @@ class EpochReader:
             ids, segments = remove_malformed(self._read_records, segments, self._order.epoch)
             records = self._read_records(ids[ids >= 0], segments)
         self._unread = self._unread[count:]
+        if self._needs_rows and len(valid_ids := ids[ids >= 0]):
+            read_sample = cache(lambda: self._read_records(self._choose_sample(valid_ids), []))
+            records = replace_row_tuples(records, len(valid_ids), read_sample)
         return ids, records
+
+    def _choose_sample(self, ids: IntArray) -> IntArray:
+        """Return another number of ids."""
+        if len(ids) > 1:
+            return ids[:1]
+        return np.arange(2 if self._layout.record_count > 1 else 0, dtype=np.int64)
 
 
 class EpochSource(RecordSource):
