@@ -252,8 +252,10 @@ def omit_presence_check(history):
         event["fragments"].pop(0)
 
 
-def hide_lost_variable(history):
-    history.insert(0, {"kind": "variable_lost", "time": 0, "name": "local_step_count"})
+def step_after_lost_variable(history):
+    event = find_last_event(history, "apply")
+    loss = {"kind": "variable_lost", "time": event["time"] + 1e-6, "generation": 0}
+    history.insert(history.index(event) + 1, loss)
 
 
 def change_archived_output(history):
@@ -326,7 +328,7 @@ EXPECTED_CHECKS = {
     sync_other_record: "records_identical",
     omit_read_back: "fragments_confirmed",
     omit_presence_check: "fragments_confirmed",
-    hide_lost_variable: "lost_variables_reported",
+    step_after_lost_variable: "lost_variables_refused",
     lose_variable: "variables_restored",
     restore_uncommitted_snapshot: "commits_durable",
     commit_on_minority: "commits_durable",

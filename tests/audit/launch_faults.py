@@ -31,10 +31,14 @@ def wait_for_new_generation(run, start_time):
     run.wait_until_running()
 
 
-def force_recovery(run):
-    start_time = time.monotonic()
+def kill_workers(run):
     for agent in run.deployment.find_nodes("agent").values():
         send_signal(list_children(agent)[:1], signal.SIGKILL)
+
+
+def force_recovery(run):
+    start_time = time.monotonic()
+    kill_workers(run)
     wait_for_new_generation(run, start_time)
 
 
@@ -68,19 +72,21 @@ def change_arguments_twice(run, rng):
 
 @register_fault(LIFECYCLE_WEIGHTS, 3)
 def lose_variable(run, rng):
-    """A recovery goes on without an undeclared variable, and a new launch is refused."""
+    """A recovery that lacks an undeclared variable is refused, and so is a new launch."""
     deployment, path = run.deployment, run.directory / "undeclared"
-    if "--no-trial-restore" not in run.scenario.options or not prepare_fault(run):
+    is_possible = "--no-trial-restore" in run.scenario.options and not deployment.keeps_serving
+    if not is_possible or not prepare_fault(run):
         return None
     with run.restart_launchers(deployment.machines):
         path.touch()
         force_recovery(run)
         commit_checkpoint(run)
-        force_recovery(run)
-        run.log.append("variable_lost", name="local_step_count")
-        deployment.kill(deployment.machines)
-        if not deployment.keeps_serving:
-            launch_refused_job(run, "a lost variable")
+        events = parse_events((run.directory / "workers.jsonl").read_text())
+        generation = max(event["generation"] for event in events)
+        kill_workers(run)
+        run.collect_exits(deployment.machines, 1)
+        launch_refused_job(run, "a lost variable")
+        run.log.append("variable_lost", generation=generation)
         path.unlink()
     return "local_step_count"
 

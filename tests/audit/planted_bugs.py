@@ -321,11 +321,11 @@ BUGS = {
         "unattended",
         create_directed_scenario(["change_arguments_twice"], is_local=False),
     ),
-    "lost_variable_not_reported": PlantedBug(
-        "protocol/control.py",
-        "lost_variables=record.lost_variables,",
-        "",
-        "lost_variables_reported",
+    "recovery_ignores_lost_variable": PlantedBug(
+        "worker/lost_variables.py",
+        "if assignment.start_step is None:",
+        "if assignment.start_step is None or assignment.is_recovery:",
+        "unattended",
         create_directed_scenario(["lose_variable"], options=(*OPTIONS, "--no-trial-restore")),
     ),
     "lower_parity": PlantedBug(

@@ -14,10 +14,8 @@ from tests.audit.timeline import (
     find_start_steps,
     list_disturbances,
     list_final_reads,
-    list_rewinds,
     list_undisturbed_stops,
     overlaps_interval,
-    overlaps_rewind,
     select_logged,
     select_replies,
 )
@@ -201,21 +199,9 @@ def check_refusals_hold(scenario, history, model):
 
 
 @register_check
-def check_lost_variables_reported(scenario, history, model):
-    """Once a step has run without a variable's value, every leader's status names the variable.
-
-    The exception is a job from an archived step that precedes every such step.
-    """
-    imports = [rewind for rewind in list_rewinds(history) if rewind["is_new_job"]]
+def check_lost_variables_refused(scenario, history, model):
+    """No later generation runs a step until the variable is declared."""
     for loss in select_events(history, "variable_lost"):
-        events = [e for e in select_replies(history, "status") if e["start"] > loss["time"]]
-        steps = (variable["step"] for e in events for variable in e["reply"]["lost_variables"])
-        step = next(steps, -1)
-        restarts = (r["time"] for r in imports if r["time"] > loss["time"] and r["step"] <= step)
-        end_time = min(restarts, default=math.inf)
-        for event in events:
-            reply = event["reply"]
-            is_current = event["start"] < end_time and not overlaps_rewind(event, imports)
-            names = [variable["name"] for variable in reply["lost_variables"]]
-            if is_current and reply["is_leader"] and loss["name"] not in names:
-                yield f"{loss['name']} is missing from {event}"
+        for event in select_events(history, "apply"):
+            if event["generation"] > loss["generation"] and event["time"] < loss["time"]:
+                yield f"a step ran without the value of a variable: {event}"

@@ -2,10 +2,10 @@
 
 from stepmark.protocol.agent import Assignment
 from stepmark.quorum.record import ControlRecord
-from tests.simulation.checker import get_step, require
+from tests.simulation.checker import require
 
 NAME_PERIOD_STEPS = 3
-"""The names change after this many steps, so that each recovery has some to record."""
+"""The names change after this many steps, so that the manifests differ."""
 
 
 class LaunchModel:
@@ -15,8 +15,6 @@ class LaunchModel:
         self._launch_id = cluster.launch_id
         self._earlier_generation = 0
         """The last generation of the earlier launches."""
-        self._losses: list[tuple[int, int, tuple[str, ...]]] = []
-        self._recorded_names: set[str] = set()
 
     def list_names(self, rank: int, step: int | None) -> tuple[str, ...]:
         """Return the undeclared variables that a rank's snapshot names. Odd ranks have none."""
@@ -36,24 +34,10 @@ class LaunchModel:
         accepted = assignment.accepted_changes
         expected = () if is_recovery else self._cluster.config.allowed_changes
         require(accepted == expected, "launch", f"accepted {accepted}, expected {expected}")
-        is_checked = is_recovery or not assignment.may_lose_variables
-        require(is_checked, "launch", "a new launch may lose variables")
-
-    def observe_loss(self, generation: int, step: int, names: tuple[str, ...]) -> None:
-        if names:
-            self._losses.append((generation, step, names))
 
     def observe_commit(self, record: ControlRecord) -> None:
-        recorded = {variable.name for variable in record.lost_variables}
-        for generation, step, names in self._losses:
-            is_later = generation <= record.version.generation and step < get_step(record)
-            require(not is_later or recorded.issuperset(names), "variables", f"{names} unrecorded")
-        if record is self._cluster.checker.newest:
-            require(recorded >= self._recorded_names, "variables", "a recorded name was dropped")
-            self._recorded_names = recorded
         if self.are_variables_declared:
             return
-        require(not (record.finished and self._losses), "variables", "finished after a loss")
         for checkpoint in record.checkpoints:
             ranks = range(record.world_size)
             expected = {name for rank in ranks for name in self.list_names(rank, checkpoint.step)}

@@ -21,7 +21,6 @@ from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.proposer import Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord
 from stepmark.storage.machine import StorageMachine
-from stepmark.worker.machine import WorkerMachine
 from tests.simulation import sharing_model
 from tests.simulation.cluster import Cluster
 from tests.simulation.event_loop import Disk
@@ -315,10 +314,6 @@ def plant_lasting_request() -> AbstractContextManager:
     return patch.object(Operations, "discard_ended_requests", lambda *_: None)
 
 
-def plant_unrecorded_loss() -> AbstractContextManager:
-    return patch.object(WorkerMachine, "wait_until_recorded", lambda *_: iter(()))
-
-
 def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
     def initialize_instance(original, acceptor, state, process_id) -> None:
         original(acceptor, state, process_id)
@@ -359,6 +354,5 @@ PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {
     "collected_share": plant_collected_share,
     "lasting_allowed_change": plant_lasting_allowed_change,
     "lasting_request": plant_lasting_request,
-    "unrecorded_loss": plant_unrecorded_loss,
     "absent_as_wiped": plant_absent_as_wiped,
 }

@@ -407,7 +407,7 @@ class RandomFaults:
                     "operator", "bare_majority", cause=self._describe_missing_evidence()
                 )
                 self._relaunch_job(accept_bare_majority=True)
-            elif REFUSAL_REASON in status.message or "process_local" in status.message:
+            elif REFUSAL_REASON in status.message:
                 model = cluster.launch_model
                 require(not model.are_variables_declared, "liveness", status.message)
                 model.are_variables_declared = True

@@ -1,4 +1,4 @@
-"""What ends with a launch or its first commit, and what a recovery records."""
+"""What ends with a launch or its first commit, and what a recovery refuses."""
 
 import pytest
 from msgspec.structs import replace
@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from stepmark.protocol.control import Command
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.protocol.worker import WorkerLoaded
+from stepmark.quorum.record import LostVariable
 from tests.simulation import agent_node, worker_model
 from tests.simulation.cluster import Cluster, Settings
 from tests.simulation.scenario_steps import drop_writes_to, find_agent, heal_network, start_cluster
@@ -154,7 +155,7 @@ def test_trial_restore_is_refused_also_by_the_next_leader():
     assert list_lost_names(cluster) == []
 
 
-def test_loss_is_recorded_before_a_local_snapshot_can_outlive_its_leader():
+def test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader():
     settings = Settings(
         workers=3, has_unsaved_variables=True, step_seconds=0.05, options=LOCAL_SNAPSHOTS
     )
@@ -162,26 +163,26 @@ def test_loss_is_recorded_before_a_local_snapshot_can_outlive_its_leader():
     cluster.run_until(lambda: cluster.list_events("snapshot"))
     find_agent(cluster, 0).kill_worker()
     step = run_until_assignment(cluster).start_step
-    expected = cluster.checker.newest.get_newest_checkpoint().unsaved_variables
-    assert len(expected) == 3
     drop_writes_to(cluster, cluster.hosts)
     cluster.run_for(1.0)
     cluster.crash_node(cluster.find_leader())
     heal_network(cluster)
-    assert f"common (at step {step})" in run_until_outcome(cluster).message
-    assert set(expected) <= set(list_lost_names(cluster))
+    assert REFUSAL_REASON in run_until_outcome(cluster).message
+    assert cluster.get_committed_step() == step
 
     cluster.launch_model.are_variables_declared = True
     cluster.relaunch_job()
     cluster.run_to_end()
-    assert {variable.is_declared for variable in cluster.checker.newest.lost_variables} == {True}
+    assert list_lost_names(cluster) == []
 
 
-def test_status_names_lost_variables_during_an_election():
-    cluster = start_cluster(has_unsaved_variables=True, step_count=100)
+def test_status_names_recorded_variables_during_an_election(monkeypatch):
+    monkeypatch.setattr(
+        "stepmark.coordinator.leader.mark_variables_declared",
+        lambda record: replace(record, lost_variables=(LostVariable("total", 1, True),)),
+    )
+    cluster = start_cluster(step_count=100)
     cluster.run_until_step(5)
-    find_agent(cluster, 0).kill_worker()
-    cluster.run_until(lambda: cluster.find_leader() and list_lost_names(cluster))
     leader = cluster.find_leader()
     cluster.run_until(lambda: leader.get_status().lost_variables)
     expected = leader.get_status().lost_variables

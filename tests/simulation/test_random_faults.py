@@ -133,10 +133,6 @@ DETECTING_SCENARIOS = {
         lambda: launches.test_request_ends_with_its_launch_in_a_paused_coordinator("stop", "none"),
         "liveness",
     ),
-    "unrecorded_loss": (
-        launches.test_loss_is_recorded_before_a_local_snapshot_can_outlive_its_leader,
-        "variables",
-    ),
     "absent_as_wiped": (restarts.test_image_of_a_shutdown_cannot_hide_a_later_run, "newest"),
 }
 
@@ -174,11 +170,11 @@ def test_job_with_common_content_keeps_every_promise_under_random_faults():
     assert any(event.get("kind") == "share" for event in fields)
 
 
-def test_job_with_unsaved_variables_records_each_loss_under_random_faults():
+def test_job_with_unsaved_variables_finishes_once_declared_under_random_faults():
     results = [run_seed(seed) for seed in VARIABLE_SEEDS[: SEEDS_PER_TEST // 2]]
     assert {result.seed: result.error for result in results if result.error} == {}
     messages = [e.fields["message"] for r in results for e in r.events if e.name == "declaration"]
-    assert {"all steps have run" in message for message in messages} == {False, True}
+    assert messages and all("no checkpoint holds" in message for message in messages)
 
 
 def test_job_finishes_despite_bad_machines_store_outages_and_bursts_of_failures():

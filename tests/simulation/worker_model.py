@@ -9,7 +9,7 @@ from operator import add, or_
 
 import msgspec
 
-from stepmark.protocol.agent import Assignment, Failure, Snapshot, StoreOutage, VariableReport
+from stepmark.protocol.agent import Assignment, Failure, Snapshot, StoreOutage
 from stepmark.protocol.launch import apply_options
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.protocol.progress import NOT_WAITING, WAITING_FOR_UNKNOWN_RANK, Progress, StepTotals
@@ -117,7 +117,7 @@ class Session:
         machine.start_stepping(len(self._expected_states))
         self._set_activity("stepping")
         self._send(ProgressMessage())
-        yield from self._report_lost_variables()
+        yield from self._check_lost_variables()
         while not machine.is_at_end():
             yield from self._run_step()
             yield from self._execute_actions(machine.end_step())
@@ -150,16 +150,12 @@ class Session:
         segment_bytes = self._cluster.settings.segment_bytes
         self._machine.output = OutputBuffer(content.output_tail, content.output_size, segment_bytes)
 
-    def _report_lost_variables(self) -> Iterator[None]:
+    def _check_lost_variables(self) -> Iterator[None]:
         model, assignment, step = self._cluster.launch_model, self._assignment, self._machine.step
         names = model.list_names(self._rank, assignment.start_step)
-        if names and not assignment.may_lose_variables:
+        if names:
             self._send(Failure(self._generation, "fatal", step, f"{REFUSAL_REASON} {names}"))
             yield from self._wait_until(lambda _: False)
-        declared = self.worker.directive.lost_variables if model.are_variables_declared else ()
-        self._send(VariableReport(self._generation, names, declared))
-        yield from self._execute_actions(self._machine.wait_until_recorded(names))
-        model.observe_loss(self._generation, step, names)
 
     def _run_step(self) -> Iterator[None]:
         cluster, machine = self._cluster, self._machine

@@ -20,7 +20,6 @@ from stepmark.protocol.agent import (
     Snapshot,
     StoreOutage,
     Upload,
-    VariableReport,
 )
 from stepmark.protocol.archive import ArchiveResult
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
@@ -81,7 +80,6 @@ class AgentMachine:
         self._killed_import_count = 0
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
-        self._variables: VariableReport | None = None
         self._progress_text = self._store_error = ""
         self._progress = Progress()
         self._steps = StepWindow(sample_seconds)
@@ -128,8 +126,6 @@ class AgentMachine:
                 pass
             case Failure():
                 self._failure = self._failure or message
-            case VariableReport():
-                self._variables = message
             case StoreOutage():
                 self._store_error = message.error
                 if not message.error:  # The wait must not count as a stall afterwards.
@@ -251,7 +247,6 @@ class AgentMachine:
             directive.spare_buffer_size,
             self._cost_seconds,
             directive.local_attempt,
-            directive.lost_variables,
             directive.permit.attempt if directive.permit else 0,
         )
         return [] if worker.directive == previous else [worker.directive]
@@ -341,7 +336,6 @@ class AgentMachine:
             idle_seconds=self.idle_seconds,
             step_times=self._steps.times,
             store_error=self._store_error,
-            variables=self._variables,
             archive_result=self._archive.result,
             archive_progress=self.archive_progress,
             next_upload=next_upload,

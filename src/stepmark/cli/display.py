@@ -76,7 +76,7 @@ def format_unsaved_variables(status: JobStatus) -> str:
     names = status.unsaved_variables
     return escape_controls(
         f"warning: the loop changes variables that no checkpoint holds: {join_names(names)}. "
-        "A recovery loses them, and a new launch is refused. "
+        "The job cannot resume without them, so its first failure ends it. "
         + describe_remedy(names, status.process_local)
     )
 
@@ -208,7 +208,7 @@ class ProgressDisplay:
                 self._print_line(sys.stderr, line)
 
     def show_variables(self, status: JobStatus) -> None:
-        """Warn once of each variable that no checkpoint holds, and once more if it is lost."""
+        """Warn once of each variable that no checkpoint holds, or that is recorded as lost."""
         if not self._shown_variables.issuperset(status.unsaved_variables):
             self._shown_variables.update(status.unsaved_variables)
             self._print_line(sys.stderr, format_unsaved_variables(status))

@@ -228,7 +228,6 @@ def _build_directive(
         coordinators=inputs.coordinators,
         is_last=inputs.is_last,
         paced_placement=paced_placement,
-        lost_variables=tuple(variable.name for variable in record.lost_variables),
         next_permit=inputs.next_permit if assignment else None,
         requirements=requirements,
         file_lists=file_lists,

@@ -19,10 +19,7 @@ from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureDiagnosis, FailureHistory
-from stepmark.coordinator.recovery.lost_variables import (
-    are_variables_recorded,
-    record_lost_variables,
-)
+from stepmark.coordinator.recovery.lost_variables import mark_variables_declared
 from stepmark.coordinator.recovery.outages import OutageLog
 from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import (
@@ -38,7 +35,6 @@ from stepmark.coordinator.scheduling.trial import TrialPhase, withdraw_refused_t
 from stepmark.coordinator.storage_view import StorageView
 from stepmark.coordinator.time_profile import ProfileLog
 from stepmark.errors import StepmarkError
-from stepmark.protocol.lost_variables import describe_inexact_result
 from stepmark.quorum.identities import update_node_names
 from stepmark.quorum.messages import FragmentsConfirmed
 from stepmark.quorum.proposer import Proposer
@@ -185,9 +181,7 @@ class Leader:
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
         is_held = committed is not None and committed.held and not committed.final
         if group.has_returned:
-            if are_variables_recorded(record, group.reports):
-                message = describe_inexact_result(record.lost_variables)
-                self._end_job("failed" if message else "finished", message)
+            self._end_job("finished")
         elif step := group.checkpoints.aborted_milestone:
             context.log_event("milestone_retry", step=group.step, milestone_step=step)
             return LeaderDecision.START_GENERATION
@@ -315,6 +309,8 @@ class Leader:
         if outcome != record.outcome:
             finished = outcome is not None and outcome.state == "finished"
             record = replace(record, outcome=outcome, finished=finished, running_generation=0)
+            if outcome and outcome.state == "finished":
+                record = mark_variables_declared(record)
             record = (
                 withdraw_refused_trial(record) if outcome else start_launch(self._context, record)
             )
@@ -323,10 +319,10 @@ class Leader:
         if outcome is None:
             record = self.formation.update_record(update_launch(self._context, record))
         if group and outcome is None:
-            record = record_lost_variables(record, group.reports)
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
             if updated is not record:
                 record = replace(updated, speeds=self.moves.get_speeds(group))
+                record = mark_variables_declared(record)
             record = group.trial.update_record(record)
         elif outcome is None:
             record = self.set_commit.update_record(now, record, self.storage)

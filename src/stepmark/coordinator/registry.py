@@ -276,7 +276,6 @@ def _summarize_report(report: AgentReport) -> tuple[object, ...]:
         report.progress.generation,
         report.progress.activity,
         report.failure,
-        report.variables and report.variables.lost,
         report.upload and (report.upload.error, report.upload.unit_ids),
         report.rewrite is None,
         report.archive_result and report.archive_result.task_id,

@@ -67,7 +67,6 @@ class JobCheck:
             step_timeout=STEP_TIMEOUT_SECONDS,
             replay_check=False,
             trace_state=True,
-            refuse_lost_variables=True,
         )
         self._reference_dir = self.directory / "reference"
 

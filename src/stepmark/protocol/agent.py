@@ -67,8 +67,8 @@ class Assignment(Struct, frozen=True, array_like=True):
     """The reference digests of this rank's part."""
     is_recovery: bool = False
     """This launch has committed the checkpoint."""
-    may_lose_variables: bool = False
-    """Without it, a resume that cannot give a variable its value is refused."""
+    lost_variables: tuple[str, ...] = ()
+    """The names in the record. The rank refuses to resume unless it declares them."""
     accepted_changes: tuple[str, ...] = ()
     """The arguments of --allow-change, until the launch's first commit."""
     may_precede_input: bool = False
@@ -178,8 +178,6 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """Replaces placement for an upload that the ranks do not wait for."""
     sharing: SharingPlan | None = None
     """For the permit's attempt. The upload of a part whose seal has a sample waits for it."""
-    lost_variables: tuple[str, ...] = ()
-    """The names in the committed record."""
     archive_task: ArchiveTask | None = None
     next_permit: Permit | None = None
     """For a snapshot during the upload of permit. It is uploaded only once it replaces permit."""
@@ -305,16 +303,6 @@ class StoreOutage(Struct, frozen=True, tag=True):
     error: str
 
 
-class VariableReport(Struct, frozen=True, tag=True):
-    """Each worker sends one before its first step."""
-
-    generation: int
-    lost: tuple[str, ...]
-    """The undeclared variables that this resume cannot give their values."""
-    declared: tuple[str, ...]
-    """Those of the record's lost variables that the rank declares."""
-
-
 class AgentReport(Struct, frozen=True, tag=True):
     info: NodeInfo
     counter: int
@@ -347,7 +335,6 @@ class AgentReport(Struct, frozen=True, tag=True):
     """The time since the worker or its descendants last used a CPU."""
     step_times: StepTimes | None = None
     store_error: str = ""
-    variables: VariableReport | None = None
     archive_result: ArchiveResult | None = None
     archive_progress: int = 0
     """It changes while the archive task makes progress."""

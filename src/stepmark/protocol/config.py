@@ -76,10 +76,6 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     scrub_seconds: float = 600.0
     trace_state: bool = False
     """Digests the whole state at every step, so only `stepmark check` turns it on."""
-    refuse_lost_variables: bool = False
-    """Refuses a recovery that would lose a variable, as it does a new launch. Only `stepmark check`
-    turns it on: stopping an unattended job would save nothing. See journal/launches.md.
-    """
 
     def get_best_interval(self, cost_seconds: float) -> float:
         """Return the checkpoint interval that loses the least time."""

@@ -10,7 +10,6 @@ from stepmark.protocol.agent import (
     Permit,
     Snapshot,
     StoreOutage,
-    VariableReport,
 )
 from stepmark.protocol.config import AgentMemory, NodeConfig
 
@@ -49,7 +48,6 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     cost_seconds: tuple[float, float] = (0.0, 0.0)
     """The last estimates on this machine of a checkpoint's cost and a local snapshot's."""
     local_attempt: int = 0
-    lost_variables: tuple[str, ...] = ()
     open_attempt: int = 0
     """The attempt that may upload. If it precedes the permit's, its snapshot has been taken."""
 
@@ -76,12 +74,4 @@ class ProgressMessage(Struct, frozen=True, tag=True):
     text: str = ""
 
 
-WorkerMessage = (
-    WorkerLoaded
-    | Snapshot
-    | ReferenceDigests
-    | Failure
-    | StoreOutage
-    | ProgressMessage
-    | VariableReport
-)
+WorkerMessage = WorkerLoaded | Snapshot | ReferenceDigests | Failure | StoreOutage | ProgressMessage

@@ -189,7 +189,7 @@ class LoopState:
 
     def list_unsaved_variables(self) -> list[str]:
         """Name the variables that may have had other values when a repeated step first ran."""
-        return [*self.lost_names, *self.declarations.names]
+        return list(self.declarations.names)
 
     def _print_warning(self, name: str, message: str) -> None:
         if name not in self._reported_names:

@@ -5,7 +5,7 @@ the same decision at the next boundary, with no barrier of its own.
 """
 
 import enum
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec import Struct
 
@@ -102,11 +102,6 @@ class WorkerMachine:
         self._verified_step, self._control = min(self.step + reference_step_count, milestone), None
         self.phase = WorkerPhase.VERIFYING if reference_step_count else WorkerPhase.READY
         self._reset_permit_deadline()
-
-    def wait_until_recorded(self, lost_names: Collection[str]) -> Iterator[WorkerAction]:
-        """Call it before the first step, so that no commit can precede the record of a loss."""
-        if names := set(lost_names):
-            yield WaitForDirective(lambda directive: names.issubset(directive.lost_variables))
 
     def is_at_end(self) -> bool:
         return self.finish_called or self.step >= self.step_count

@@ -25,7 +25,7 @@ from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
 from stepmark.worker.idle_steps import IdleSteps
 from stepmark.worker.input_changes import check_input
-from stepmark.worker.lost_variables import report_lost_variables
+from stepmark.worker.lost_variables import check_lost_variables
 from stepmark.worker.machine import (
     UNVERIFIED,
     RunBarrier,
@@ -101,8 +101,7 @@ class StepLoop(Generic[BatchT]):
         session, machine = self._session, self._session.machine
         if self._restored_generators:  # The code since worker.steps had run before the snapshot.
             set_global_states(self._restored_generators)
-        report_lost_variables(session, self._state)
-        self._execute_actions(machine.wait_until_recorded(self._state.lost_names))
+        check_lost_variables(session, self._state)
         machine.start_stepping(len(self._replay.reference_steps))
         start_time, overlaps_checkpoint = time.perf_counter(), False
         while not machine.is_at_end():

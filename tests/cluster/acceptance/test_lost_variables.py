@@ -1,4 +1,4 @@
-"""A resume that would lose a variable is refused, unless it is a recovery, which is recorded."""
+"""A resume that would lose a variable is refused."""
 
 import json
 
@@ -6,6 +6,8 @@ import pytest
 
 from tests.cluster.acceptance.support import JOB_DIRECTORY, ControlledJob
 from tests.cluster.harness import Cluster, read_command_output, run_command
+from tests.fixtures.create_fixtures import FIXTURE_DIRECTORY
+from tests.fixtures.test_stored_runs import MACHINE_SETTINGS, extract_fixture
 
 SOURCE = """
 import time
@@ -55,10 +57,6 @@ def imported_job(tmp_path):
     job.cluster.kill()
 
 
-def list_lost_variables(step, is_declared=False):
-    return [{"name": name, "step": step, "is_declared": is_declared} for name in NAMES]
-
-
 def test_new_launch_is_refused_until_the_variables_are_declared(
     job, imported_job, script, options, tmp_path
 ):
@@ -87,42 +85,51 @@ def test_job_without_failures_warns_once_and_finishes_but_cannot_run_again(job, 
     assert REFUSAL in job.run(8, 0, exit_code=1, **options)
 
 
-def test_recovery_is_recorded_and_reported_until_the_variables_are_declared(
-    job, imported_job, script, options, tmp_path
-):
+def test_recovery_runs_no_step_until_the_variables_are_declared(job, script, options):
     job.hold_at("step-5")
     job.start(8, 0, **options)
     job.wait_at_gate(4)
     job.cluster.kill_node(rank=1)
-    job.wait_at_gate(4, generation=2)
-    assert job.read_json("status")["lost_variables"] == list_lost_variables(4)
+    job.cluster.wait_for_status(lambda status: status.generation > 1)
     job.hold_at(None)
-    loss = "a recovery lost the value of even_total (at step 4), odd_total (at step 4)"
-    assert f"all steps have run, but {loss}" in job.cluster.wait(1).read_log()
-    assert job.cluster.read_output(1) == OUTPUT
-
-    status = read_command_output("status", "--dir", job.cluster.run_dir).decode()
-    assert f"\nwarning: {loss}\n" in status
-    assert job.read_json("verify")["lost_variables"] == list_lost_variables(4)
-    for command in (["verify"], ["export", tmp_path / "export"], ["archive", tmp_path / "archive"]):
-        assert loss in job.call(*command).stderr.decode()
-    manifest = json.loads((tmp_path / "export" / "manifest.json").read_text())
-    assert manifest["lost_variables"] == list_lost_variables(4)
+    log = job.cluster.wait(1).read_log()
+    assert f"cannot resume from step 4: {REFUSAL}" in log and DECLARATION in log
+    assert {generation for generation, _, _ in job.read_lines("executed")} == {1}
+    assert job.cluster.read_output(1) == OUTPUT[:8]
 
     write_job(script, NAMES)
-    imported_job.run(8, 0, from_archive=tmp_path / "archive", allow_change="code", **options)
-    assert imported_job.read_json("status")["lost_variables"] == list_lost_variables(4, True)
+    job.run(8, 0, allow_change="code", **options)
+    assert job.cluster.read_output(1) == OUTPUT
+    assert job.read_json("status")["lost_variables"] == []
 
 
-def test_recovery_after_the_last_checkpoint_is_recorded(job, options):
+def test_recovery_after_the_last_checkpoint_is_refused(job, options):
     job.hold_at("end")
     job.start(8, 0, **options)
     job.wait_at_gate(8)
     job.cluster.kill_node(rank=2)
-    job.wait_at_gate(8, generation=2)
-    job.hold_at(None)
-    job.cluster.wait(1)
-    assert job.read_json("status")["lost_variables"] == list_lost_variables(8)
+    assert f"cannot resume from step 8: {REFUSAL}" in job.cluster.wait(1).read_log()
+
+
+def test_loss_that_release_0_3_0_recorded_is_reported_and_must_be_declared(job, tmp_path):
+    archive = extract_fixture("release-0.3.0-lost-variable.tar.xz", tmp_path) / "archive"
+    options = {"target": f"{FIXTURE_DIRECTORY}/stored_lost_job.py:train", "workers": 1}
+    options["allow_change"] = [*MACHINE_SETTINGS, "code", "args"]
+    recorded = [{"name": "start", "step": 4, "is_declared": False}]
+    loss = "a recovery lost the value of start (at step 4)"
+    log = job.run(exit_code=1, from_archive=archive, **options)
+    assert "no checkpoint holds the value of start" in log
+
+    status = read_command_output("status", "--dir", job.cluster.run_dir).decode()
+    assert f"\nwarning: {loss}\n" in status
+    assert job.read_json("verify")["lost_variables"] == recorded
+    for command in (["verify"], ["export", tmp_path / "export"], ["archive", tmp_path / "copy"]):
+        assert loss in job.call(*command).stderr.decode()
+    manifest = json.loads((tmp_path / "export" / "manifest.json").read_text())
+    assert manifest["lost_variables"] == recorded
+
+    job.run("start", **options)
+    assert job.read_json("status")["lost_variables"] == [recorded[0] | {"is_declared": True}]
 
 
 def test_trial_restore_is_refused_and_repeated_after_the_declaration(job, script, options):

@@ -20,7 +20,6 @@ from stepmark.coordinator.scheduling.requirements import (
     get_requirements,
 )
 from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
-from stepmark.coordinator.scheduling.trial import is_trial_resume
 from stepmark.errors import MismatchError, StepmarkError
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.protocol.agent import AgentReport, Assignment
@@ -109,7 +108,6 @@ class GroupFormation:
         evicted, history.evicted = history.evicted, set()
         recovers = is_recovery(self._context, record)
         accepted_changes = list_accepted_changes(self._context, record)
-        is_test = is_trial_resume(record) or config.refuse_lost_variables
         return {
             process_id: Assignment(
                 rank,
@@ -123,7 +121,7 @@ class GroupFormation:
                 reference=checkpoint.parts[rank].reference if checkpoint else b"",
                 is_recovery=recovers,
                 has_file_lists=bool(record.launch_file_lists),
-                may_lose_variables=recovers and not is_test,
+                lost_variables=tuple(variable.name for variable in record.lost_variables),
                 accepted_changes=accepted_changes,
                 may_precede_input=bool(checkpoint and checkpoint.step < record.input_step),
                 options=requirements.options,
