@@ -10,6 +10,9 @@ checkpoint, or overwrote `control` with a new identity, and no later resume work
 Readers and commit checks call such data unavailable. A node that cannot read `control` reports nothing and retries
 (`storage/startup.py`). It renames the file and joins as new once a leader has had a quorum for three failure timeouts.
 
+A read may also return too few or wrong bytes without an error. So a fragment that fails its checksum counts as lost, but is only
+renamed, and the node's next process checks it again.
+
 An error in the middle of a fragment used to send a refusal into the data stream, where a small fragment then failed its checksum
 and counted as lost. The node now closes the connection.
 

@@ -30,6 +30,7 @@ from stepmark.storage.io_buffers import IO_BYTES, borrow_buffer
 BLOCK_BYTES = 4096
 RESERVED_BYTES = 32 << 20
 """Free space that fragments leave for the control record, without which nothing is deleted."""
+_DAMAGED_SUFFIX = ".damaged"
 _NAME_PATTERN = re.compile(r"g(\d+)-a(\d+)-r(\d+)\.(part|share|output)\.k(\d+)-(\d+)")
 
 
@@ -111,12 +112,17 @@ class FragmentStore:
         return size is not None
 
     def list_fragments(self) -> list[FragmentId]:
-        matches = (_NAME_PATTERN.fullmatch(name) for name in os.listdir(self._fragments_dir))
-        return [
-            msgspec.convert((match.groups()[:4], *match.groups()[4:]), FragmentId, strict=False)
-            for match in matches
-            if match
-        ]
+        return _parse_names(os.listdir(self._fragments_dir))
+
+    def set_aside(self, fragment: FragmentId) -> None:
+        """Keep a file that has failed its checksum: the read may have returned the wrong bytes."""
+        path = get_fragment_path(self.data_dir, fragment)
+        path.rename(path.with_name(path.name + _DAMAGED_SUFFIX))
+
+    def restore_damaged_files(self) -> list[FragmentId]:
+        """Undo each set_aside, and return those fragments for another check."""
+        paths = list(self._fragments_dir.glob(f"*{_DAMAGED_SUFFIX}"))
+        return _parse_names([path.rename(path.with_suffix("")).name for path in paths])
 
     def write(
         self,
@@ -184,6 +190,7 @@ class FragmentStore:
         freed = []
         for fragment in fragments:
             path = get_fragment_path(self.data_dir, fragment)
+            path.with_name(path.name + _DAMAGED_SUFFIX).unlink(missing_ok=True)
             with suppress(FileNotFoundError):
                 size = path.stat().st_size
                 if size < IO_BYTES:
@@ -235,6 +242,14 @@ class FragmentStore:
                     f"needs {size} plus a reserve of {RESERVED_BYTES} for the control record",
                 )
         return path
+
+
+def _parse_names(names: Iterable[str]) -> list[FragmentId]:
+    return [
+        msgspec.convert((match.groups()[:4], *match.groups()[4:]), FragmentId, strict=False)
+        for match in map(_NAME_PATTERN.fullmatch, names)
+        if match
+    ]
 
 
 def _copy_to_file(

@@ -81,6 +81,8 @@ class StorageMachine:
         self.inventory = set(fragments)
         self.unreadable: set[FragmentId] = set()
         """Of inventory, those whose last read failed. They are repaired, but are not lost."""
+        self._discarded: set[FragmentId] = set()
+        """Their files, if any, stay until a commit retires them."""
         self.health = DiskHealth(failure_timeout)
         self.read_count = self.capacity_bytes = 0
         self._info = info
@@ -166,6 +168,8 @@ class StorageMachine:
         return self._check_generation(fragment.key.generation)
 
     def discard_fragment(self, fragment: FragmentId) -> None:
+        if fragment in self.inventory:
+            self._discarded.add(fragment)
         self.inventory.discard(fragment)
         self.unreadable.discard(fragment)
 
@@ -251,11 +255,11 @@ class StorageMachine:
         self._wiped_fragments = self._find_wiped_fragments(record)
         retired = sorted(
             fragment
-            for fragment in self.inventory
+            for fragment in self.inventory | self._discarded
             if fragment.key not in live_keys and record.is_attempt_resolved(*fragment.key[:2])
         )
-        for fragment in retired:
-            self.discard_fragment(fragment)
+        for fragments in (self.inventory, self.unreadable, self._discarded):
+            fragments.difference_update(retired)
         self._checks = {
             request: check
             for request, check in self._checks.items()

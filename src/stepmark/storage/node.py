@@ -63,10 +63,11 @@ class StorageNode:
         self._data_dir = Path(info.data_dir)
         self._staging_dir = staging_dir
         self._store = FragmentStore(self._data_dir)
-        timeout = config.job.failure_timeout
+        timeout, damaged = config.job.failure_timeout, self._store.restore_damaged_files()
         self._machine = StorageMachine(
             info, state, self._store.list_fragments(), timeout, is_witness
         )
+        self._machine.unreadable.update(damaged)
         self._lock = threading.Lock()
         self._leader_channel: Channel | None = None
         self._state_writer = ThreadPoolExecutor(1)

@@ -13,7 +13,7 @@ from stepmark.protocol.config import JobConfig
 from stepmark.protocol.gate import Gate
 from stepmark.quorum.messages import ConfirmFragments
 from stepmark.quorum.record import FragmentId
-from stepmark.storage.fragment_store import FragmentStore, get_fragment_path
+from stepmark.storage.fragment_store import FragmentStore
 from stepmark.storage.machine import StorageMachine
 from stepmark.storage.warning_log import WarningLog
 
@@ -99,7 +99,7 @@ class FragmentVerifier:
         if was_listed:
             logger.warning("%s is corrupt or missing", fragment)
             with suppress(OSError):
-                get_fragment_path(self._store.data_dir, fragment).unlink()
+                self._store.set_aside(fragment)
 
     def _check_fragment(
         self, fragment: FragmentId, check_data: bool, begin_read: Callable[[], None]

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from stepmark.errors import CorruptionError
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import download_object
 from stepmark.parts.transfer import Transfer, TransferError
@@ -69,6 +70,25 @@ def test_fragment_is_unreadable_until_all_its_data_was_read(cluster, monkeypatch
     assert server.machine.unreadable == server.machine.inventory == {fragment}
     server.verifier.scrub_fragment(fragment)
     assert (server.machine.unreadable, server.machine.inventory) == (set(), {fragment})
+
+
+def test_fragment_survives_a_read_that_returns_too_few_bytes(cluster, monkeypatch):
+    stored = cluster.upload_object(DATA, cluster.holders, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", lambda *_: b"")
+        with pytest.raises(CorruptionError):
+            download_data(cluster, stored)
+    for fragment, node_id in stored.list_fragments():
+        assert cluster.servers[node_id].store.restore_damaged_files() == [fragment]
+    assert download_data(cluster, stored) == DATA
+
+
+def test_damaged_file_is_deleted_when_it_is_retired(cluster):
+    fragment, node_id = cluster.upload_object(DATA, cluster.holders, 1).list_fragments()[0]
+    server = cluster.servers[node_id]
+    server.verifier.discard_fragment(fragment)
+    server.store.delete([fragment])
+    assert list((server.store.data_dir / "fragments").iterdir()) == []
 
 
 def test_probe_reads_the_file_in_which_a_scrub_hangs(cluster, monkeypatch):
