@@ -4,8 +4,7 @@
 
 **Cause.** The factory is a C field, which `get_fields` omits.
 
-**Fix.** A snapshot stores a built-in factory by name, and another one of a new instance like any function in a field. A
-function that the loop defined is therefore refused at the snapshot.
+**Fix.** A snapshot stores a built-in factory by name, and another one of a new instance like any function in a field. For one that the loop defined, see `defaultdict_subclass_refused.md`.
 
 **Test.** `test_new_defaultdict_subclass_keeps_its_factory` in `tests/unit/state/test_exact_values.py`. The script holds.
 

@@ -4,8 +4,7 @@
 
 **Cause.** Members were hashed in the order of their `repr`, and so of their addresses.
 
-**Fix.** Digest version 2 sorts the members' digests. If the members refer to each other in cycles, the digest can still
-depend on their order.
+**Fix.** Digest version 2 sorts the members' digests. For cycles, see `set_in_cycle_cannot_resume.md`. A reference of 0.3.0 keeps the old digest, and needs `--allow-change replay`.
 
 **Test.** `test_digest_of_a_set_is_independent_of_addresses` in `tests/unit/state/test_exact_values.py`. The script holds.
 

@@ -24,6 +24,8 @@ def read_pretrained_files(weights: ModuleWeights) -> PretrainedFiles:
         for name in (*files.texts, *files.adapters):
             if not is_inside_destination(name):
                 return PretrainedFiles(refusal=f"{name!r} is outside the destination")
+        if files.adapters:  # A configuration may name compiled layers, as in target_modules.
+            files.texts = {name: _unwrap_key(text) for name, text in files.texts.items()}
         for name, keys in files.adapters.items():
             files.adapters[name] = {_unwrap_key(key): _unwrap_key(keys[key]) for key in keys}
             _correct_rank_pattern(files, name, weights)

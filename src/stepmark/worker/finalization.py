@@ -3,12 +3,20 @@
 The interpreter would not: daemon threads, caches and PyTorch's process group still refer to them.
 """
 
+import ctypes
 import gc
 import sys
-from collections.abc import Callable, Iterable
-from types import ModuleType
+from collections.abc import Iterable
+from types import FunctionType, ModuleType
+from typing import Any
 
+from stepmark.state.codec.instances import is_immutable
 from stepmark.worker.user_code import is_job_module
+
+_call_finalizer = ctypes.PYFUNCTYPE(None, ctypes.py_object)(
+    ("PyObject_CallFinalizer", ctypes.pythonapi)
+)
+"""Unlike a call of `__del__`, it keeps the interpreter from calling that again."""
 
 
 class _Finalizer(ModuleType):
@@ -17,29 +25,33 @@ class _Finalizer(ModuleType):
     modules: list[ModuleType]
 
     def __del__(self) -> None:
-        """Data goes first, because its finalizers may use the job's functions and classes."""
-        classes = [
+        """The job's own finalizers run first, while its globals are intact. Code goes last."""
+        owners: list[object] = list(self.modules)
+        owners += [
             value
             for module in self.modules
             for value in vars(module).values()
-            if issubclass(type(value), type) and value.__module__ == module.__name__
+            if issubclass(type(value), type | FunctionType) and value.__module__ == module.__name__
         ]
-        _release_attributes([*self.modules, *classes], _is_data)
-        _release_attributes(self.modules, callable)
+        for owner, name in _list_attributes(owners):
+            if type(getattr(type(vars(owner).get(name)), "__del__", None)) is FunctionType:
+                _call_finalizer(vars(owner)[name])
+        for selected_owners, is_selected in ((owners, _is_data), (self.modules, callable)):
+            for owner, name in _list_attributes(selected_owners):
+                if is_selected(vars(owner).get(name)):
+                    base: Any = type if isinstance(owner, type) else object
+                    base.__setattr__(owner, name, None)
 
 
 def _is_data(value: object) -> bool:
     cls = type(value)
-    return not (callable(value) or issubclass(cls, ModuleType) or hasattr(cls, "__get__"))
+    is_code = callable(value) or issubclass(cls, ModuleType) or hasattr(cls, "__get__")
+    return not (is_code or is_immutable(value))
 
 
-def _release_attributes(owners: Iterable[object], is_selected: Callable[[object], bool]) -> None:
+def _list_attributes(owners: Iterable[object]) -> list[tuple[object, str]]:
     """Newest first: an object may need the earlier ones, as a writer needs its file."""
-    for owner in owners:
-        base = type if isinstance(owner, type) else ModuleType
-        for name in reversed(list(vars(owner))):
-            if not name.endswith("__") and is_selected(vars(owner).get(name)):
-                base.__setattr__(owner, name, None)
+    return [(o, name) for o in owners for name in reversed(vars(o)) if not name.endswith("__")]
 
 
 def finalize_globals_at_exit() -> None:

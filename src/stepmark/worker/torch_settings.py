@@ -10,7 +10,7 @@ from stepmark.encoding import is_library_instance
 def disable_script_optimizer() -> None:
     """TorchScript optimizes a graph after its first call in each process, which changes bits."""
     if (torch := sys.modules.get("torch")) and get_rules_version() >= 2:
-        torch._C._set_graph_executor_optimize(False)
+        torch._C._jit_set_profiling_mode(False)  # Unlike the optimizer's flag, for all threads.
 
 
 def copy_layout(result: Any, argument: Any) -> Any:

@@ -18,6 +18,16 @@ class Results:
     file = None
 
 
+class Summary:
+    def __del__(self):
+        with open(self.path, "a") as file:
+            file.write(SETTINGS["text"])
+
+
+summary = Summary()
+SETTINGS = {"text": "once"}
+
+
 def create_record(index):
     return index
 
@@ -37,8 +47,10 @@ def train(worker):
     text_file = open(f"{path}.txt", "w")  # noqa: SIM115
     Results.file = open(f"{path}.attribute", "w")  # noqa: SIM115
     gzip_file = gzip.open(f"{path}.gz", "wt")  # noqa: SIM115
+    train.file = open(f"{path}.function", "w")  # noqa: SIM115
+    summary.path = f"{path}.summary"
     state = {"count": 0, "results": Results(), "large": np.zeros(4 << 20)}
     for _ in worker.steps(state, create_loader(worker), process_local=["gzip_file"]):
         state["count"] += worker.all_reduce(1)
-    for file in (text_file, Results.file, gzip_file):
+    for file in (text_file, Results.file, gzip_file, train.file):
         file.write(str(state["count"]))

@@ -17,3 +17,5 @@ def test_files_in_globals_are_flushed(cluster, tmp_path, uses_torch):
     assert (tmp_path / "result.txt").read_text() == "10"
     assert (tmp_path / "result.attribute").read_text() == "10"
     assert gzip.decompress((tmp_path / "result.gz").read_bytes()) == b"10"
+    assert (tmp_path / "result.function").read_text() == "10"
+    assert (tmp_path / "result.summary").read_text() == "once"

@@ -1,5 +1,7 @@
 """Jobs for test_plain_results.py."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import torch
 import torch.distributed as dist
 from torch.distributed.checkpoint.state_dict import StateDictOptions, set_model_state_dict
@@ -70,7 +72,14 @@ def train(worker):
         step = batch.step
         if variant == "frozen":
             model.require_backward_grad_sync = step % 4 == 3
-        model(torch.randn(4, 8), variant != "frozen" or step % 4 == 0).square().mean().backward()
+        arguments = torch.randn(4, 8), variant != "frozen" or step % 4 == 0
+        with ThreadPoolExecutor(1) as executor:  # PyTorch keeps some settings for each thread.
+            outputs = (
+                executor.submit(model, *arguments).result()
+                if variant == "script"
+                else model(*arguments)
+            )
+        outputs.square().mean().backward()
         if step % 4 == 3:
             optimizer.step()
             optimizer.zero_grad()

@@ -150,6 +150,51 @@ def test_row_of_a_structured_array_remains_a_view():
     check_job(run_job)
 
 
+def test_row_of_a_constant_array_is_a_value():
+    def run_job(worker):
+        candidates, state = np.ones(6, "i2,f4"), {}
+        for step in worker.steps(state):
+            state["best"] = candidates[step]
+        return state["best"].tolist()
+
+    check_job(run_job)
+
+
+def test_factory_that_a_step_defined_fails_only_if_it_is_used():
+    def run_job(worker, key):
+        state = {"history": []}
+        for step in worker.steps(state):
+            state["history"].append(WordCounts(lambda: 0.5))
+            state["history"][-1]["loss"] += step
+        return [counts[key] for counts in state["history"]]
+
+    check_job(run_job, "loss")
+    with pytest.raises(UsageError, match="default_factory that a checkpoint cannot save"):
+        LocalWorker(6, [3]).run_job(run_job, "missing")
+
+
+def test_digest_of_sets_in_cycles_is_independent_of_addresses():
+    def compute_digests():
+        people = create_people(range(8))
+        for index, person in enumerate(people):
+            person.neighbors = {people[(index + offset) % 8] for offset in (1, 3, 4)}
+        return compute_state_digests({"people": people})
+
+    assert compute_digests() == compute_digests() == compute_digests()
+
+
+def test_function_keeps_its_match_if_an_argument_in_its_closure_changes():
+    def run_job(worker, step_count):
+        functions, state = [lambda x: x / step_count, lambda x: -x], {}
+        functions += [(lambda rate: lambda x: x * rate)(step_count + i) for i in range(2)]
+        for step in worker.steps(state):
+            if step == 0:
+                state["rules"] = list(map(Rule, functions))
+        return [rule.function(10) for rule in state["rules"]]
+
+    assert resume_changed_job(run_job, 10, 20) == [0.5, -10, 200, 210]
+
+
 def test_members_of_a_set_get_their_own_fields():
     def run_job(worker):
         people = create_people(range(20))

@@ -111,9 +111,11 @@ def test_every_public_data_class_of_pandas_is_a_constructor():
 
 
 @pytest.mark.parametrize("rows", [slice(10, None), slice(None, None, -1), slice(None, None, 2)])
-def test_slice_of_a_table_keeps_its_layout(rows):
+@pytest.mark.parametrize("has_parent", [False, True])
+def test_slice_of_a_table_keeps_its_layout(rows, has_parent):
     values = np.random.default_rng(0).normal(size=(1000, 7))
-    view = pd.DataFrame(values).iloc[rows]
+    table = pd.DataFrame(values)
+    view, table = table.iloc[rows], table if has_parent else None
     restored = restore_copy({"view": view})["view"]
     assert restored.to_numpy().flags.f_contiguous == view.to_numpy().flags.f_contiguous
     assert restored.mean(axis=None) == view.mean(axis=None)
@@ -145,6 +147,20 @@ def test_table_keeps_sharing_an_array_and_a_cell():
             state["array"][0, 0] += step
             state["cell"].append(step)
         return state["table"].iloc[0, 0], state["lists"][0]
+
+    check_job(run_job)
+
+
+def test_write_does_not_reach_an_array_while_a_constant_shares_the_table():
+    def run_job(worker):
+        constant = pd.DataFrame({"weight": np.zeros(3)})
+        state = {"table": constant.reset_index(drop=True)}
+        for step in worker.steps(state, process_local=["constant"]):
+            if step == 0:
+                state["first"] = state["table"]["weight"].to_numpy()
+            if step == 4:
+                state["table"].loc[0, "weight"] = 1.0
+        return state["first"].tolist(), state["table"]["weight"].tolist()
 
     check_job(run_job)
 

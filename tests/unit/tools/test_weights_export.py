@@ -126,6 +126,14 @@ def test_adapter_in_compiled_layers_loads(tmp_path):
         assert_adapter_loads(tmp_path, model)
 
 
+def test_adapter_that_was_added_to_compiled_layers_loads(tmp_path):
+    model = create_model(tmp_path)
+    model.model.layers[0] = torch.compile(model.model.layers[0], backend="eager")
+    config = peft.LoraConfig(r=2, target_modules=["model.layers.0._orig_mod.mlp.up_proj"])
+    with torch.compiler.set_stance("force_eager"):
+        assert_adapter_loads(tmp_path, train_model(peft.get_peft_model(model, config)))
+
+
 @pytest.mark.parametrize("has_early_snapshot", [False, True])
 def test_pruned_adalora_adapter_loads(tmp_path, has_early_snapshot):
     config = peft.AdaLoraConfig(init_r=4, target_r=2, total_step=6, tinit=1, tfinal=2)

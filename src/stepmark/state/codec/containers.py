@@ -4,8 +4,9 @@ import collections
 import functools
 import sys
 import types
-from typing import Any
+from typing import Any, NoReturn
 
+from stepmark.errors import UsageError
 from stepmark.state.codec.dtypes import UnsupportedValueError
 from stepmark.state.codec.set_layout import apply_layout, encode_layout
 
@@ -54,9 +55,18 @@ def get_container_detail(container: Any) -> object:
 
 def find_factory(detail: Any) -> Any:
     """Return the `default_factory` for a built-in one's name, or for a function or None."""
-    if type(detail) is str:
-        return _FACTORIES[detail] if detail else None
-    return detail
+    if type(detail) is not str:
+        return detail
+    return (
+        _refuse_missing_key if detail == CUSTOM_FACTORY else _FACTORIES[detail] if detail else None
+    )
+
+
+def _refuse_missing_key() -> NoReturn:
+    raise UsageError(
+        "a step created this instance of a defaultdict subclass with a default_factory that a "
+        "checkpoint cannot save, and the resumed job uses it; define the factory before the loop"
+    )
 
 
 def is_bound_method(value: Any) -> bool:

@@ -30,7 +30,7 @@ from typing import Any
 
 import numpy as np
 
-from stepmark.state.codec.containers import CONTAINERS, find_class, find_factory
+from stepmark.state.codec.containers import CONTAINERS, compute_sort_key, find_class, find_factory
 from stepmark.state.codec.jax_values import is_array_class, is_pytree_class
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.sources import is_installed_module
@@ -244,6 +244,17 @@ def is_python_class(cls: type) -> bool:
     slot_count = len(vars(copyreg)["_slotnames"](cls))
     slot_count += (cls.__dictoffset__ > 0) + (cls.__weakrefoffset__ >= base.__basicsize__)
     return not cls.__itemsize__ and cls.__basicsize__ <= base.__basicsize__ + 8 * slot_count
+
+
+def compute_content_key(member: Any) -> str:
+    """Order the instances whose `repr` holds an address by their immutable fields."""
+    if type(member) is tuple:
+        return "".join(map(compute_content_key, member))
+    if type(member).__repr__ is not object.__repr__:  # type: ignore[comparison-overlap]
+        return ""
+    fields = get_fields(member).items() if is_python_class(type(member)) else ()
+    values = [(name, compute_sort_key(value)) for name, value in fields if is_immutable(value)]
+    return f"{get_class_name(type(member))}{values}"
 
 
 def get_fields(instance: Any, *, uses_own_methods: bool = False) -> dict[str, Any]:

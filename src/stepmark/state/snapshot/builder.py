@@ -1,6 +1,5 @@
 """Builds the object of each node of a snapshot: refills an initial one, or creates a new one."""
 
-import copy
 import functools
 from collections import Counter
 from collections.abc import Iterable
@@ -217,8 +216,9 @@ class Builder:
         raise ValueError(f"unknown kind {kind!r}")
 
     def _build_reduced(self, parts: list[Any], group: int | None, target: Any) -> Any:
-        """Before version 4, `group` is None: copy-on-write would not know who shares memory."""
-        value = reductions.build_object(copy.deepcopy(parts) if group is None else parts, target)
+        """Without a `group`, some users of the memory are unknown, so the value gets its own."""
+        parts = copy_on_write.copy_parts(parts) if group is None else parts
+        value = reductions.build_object(parts, target)
         if group and (own := copy_on_write.get_shared_references(value)) is not None:
             shared = self._shared_references.setdefault(group, own)
             if shared is not own:

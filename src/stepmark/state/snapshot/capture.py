@@ -195,6 +195,7 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
     origins.match_replacements(graph, root)  # A replacement's attributes need its origin.
     origins.attributes.add_tables(graph)
     origins.match_replacements(graph, root)
+    graph.number_copy_on_write_groups()
     structure = Structure(graph.nodes, [], root, saved_cursor, generators, {}, origins.program, b"")
     paths = ["", *(path for path, _ in origins.list_attributes(graph))]
     structure.outlines = {path: data for path in paths if (data := origins.outlines.get(path))}

@@ -127,8 +127,8 @@ class Structure(_CommonFields):
     outlines: dict[str, bytes] = {}
     # The portable path of each origin that is none, as zlib of MessagePack.
     portable_paths: bytes = b""
-    # For each name of a function that the state refers to, a digest of each function with it.
-    function_digests: dict[str, list[int]] = {}
+    # For each name of a function that the state refers to, two digests of each function with it.
+    function_digests: dict[str, list[tuple[int, int]]] = {}
     # The paths of the declared data loaders that have begun a pass.
     started_loaders: list[str] = []
 

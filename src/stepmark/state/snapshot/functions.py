@@ -16,9 +16,10 @@ from stepmark.state.snapshot.outlines import hash_scalar
 _MAX_DEPTH = 4
 
 
-def compute_function_digest(function: FunctionType) -> int:
-    """It covers the code, and the constants among the defaults and in the closure."""
-    return hash_scalar(_describe_value(function, _MAX_DEPTH)).value
+def compute_function_digests(function: FunctionType) -> tuple[int, int]:
+    """Return one of the code, and one that adds the constants in its defaults and closure."""
+    code, whole = (_describe_value(value, _MAX_DEPTH) for value in (function.__code__, function))
+    return hash_scalar(code).value, hash_scalar(whole).value
 
 
 def _describe_value(value: Any, depth: int) -> Any:
@@ -48,16 +49,26 @@ def match_functions(structure: Structure, objects: dict[str, Any]) -> None:
         functions: list[Any] = []
         while type(function := objects.get(name + "'" * len(functions))) is FunctionType:
             functions.append(function)
-        digests = list(map(compute_function_digest, functions))
-        if digests == saved or not digests or len(digests) == len(saved) == 1:
+        digests = list(map(compute_function_digests, functions))
+        if not digests or len(digests) == len(saved) == 1:
             continue
-        for index, digest in enumerate(saved):
+        for index in range(len(saved)):
             origin = name + "'" * index
-            if digests.count(digest) == saved.count(digest) == 1:
-                objects[origin] = functions[digests.index(digest)]
+            if (match := _find_match(index, saved, digests)) is not None:
+                objects[origin] = functions[match]
             elif origin in used_origins:
                 raise MismatchError(
                     f"`state` refers to one of several functions named {name.partition(':')[2]}, "
                     "and the changed arguments or code have none that is clearly the same; keep "
                     "that function unchanged, and distinct from the others"
                 )
+
+
+def _find_match(index: int, saved: list[tuple[int, int]], new: list[tuple[int, int]]) -> int | None:
+    for level in (1, 0):
+        saved_digests, digests = ([pair[level] for pair in pairs] for pairs in (saved, new))
+        if digests.count(saved_digests[index]) == saved_digests.count(saved_digests[index]) == 1:
+            return digests.index(saved_digests[index])
+    # Closures of one factory keep their positions, unless one of them has visibly moved.
+    has_moved = any(old != current and old in new for old, current in zip(saved, new, strict=False))
+    return index if digests == saved_digests and not has_moved else None

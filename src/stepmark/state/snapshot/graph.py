@@ -9,7 +9,7 @@ import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.state.codec import codecs, containers, instances, jax_values, packing, reductions
-from stepmark.state.codec.copy_on_write import get_shared_references
+from stepmark.state.codec.copy_on_write import get_shared_references, has_other_users
 from stepmark.state.codec.dtypes import UnsupportedValueError
 from stepmark.state.codec.library_objects import PureDataFinder
 from stepmark.state.codec.placeholders import UnsavedValue
@@ -32,6 +32,14 @@ Fields = dict[str, Any]
 
 class _RelativePath(str):
     """Stands for several keys in an error message."""
+
+
+def _list_memory_owners(array: Any) -> list[Any]:
+    """Return `array` and what it views. A restored view has an `owner` in place of a `base`."""
+    owners = [array]
+    while (owner := getattr(owners[-1], "base", getattr(owners[-1], "owner", None))) is not None:
+        owners.append(owner)
+    return owners
 
 
 class Graph:
@@ -82,7 +90,8 @@ class Graph:
         # The functions inside the state's instances. A restore takes them from the new process.
         self.function_indexes: list[int] = []
         self._viewed_buffer_ids: set[int] = set()
-        self._copy_on_write_groups: dict[object, int] = {}
+        self._copy_on_write_groups: dict[object, list[tuple[Composite, Any]]] = defaultdict(list)
+        self._row_owner_ids: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
         self._attributes: Any = None
@@ -331,7 +340,8 @@ class Graph:
             if factory != containers.CUSTOM_FACTORY:
                 fields[instances.FACTORY_FIELD] = factory
             elif not self.is_initial(instance):
-                fields[instances.FACTORY_FIELD] = instance.default_factory
+                is_known = self.is_initial(instance.default_factory)
+                fields[instances.FACTORY_FIELD] = instance.default_factory if is_known else factory
         return fields | {instances.DELETED_FIELD: deleted_names} if deleted_names else fields
 
     def _describe_array(self, array: Any) -> Node:
@@ -342,6 +352,8 @@ class Graph:
         if array.base is not None and (buffer := find_viewed_buffer(array)) is not None:
             self._viewed_buffer_ids.add(id(buffer))
             self._check_buffer(buffer)
+        if dtype.names:
+            self._row_owner_ids.add(id(_list_memory_owners(array)[-1]))
         return describe_ndarray(array)
 
     def _check_buffer(self, value: object) -> None:
@@ -354,6 +366,8 @@ class Graph:
         value_type: Any = type(value)
         if kind := containers.CONTAINERS.get(value_type):
             keys, items, detail = containers.split_container(kind, value)
+            if kind in containers.SET_KINDS and self._mode == "digest" and not self._is_released:
+                items.sort(key=instances.compute_content_key)  # It decides where a cycle closes.
             if self._is_in_object and detail == containers.CUSTOM_FACTORY:
                 detail = value.default_factory
             packed = self._may_pack and packing.pack_entries(kind, keys, items, self._mode)
@@ -373,8 +387,8 @@ class Graph:
         # Digests of release 0.2.0 count it as a function.
         if containers.is_bound_method(value) and self._is_in_instance and self._mode != "digest":
             return self._describe_parts("method", [value.__self__, value.__name__])
-        if self._mode == "snapshot" and value_type is np.void and value.base is not None:
-            return self._describe_parts("void", [np.asarray(value)])  # A view of an array's row.
+        if self._mode == "snapshot" and value_type is np.void and self._is_row_of_state(value):
+            return self._describe_parts("void", [np.asarray(value)])
         if parts := codecs.split_value(value):
             return self._describe_parts(*parts)
         if scalar := encode_scalar(value):
@@ -407,6 +421,11 @@ class Graph:
             "the value to a supported type, or give its class state_dict and load_state_dict"
         )
 
+    def _is_row_of_state(self, row: Any) -> bool:
+        """A row of a structured array is a view. That of any other array is saved by value."""
+        owners = _list_memory_owners(row)[1:]
+        return any(id(owner) in self._row_owner_ids or self.is_initial(owner) for owner in owners)
+
     def _describe_reduction(self, value: Any, parts: list[Any]) -> Composite:
         """The parts are temporary objects, so a target has none to refill."""
         was_reducing, self._is_reducing = self._is_reducing, True
@@ -415,9 +434,17 @@ class Graph:
         finally:
             self._is_reducing = was_reducing
         if self._mode == "snapshot":
-            shared, groups = get_shared_references(value), self._copy_on_write_groups
-            node.detail = 0 if shared is None else groups.setdefault(shared, len(groups) + 1)
+            node.detail = 0
+            if (shared := get_shared_references(value)) is not None:
+                self._copy_on_write_groups[shared].append((node, value))
         return node
+
+    def number_copy_on_write_groups(self) -> None:
+        """Call it once the snapshot's graph is complete. A group with other users gets None."""
+        for number, (shared, members) in enumerate(self._copy_on_write_groups.items(), 1):
+            is_complete = not has_other_users(shared, [value for _, value in members])
+            for node, _ in members:
+                node.detail = number if is_complete else None
 
     def _describe_parts(self, kind: str, parts: list[Any]) -> Composite:
         return Composite(kind, self._add_values(parts, [None] * len(parts)))

@@ -31,7 +31,7 @@ from stepmark.state.snapshot.format import (
     Structure,
     Value,
 )
-from stepmark.state.snapshot.functions import compute_function_digest
+from stepmark.state.snapshot.functions import compute_function_digests
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.outlines import encode_outline
 from stepmark.state.snapshot.paths import ATTRIBUTES, SUBMODULES, index_paths, join_attribute_path
@@ -106,7 +106,7 @@ class Origins:
         encoded = isal_zlib.compress(msgspec.msgpack.encode(self.portable_paths), 1)
         self.encoded_portable_paths = encoded if self.portable_paths else b""
         self._unordered_ids = set(map(id, list_unordered_members(graph) if paths else ()))
-        self._function_digests: dict[str, list[int]] = {}
+        self._function_digests: dict[str, list[tuple[int, int]]] = {}
 
     def list_ambiguous_members(self) -> list[Any]:
         """Return the initial objects that a restore may fill with another member's contents."""
@@ -183,13 +183,14 @@ class Origins:
         for origin, code in name_code(job_code).items():
             if type(code) is FunctionType:
                 digests = self._function_digests.setdefault(origin.rstrip("'"), [])
-                digests.append(compute_function_digest(code))
+                digests.append(compute_function_digests(code))
             self.add_object(origin, code)
             if isinstance(code, type):
                 # The methods of a dataclass with slots refer to a discarded class of the same name.
-                self.classes.setdefault(get_class_name(code), code)
+                found = find_class(name := get_class_name(code))
+                self.classes.setdefault(name, found if isinstance(found, type) else code)
 
-    def select_function_digests(self, origins: Iterable[str]) -> dict[str, list[int]]:
+    def select_function_digests(self, origins: Iterable[str]) -> dict[str, list[tuple[int, int]]]:
         """Return the digests of all functions with the name of one of `origins`."""
         names = dict.fromkeys(origin.rstrip("'") for origin in origins if origin[:6] == "<code>")
         return {name: digests for name in names if (digests := self._function_digests.get(name))}
