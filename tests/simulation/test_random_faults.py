@@ -227,6 +227,10 @@ def test_job_in_uneven_domains_survives_a_copied_disk_and_the_losses_that_it_rep
     assert {len(e.fields["domains"]) for e in events if e.name == "domains_lost"} == {1, 2}
 
 
+def test_empty_disks_do_not_decide_which_history_is_the_jobs():
+    assert run_seed(43_001_995).error is None
+
+
 def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():
     assert run_seed(19_000_941).error is None
 

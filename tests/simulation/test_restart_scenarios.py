@@ -120,6 +120,37 @@ def test_image_of_a_shutdown_cannot_hide_a_later_run():
     cluster.run_to_end()
 
 
+def test_orderly_shutdown_allows_a_restart_with_one_of_five_absent_and_one_wiped():
+    cluster = start_cluster(storage_nodes=5, has_witnesses=False, step_count=60)
+    dead, wiped, *_ = cluster.list_hosts("storage")
+    cluster.destroy_host(dead)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    stop_and_shut_down(cluster)
+    cluster.replace_disk(wiped)
+    cluster.relaunch_job()
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize("absent_count", [1, 2])
+def test_absent_voters_and_an_image_of_a_shutdown_cannot_hide_a_later_run(absent_count):
+    cluster = start_cluster(storage_nodes=5, has_witnesses=False, step_count=120)
+    hosts = cluster.list_hosts("storage")
+    absent, (rolled_back, *others) = hosts[:absent_count], hosts[2:]
+    stop_and_shut_down(cluster)
+    image = rolled_back.disk.create_image()
+    for host in hosts[absent_count:2]:
+        cluster.replace_disk(host)
+    cluster.relaunch_job()
+    cluster.cut_power(*absent)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.replace_disk(rolled_back, image)
+    cluster.relaunch_job()
+    cluster.cut_power(*others)
+    assert_no_commit(cluster)
+    cluster.start(*others)
+    cluster.run_to_end()
+
+
 def test_witness_on_an_image_from_before_the_job_takes_part():
     cluster = start_cluster(workers=4)
     named = cluster.checker.newest.witnesses

@@ -84,7 +84,7 @@ def _find_diverged_nodes(nodes: LiveNodes, committed: ControlRecord | None) -> s
     if committed and not lineages:
         lineages = [create_lineage(committed)]
     if not lineages:
-        stored = [report.lineage for report in nodes.values() if not report.is_witness]
+        stored = [r.lineage for r in nodes.values() if r.lineage.writers and not r.is_witness]
         counts = Counter(lineage.get_committed_writer() for lineage in stored)
         writer = max(counts, key=lambda launch_id: (counts[launch_id], launch_id), default=0)
         lineages = [lineage for lineage in stored if lineage.get_committed_writer() == writer]

@@ -18,12 +18,14 @@ def find_shutdown_quorum(record: ControlRecord, nodes: Mapping[int, StorageRepor
     """Return the processes that count as confirmed if all of them take part, or none.
 
     A restarted node is confirmed only by a commit. So if a majority shut down with record, the next
-    commit reached two of their disks, and one old image cannot hide it. No voter may be left out,
-    unless it was wiped: it could later be part of another such majority.
+    commit reached two of their disks, and one old image cannot hide it. The absent voters that were
+    not wiped must be too few to form another such majority later, together with one old image.
     """
     voters = {*record.voters, *record.next_voters} - find_wiped_members(record, nodes)
-    reports = [nodes[voter] for voter in voters if voter in nodes]
-    is_unanimous = len(reports) == len(voters) and all(
-        report.shutdown_version == report.accepted == record.version for report in reports
-    )
+    absent = voters - nodes.keys()
+    reports = [nodes[voter] for voter in voters - absent]
+    is_unanimous = all(
+        len(absent.intersection(electorate.voters)) < len(electorate.voters) // 2
+        for electorate in record.list_electorates()
+    ) and all(report.shutdown_version == report.accepted == record.version for report in reports)
     return {report.info.process_id for report in reports} if is_unanimous else set()
