@@ -158,7 +158,7 @@ class Transfers:
             target = buffer[offset : offset + source.size]
             view = SpoolView(spool, target)
             if rewrite.archive_url and not source.holders:  # An import has one source.
-                read_archive_object(rewrite.archive_url, source, view)
+                read_archive_object(rewrite.archive_url, source, view, rewrite.output_offset)
                 return view, source.digest
             digests = download_object(self.source, source, view, transfer, spool)
             if rewrite.sizes == (source.size,):

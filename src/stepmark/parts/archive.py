@@ -8,6 +8,7 @@ archives itself adds the CopyId to each name, and readers use the record with th
 import re
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from itertools import islice
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -68,6 +69,12 @@ def get_object_name(stored: StoredObject) -> str:
     return f"{OBJECT_DIRECTORY}/{get_file_name(stored)}"
 
 
+class _FileRange(NamedTuple):
+    file: StoredObject
+    start: int
+    end: int
+
+
 class Archive:
     """Its methods raise OSError if the store fails, and CorruptionError if a file is damaged."""
 
@@ -107,12 +114,22 @@ class Archive:
 
     def read_object(self, stored: StoredObject, view: BlockView) -> list[bytes]:
         """Fill view, and return its block digests."""
-        for start in range(0, view.size, VERIFY_BUFFER_BYTES):
-            ranges = view.list_ranges(start, min(start + VERIFY_BUFFER_BYTES, view.size))
-            buffer = ranges[0] if len(ranges) == 1 else allocate_buffer(sum(map(len, ranges)))
-            self._read_range(stored, start, buffer)
-            for target in ranges if len(ranges) > 1 else ():
-                target[:], buffer = buffer[: len(target)], buffer[len(target) :]
+        return self.read_ranges(stored, [_FileRange(stored, 0, view.size)], view)
+
+    def read_ranges(
+        self, stored: StoredObject, sources: Iterable[_FileRange], view: BlockView
+    ) -> list[bytes]:
+        """Fill view with the concatenation of sources, which must have the digest of stored."""
+        offset = 0
+        for file, file_start, file_end in sources:
+            for start in range(file_start, file_end, VERIFY_BUFFER_BYTES):
+                size = min(VERIFY_BUFFER_BYTES, file_end - start)
+                ranges = view.list_ranges(offset, offset + size)
+                buffer = ranges[0] if len(ranges) == 1 else allocate_buffer(size)
+                self._read_range(file, start, buffer)
+                for target in ranges if len(ranges) > 1 else ():
+                    target[:], buffer = buffer[: len(target)], buffer[len(target) :]
+                offset += size
         digests = view.compute_block_digests()
         self._check_digests(stored, digests)
         return digests
@@ -173,19 +190,61 @@ def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
 
     Raises StepmarkError.
     """
-    archive = open_archive(url)
+    archive, attempt_count = open_archive(url), MAX_LISTING_ATTEMPTS
     try:
-        record = archive.read_newest_record()
-        checkpoint = find_checkpoint(record, step)
-        record = replace(record.truncate_history(checkpoint.step), checkpoints=(checkpoint,))
-        archive.check_sizes(
-            record.iterate_objects(), archive.directory.list_sizes(OBJECT_DIRECTORY)
-        )
+        newest = archive.read_newest_record()
+        while True:
+            checkpoint = find_checkpoint(newest, step)
+            record = replace(newest.truncate_history(checkpoint.step), checkpoints=(checkpoint,))
+            try:
+                sizes = archive.directory.list_sizes(OBJECT_DIRECTORY)
+                archive.check_sizes(record.iterate_objects(), sizes)
+            except CorruptionError:  # A later copy may have pruned the file.
+                previous, newest = newest, archive.read_newest_record()
+                if newest == previous or not (attempt_count := attempt_count - 1):
+                    raise
+            else:
+                return record
     except OSError as error:
         raise StepmarkError(f"cannot read the archive {url}: {error}") from error
-    return record
 
 
-def read_archive_object(url: str, stored: StoredObject, view: BlockView) -> None:
-    """Raises OSError or CorruptionError."""
-    Archive(open_external_directory(url)).read_object(stored, view)
+def read_archive_object(
+    url: str, stored: StoredObject, view: BlockView, output_offset: int = 0
+) -> None:
+    """Raises OSError or CorruptionError. output_offset is that of an output segment.
+
+    The archive's job may have moved the bytes to other files since stored was named.
+    """
+    archive = Archive(open_external_directory(url))
+    sources, errors = [_FileRange(stored, 0, stored.size)], list[CorruptionError]()
+    while sources and len(errors) < MAX_LISTING_ATTEMPTS:
+        try:
+            archive.read_ranges(stored, sources, view)
+        except CorruptionError as error:
+            errors.append(error)
+        else:
+            return
+        try:
+            located = _locate_bytes(archive.read_newest_record(), stored, output_offset)
+        except UsageError:  # The archive has no record any more.
+            break
+        sources = [] if _list_names(located) == _list_names(sources) else located
+    raise errors[0]
+
+
+def _list_names(sources: list[_FileRange]) -> list[str]:
+    return [get_file_name(source.file) for source in sources]
+
+
+def _locate_bytes(record: ControlRecord, stored: StoredObject, offset: int) -> list[_FileRange]:
+    if stored.key.kind != "output":
+        files = (file for file in record.iterate_objects() if file.digest == stored.digest)
+        return [_FileRange(file, 0, stored.size) for file in islice(files, 1)]
+    ranges = (
+        _FileRange(
+            s.stored, max(0, offset - s.offset), min(s.size, offset + stored.size - s.offset)
+        )
+        for s in record.outputs.get(stored.key.rank, ())
+    )
+    return [source for source in ranges if source.start < source.end]

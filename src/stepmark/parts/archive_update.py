@@ -128,7 +128,9 @@ class ArchiveUpdate:
     def is_intact(self, stored: StoredObject) -> bool:
         try:
             self._verify_object(stored)
-        except CorruptionError as error:
+        except (CorruptionError, OSError) as error:
+            if isinstance(error, OSError):  # Only this file may fail, as in a cold storage class.
+                self.check_writer_file()
             logger.warning("%s; it is written again", error)
             return False
         return True

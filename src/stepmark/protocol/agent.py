@@ -121,6 +121,8 @@ class Rewrite(Struct, frozen=True, array_like=True):
     sizes: tuple[int, ...]
     holders: tuple[Holder, ...]
     archive_url: str | None
+    output_offset: int = 0
+    """Of an output segment that is imported."""
 
 
 class ArchiveTask(Struct, frozen=True):

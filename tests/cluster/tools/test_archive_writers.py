@@ -284,3 +284,20 @@ def test_part_is_downloaded_only_if_the_worker_overwrites_its_buffer(directory, 
     other_store = replace(task, url=f"{directory.url}/on-another-machine")
     result = archive_tasks.ArchiveTaskRunner(other_store, transfer, download_object).run_task()
     assert result.is_other_store and "the same store on every machine" in result.error
+
+
+def test_file_that_the_store_cannot_read_is_not_intact_unless_the_whole_store_fails(tmp_path):
+    def read_into(name, *arguments):
+        if name.startswith(failing_prefix):
+            raise PermissionError(f"cannot read {name}")
+        return read_file(name, *arguments)
+
+    directory = open_external_directory(str(tmp_path))
+    update = ArchiveUpdate(directory, CopyId(0, 7, 1, 1))
+    update.open_copy(OpenCopy(Version(1, 1), ArchiveState()))
+    stored = update.write_object(describe_bytes(b"data"), 1, lambda: [b"data"])
+    read_file, directory.read_into, failing_prefix = directory.read_into, read_into, "objects/"
+    assert not update.is_intact(stored)
+    failing_prefix = ""
+    with pytest.raises(PermissionError, match="cannot read writer"):
+        update.is_intact(stored)

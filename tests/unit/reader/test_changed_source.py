@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.export.checkpoint_reader import CheckpointReader
-from stepmark.parts.archive import get_object_name, open_archive
+from stepmark.parts.archive import get_object_name, open_archive, read_archive_object
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
@@ -143,3 +143,23 @@ def test_follow_waits_for_the_end_of_an_import(tmp_path, monkeypatch):
     job._fetch_view, job.wait_for_status = lambda: CommittedView(next(records), None), get_status
     monkeypatch.setattr("stepmark.reader.output.POLL_SECONDS", 0)
     assert [view.record for view in follow_views(job)] == [imported, imported]
+
+
+def test_import_finds_output_that_a_later_copy_has_moved_to_other_files(tmp_path):
+    def import_bytes(data):
+        digest = combine_digests(BlockView(memoryview(data)).compute_block_digests())
+        stored, buffer = StoredObject(ObjectKey(0, 0, 0, "output"), 3, digest, 1, ()), bytearray(3)
+        read_archive_object(str(tmp_path), stored, BlockView(memoryview(buffer)), 1)
+        return buffer
+
+    write_archive(tmp_path, [b"a1", b"a2", b"a3"])
+    assert import_bytes(b"1a2") == b"1a2"
+    with pytest.raises(StepmarkError, match="is missing"):
+        import_bytes(b"1b2")
+
+
+def test_import_finds_a_part_that_a_later_copy_has_written_again(tmp_path):
+    stored = write_archive(tmp_path, [b"a1"]).checkpoints[0].parts[0].base
+    deleted, buffer = replace(stored, archive_suffix=".1-7-1-1-1"), bytearray(stored.size)
+    read_archive_object(str(tmp_path), deleted, BlockView(memoryview(buffer)))
+    assert buffer == b"part a1"

@@ -136,7 +136,9 @@ class Rewrites:
             busy.update(source.key for source in sources)
             key = ObjectKey(self._generation, self._allocate_attempt(), *sources[0].key[2:])
             holders = _resolve_holders(record, storage, sources)
-            rewrite = Rewrite(key, sources, sizes, holders, record.archive_url)
+            segments = record.outputs.get(key.rank, ())
+            offset = next((s.offset for s in segments if s.stored == sources[0]), 0)
+            rewrite = Rewrite(key, sources, sizes, holders, record.archive_url, offset)
             self.tasks[idle_agents.pop()] = _Task(rewrite, now)
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
