@@ -5,6 +5,7 @@ from typing import Generic, TypeVar
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.file_lists import FileListReply, FileListRequest
+from stepmark.quorum.file_lists import ListingTotals
 
 SenderT = TypeVar("SenderT", bound=Hashable)
 
@@ -19,11 +20,14 @@ class FileListRelay(Generic[SenderT]):
         replies = {}
         for sender, request in list(self.requests.items()):
             file_list = directive.file_lists.get(request.key)
-            if file_list is None:
+            totals = directive.spare_totals.get(request.key)
+            if request.probe:
+                is_answered = totals is not None
+            elif file_list is None:
                 is_answered = request.proposal is None or not request.generation
             else:
                 is_answered = not request.needs_sizes or file_list.packed_sizes is not None
             if is_answered:
                 del self.requests[sender]
-                replies[sender] = FileListReply(file_list)
+                replies[sender] = FileListReply(file_list, totals or ListingTotals())
         return replies

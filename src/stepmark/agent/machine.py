@@ -23,7 +23,7 @@ from stepmark.protocol.agent import (
 )
 from stepmark.protocol.archive import ArchiveResult
 from stepmark.protocol.config import SPEED_SAMPLE_SECONDS
-from stepmark.protocol.file_lists import FileListRequest
+from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.progress import Progress, StepTimes
 from stepmark.protocol.worker import (
     ProgressMessage,
@@ -80,6 +80,8 @@ class AgentMachine:
         self._killed_import_count = 0
         self._cost_seconds = (0.0, 0.0)
         self._failure: Failure | None = None
+        self._first_input: FirstInput | None = None
+        self._spare_listing: SpareListing | None = None
         self._progress_text = self._store_error = ""
         self._progress = Progress()
         self._steps = StepWindow(sample_seconds)
@@ -126,6 +128,10 @@ class AgentMachine:
                 pass
             case Failure():
                 self._failure = self._failure or message
+            case SpareListing():
+                self._spare_listing = message
+            case FirstInput():
+                self._first_input = message
             case StoreOutage():
                 self._store_error = message.error
                 if not message.error:  # The wait must not count as a stall afterwards.
@@ -248,6 +254,7 @@ class AgentMachine:
             self._cost_seconds,
             directive.local_attempt,
             directive.permit.attempt if directive.permit else 0,
+            listing_probe=directive.listing_probe,
         )
         return [] if worker.directive == previous else [worker.directive]
 
@@ -340,6 +347,8 @@ class AgentMachine:
             archive_progress=self.archive_progress,
             next_upload=next_upload,
             options=self._options,
+            first_input=self._first_input,
+            spare_listing=self._spare_listing,
             file_list_requests=self.file_list_requests,
             rewrite_progress=self.rewrite_progress,
             retries_import=self._retries_import(),

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.context import CoordinatorContext
 from stepmark.coordinator.scheduling.requirements import get_requirements
+from stepmark.coordinator.scheduling.spare_listings import SpareListings
 from stepmark.protocol.agent import (
     AgentDirective,
     AgentReport,
@@ -54,6 +55,7 @@ class Directives:
         self._context = context
         self._inputs: DirectiveInputs | None = None
         self._sequence = 0
+        self._listings = SpareListings(context)
         self._requested_lists: list[tuple[int, str]] = []
         """The process id and the key of each request for the sizes of a file list."""
         self._directives: dict[int, AgentDirective] = {}
@@ -72,6 +74,7 @@ class Directives:
             ],
         )
         is_changed = inputs != self._inputs or self._requested_lists != previous
+        is_changed |= self._listings.advance_probe(now, inputs.assignments)
         if is_changed or agents.keys() != self._directives.keys():
             self._rebuild_directives(inputs)
         retry_seconds = 2 * context.config.heartbeat_seconds
@@ -117,6 +120,10 @@ class Directives:
                 requirements,
                 requested.get(process_id, digests),
             )
+            if built.assignment and self._listings.results:
+                built = replace(built, spare_totals=self._listings.results)
+            elif self._listings.probe and not built.assignment:
+                built = replace(built, listing_probe=self._listings.probe)
             directive = previous.get(process_id)
             if directive is None or replace(built, sequence=directive.sequence) != directive:
                 directive = replace(built, sequence=self._sequence)

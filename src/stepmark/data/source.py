@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from stepmark.data.order.sampler_version import get_sampler_version
-from stepmark.quorum.file_lists import FileList
+from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
 
 BatchT = TypeVar("BatchT", covariant=True)
 
@@ -22,6 +22,9 @@ class FileListStore(Protocol):
 
     def add_list(self, key: str, file_list: FileList) -> FileList:
         """Return the list that is committed for key, which is file_list unless it had one."""
+
+    def list_spares(self, probe: ListingProbe, rank_count: int) -> ListingTotals:
+        """Return the largest totals of any spare, if all rank_count ranks open the dataset."""
 
 
 @dataclass(frozen=True)

@@ -13,10 +13,10 @@ from stepmark.protocol.archive import (
     ArchiveTaskId,
     ArchiveWork,
 )
-from stepmark.protocol.file_lists import FileListRequest
+from stepmark.protocol.file_lists import FileListRequest, FirstInput, SpareListing
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.progress import NOT_WAITING, Progress, StepTimes
-from stepmark.quorum.file_lists import FileList
+from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
 from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import (
@@ -187,6 +187,10 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """None until the launch has fixed them."""
     file_lists: dict[str, FileList] = {}
     """Of the launch. Only those whose sizes the agent has requested have them."""
+    listing_probe: ListingProbe | None = None
+    """For a spare."""
+    spare_totals: dict[str, ListingTotals] = {}
+    """The result of each finished probe of this generation."""
 
     def is_permitted(self, snapshot: "Snapshot") -> bool:
         attempts = [permit.attempt for permit in (self.permit, self.next_permit) if permit]
@@ -349,6 +353,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     options: LaunchOptions = LaunchOptions()
     """Of the agent's command."""
     file_list_requests: tuple[FileListRequest, ...] = ()
+    spare_listing: SpareListing | None = None
+    first_input: FirstInput | None = None
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from stepmark.quorum.file_lists import FileList
+from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
 
 
 class FileListRequest(Struct, frozen=True, tag=True):
@@ -12,7 +12,25 @@ class FileListRequest(Struct, frozen=True, tag=True):
     """It is recorded unless the launch has a list for key. The reply waits for that commit."""
     generation: int = 0
     """In which the proposal was made. Before its assignment, a worker can only compare one."""
+    probe: ListingProbe | None = None
+    """Requests the largest totals of any spare instead."""
 
 
 class FileListReply(Struct, frozen=True, tag=True):
     file_list: FileList | None
+    spare_totals: ListingTotals = ListingTotals()
+
+
+class SpareListing(Struct, frozen=True, tag=True):
+    """A spare's answer to the probe with this key."""
+
+    generation: int
+    key: str
+    totals: ListingTotals
+
+
+class FirstInput(Struct, frozen=True, tag=True):
+    """Rank 0 sends it once it has opened the input of a job that has no checkpoint."""
+
+    generation: int
+    fingerprint: dict[str, str]

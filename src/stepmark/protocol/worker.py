@@ -12,6 +12,8 @@ from stepmark.protocol.agent import (
     StoreOutage,
 )
 from stepmark.protocol.config import AgentMemory, NodeConfig
+from stepmark.protocol.file_lists import FirstInput, SpareListing
+from stepmark.quorum.file_lists import ListingProbe
 
 
 class WorkerSetup(Struct, frozen=True):
@@ -50,6 +52,7 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     local_attempt: int = 0
     open_attempt: int = 0
     """The attempt that may upload. If it precedes the permit's, its snapshot has been taken."""
+    listing_probe: ListingProbe | None = None
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):
@@ -74,4 +77,13 @@ class ProgressMessage(Struct, frozen=True, tag=True):
     text: str = ""
 
 
-WorkerMessage = WorkerLoaded | Snapshot | ReferenceDigests | Failure | StoreOutage | ProgressMessage
+WorkerMessage = (
+    WorkerLoaded
+    | Snapshot
+    | ReferenceDigests
+    | Failure
+    | StoreOutage
+    | SpareListing
+    | FirstInput
+    | ProgressMessage
+)

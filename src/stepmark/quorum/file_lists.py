@@ -17,3 +17,18 @@ class FileList(Struct, frozen=True, array_like=True):
 
     def omit_sizes(self) -> "FileList":
         return FileList(self.listing_digest, self.content_digest)
+
+
+class ListingProbe(Struct, frozen=True, array_like=True):
+    """Asks the spares to list their local copies of a dataset, before the launch fixes its list."""
+
+    key: str
+    patterns: tuple[str, ...]
+    """Relative to the working directory, if they are below it."""
+    directory_matcher: str
+
+
+class ListingTotals(Struct, frozen=True, array_like=True, order=True):
+    file_count: int = 0
+    total_bytes: int = 0
+    machine: str = ""

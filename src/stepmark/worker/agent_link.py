@@ -11,7 +11,6 @@ import msgspec
 
 from stepmark.protocol.file_lists import FileListReply, FileListRequest
 from stepmark.protocol.worker import WorkerDirective, WorkerMessage
-from stepmark.quorum.file_lists import FileList
 from stepmark.transport.sockets import receive_message, send_message
 
 CLOSED = WorkerDirective(generation=2**62)
@@ -25,7 +24,7 @@ class AgentLink:
         self._changed = threading.Condition()
         self._send_lock = threading.Lock()
         self._request_lock = threading.Lock()
-        self._replies: queue.SimpleQueue[FileList | None] = queue.SimpleQueue()
+        self._replies: queue.SimpleQueue[FileListReply] = queue.SimpleQueue()
         self._closed: Future[None] = Future()
 
     def start(self, handle_directive: Callable[[WorkerDirective], None]) -> None:
@@ -41,11 +40,11 @@ class AgentLink:
         with self._send_lock, suppress(ConnectionError):  # The receiving thread sees it too.
             send_message(self._connection, message)
 
-    def request_file_list(self, request: FileListRequest) -> FileList | None:
-        """Return the agent's reply, or None if it has closed the connection."""
+    def request_file_list(self, request: FileListRequest) -> FileListReply:
+        """Return the agent's reply, which is empty if it has closed the connection."""
         with self._request_lock:
             if self.directive is CLOSED:
-                return None
+                return FileListReply(None)
             self.send(request)
             return self._replies.get()
 
@@ -67,11 +66,11 @@ class AgentLink:
             except OSError:
                 directive = CLOSED
             if isinstance(directive, FileListReply):
-                self._replies.put(directive.file_list)
+                self._replies.put(directive)
                 continue
             with self._changed:
                 self.directive = directive
                 self._changed.notify_all()
             handle_directive(directive)
-        self._replies.put(None)
+        self._replies.put(FileListReply(None))
         self._closed.set_result(None)

@@ -28,7 +28,7 @@ from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefau
 from stepmark.protocol.agent import Failure
 from stepmark.protocol.process import bind_to_parent
 from stepmark.protocol.progress import NOT_WAITING
-from stepmark.protocol.worker import ProgressMessage, WorkerLoaded, WorkerSetup
+from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
 from stepmark.worker.error_text import describe_error, is_usage_exit
@@ -58,13 +58,14 @@ def main() -> None:
         os.set_inheritable(descriptor, False)
     buffers = [SharedBuffer(descriptor) for descriptor in setup.memory.buffers]
     job, link = setup.config.job, AgentLink(connection)
-    link.start(
-        lambda directive: prefault_in_background(
-            list_used_buffers(buffers), directive.spare_buffer_size or 0
-        )
-    )
+    file_lists = LaunchFileLists(link, setup.config.machine)
+
+    def handle_directive(directive: WorkerDirective) -> None:
+        prefault_in_background(list_used_buffers(buffers), directive.spare_buffer_size or 0)
+        file_lists.answer_probe(directive)
+
+    link.start(handle_directive)
     preload_encryption(setup.config.credentials)
-    file_lists = LaunchFileLists(link)
     begin_job_import(get_cache_directory(setup.config), file_lists)
     assert job.target
     try:

@@ -59,6 +59,8 @@ class Session:
         self.link = link
         self._process_id = os.getpid()
         self.program = program
+        if config.machine != config.name:
+            file_lists.probed_world_size = directive.assignment.world_size
         self._file_lists, file_lists.generation = file_lists, directive.generation
         self.buffers = buffers
         self.generation = directive.generation

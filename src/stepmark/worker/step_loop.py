@@ -17,6 +17,7 @@ from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import BatchSource, InputContext
 from stepmark.data.step_range import RangeSource
 from stepmark.errors import MismatchError, UsageError
+from stepmark.protocol.file_lists import FirstInput
 from stepmark.protocol.fingerprint import describe_differences
 from stepmark.protocol.progress import WAITING_FOR_UNKNOWN_RANK
 from stepmark.protocol.worker import ProgressMessage
@@ -68,6 +69,8 @@ class StepLoop(Generic[BatchT]):
         )
         session.cleanup.callback(source.close)
         session.input_fingerprint = fingerprint = self._open_source(context)
+        if assignment.start_step is None and assignment.rank == 0:
+            session.link.send(FirstInput(session.generation, fingerprint))
         session.index_exchange.close()
         replay.open_log(fingerprint)
         if replay.is_rolled_back:  # Only a digest of the checkpoint's own fingerprint is known.

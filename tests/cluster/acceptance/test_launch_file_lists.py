@@ -4,6 +4,9 @@ import json
 
 import pytest
 
+from stepmark.reader.disk import find_committed_record
+from tests.cluster.harness import wait_until
+
 JOB = """
 import hashlib, json, os, shutil, signal
 from pathlib import Path
@@ -36,6 +39,22 @@ def train(worker):
             os.kill(os.getppid(), signal.SIGKILL)
             signal.pause()
 """
+GROWING_JOB = """
+import os, signal, time
+from pathlib import Path
+import stepmark
+
+
+def train(worker):
+    marker = Path(__file__).with_name("grown")
+    record_count = 6 if marker.exists() else 4
+    dataset = stepmark.GeneratedDataset(lambda ids: ids, record_count=record_count, shard_count=1)
+    for batch in worker.steps({}, stepmark.Loader(dataset, batch_size=1)):
+        if batch.step == 1 and record_count == 4:
+            while not marker.exists():
+                time.sleep(0.02)
+            os.kill(os.getpid(), signal.SIGKILL)
+"""
 
 
 @pytest.mark.parametrize(("kill_step", "checkpoint_steps"), [(0, 100), (4, 1)])
@@ -51,3 +70,14 @@ def test_recovery_without_any_cache_ignores_added_files(
     assert cluster.read_events("failure")
     rows = sorted(map(json.loads, cluster.read_output().splitlines()))
     assert rows == [[number, 5, 7] for number in range(12)]
+
+
+def test_recovery_before_the_first_commit_refuses_another_dataset(cluster, tmp_path):
+    (tmp_path / "job.py").write_text(GROWING_JOB)
+    target, options = f"{tmp_path}/job.py:train", {"workers": 1, "storage_nodes": 3}
+    cluster.start(target, checkpoint_steps=100, **options)
+    cluster.wait_for_status(lambda status: status.step == 1)
+    wait_until(lambda: find_committed_record(cluster.run_dir).input_fingerprint)
+    (tmp_path / "grown").touch()
+    assert "the loader differs" in cluster.wait(1).read_log()
+    cluster.run(target, **options)  # A new launch of a job without a checkpoint is free.

@@ -30,6 +30,7 @@ from stepmark.data import (
 )
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.index import indexing
+from stepmark.quorum.file_lists import ListingTotals
 
 
 def create_context(cache_directory, rank=0, world_size=1):
@@ -54,6 +55,9 @@ class MemoryFileLists:
 
     def add_list(self, key, file_list):
         return self.lists.setdefault(key, file_list)
+
+    def list_spares(self, probe, rank_count):
+        return ListingTotals()
 
 
 class ThreadGroup:

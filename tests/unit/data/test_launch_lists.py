@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from stepmark.data import JsonlDataset
-from stepmark.data.index import indexing
+from stepmark.data.index import indexing, spare_copies
 from stepmark.errors import DataError
 from tests.unit.data.support import (
     MemoryFileLists,
@@ -103,5 +103,25 @@ def test_machine_with_another_working_directory_has_the_same_list(tmp_path, monk
     for name, sizes in (("first", SIZES), ("second", [*SIZES, 1])):
         (tmp_path / name).mkdir()
         write_jsonl_shards(tmp_path / name / "data", sizes)
-        monkeypatch.setattr(indexing, "_INITIAL_DIRECTORY", f"{tmp_path / name}/")
+        monkeypatch.setattr(indexing, "INITIAL_DIRECTORY", f"{tmp_path / name}/")
         assert launch.open_dataset(name, pattern=f"{name}/data/*.jsonl")[1] == SIZES
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_file_that_a_spare_lists_is_refused_unless_it_is_new(tmp_path, is_shared):
+    write_jsonl_shards(tmp_path / "data", SIZES)
+    launch, path = Launch(tmp_path), tmp_path / "data/new.jsonl"
+
+    def list_spares(probe, _rank_count):
+        path.write_text("1\n")
+        totals = spare_copies.list_probed_files(probe, "other")
+        if not is_shared:
+            path.unlink()
+        return totals
+
+    launch.file_lists.list_spares = list_spares
+    if is_shared:
+        assert launch.open_dataset("a", "b")[1] == SIZES
+    else:
+        with pytest.raises(DataError, match=r"has 3 files .* but 4 with \d+ on the spare other"):
+            launch.open_dataset("a", "b")

@@ -1,4 +1,4 @@
-"""Records the first file list that a rank proposes for each dataset of a launch."""
+"""Records the input that a launch finds first, so that its recoveries find the same."""
 
 from collections.abc import Iterable
 
@@ -20,4 +20,13 @@ def record_file_lists(record: ControlRecord, reports: Iterable[AgentReport]) -> 
         if size > MAX_PACKED_BYTES:
             file_list = replace(file_list, packed_sizes=b"")
         record = replace(record, launch_file_lists=file_lists | {request.key: file_list})
+    return record
+
+
+def record_first_input(record: ControlRecord, reports: Iterable[AgentReport]) -> ControlRecord:
+    """Keep the loader's fingerprint until a checkpoint has it. It covers any kind of dataset."""
+    for report in () if record.checkpoints or record.input_fingerprint else reports:
+        first = report.first_input
+        if first and first.fingerprint and first.generation == record.version.generation:
+            return replace(record, input_fingerprint=first.fingerprint)
     return record

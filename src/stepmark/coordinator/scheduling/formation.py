@@ -11,7 +11,7 @@ from stepmark.coordinator.recovery.attribution import Quarantine, is_single_host
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.scheduling.assignment import apply_moves, assign_ranks
-from stepmark.coordinator.scheduling.file_lists import record_file_lists
+from stepmark.coordinator.scheduling.file_lists import record_file_lists, record_first_input
 from stepmark.coordinator.scheduling.launches import is_recovery, list_accepted_changes
 from stepmark.coordinator.scheduling.requirements import (
     allow_mixed_arithmetic,
@@ -55,13 +55,12 @@ class GroupFormation:
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Add what the launch has fixed since the last write. The caller must propose it."""
-        record = record_file_lists(record, self._context.registry.agents.values())
+        agents = self._context.registry.agents.values()
+        record = record_first_input(record_file_lists(record, agents), agents)
         requirements, self._unrecorded_requirements = self._unrecorded_requirements, None
-        if requirements is None and (fixed := get_requirements(self._context, record)):
-            agents = self._context.registry.agents.values()
-            if (requirements := allow_mixed_arithmetic(record, fixed, agents)) is fixed:
-                return record
-        if requirements is None:
+        fixed = get_requirements(self._context, record)
+        requirements = requirements or (fixed and allow_mixed_arithmetic(record, fixed, agents))
+        if requirements is None or requirements is fixed:
             return record
         options, environment = requirements.options, requirements.environment
         return replace(record, launch_options=options, launch_environment=environment)
@@ -103,7 +102,7 @@ class GroupFormation:
         process_ids = self._choose_ranks(now, record, eligible_agents)
         addresses = [self._context.registry.agents[key].info.address for key in process_ids]
         fingerprint = record.input_fingerprint
-        if checkpoint is None:
+        if checkpoint is None and not fingerprint:
             fingerprint = self._recorder.create_attribution(record).get_input_fingerprint()
         evicted, history.evicted = history.evicted, set()
         recovers = is_recovery(self._context, record)

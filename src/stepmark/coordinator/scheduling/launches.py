@@ -55,6 +55,7 @@ def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlR
         launch_ids=list_launcher_ids(context),
         allowed_changes=context.config.allowed_changes,
         launch_environment=None,
+        input_fingerprint=record.input_fingerprint if record.checkpoints else {},
         launch_file_lists={},
     )
 

@@ -55,6 +55,7 @@ class ShardFiles(ABC):
         self, patterns: list[str], match_directory: DirectoryMatcher | None, url_prefix: str = ""
     ) -> None:
         self._match_directory = match_directory
+        self.matcher_name = match_directory.__name__ if match_directory else ""
         literal_prefixes = [_WILDCARD.split(pattern)[0] for pattern in patterns]
         # commonpath would collapse the "//" of a URL.
         common_prefix = os.path.commonprefix(literal_prefixes)  # noqa: RUF071

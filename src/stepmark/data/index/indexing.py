@@ -4,7 +4,6 @@ Each branch that contains an all_gather depends only on gathered values, so all 
 """
 
 import functools
-import os
 import shutil
 import threading
 from collections.abc import Callable
@@ -37,6 +36,7 @@ from stepmark.data.index.shard_index import (
     save_changes,
     save_index,
 )
+from stepmark.data.index.spare_copies import INITIAL_DIRECTORY, check_spare_copies
 from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.rules import apply_rule, get_rules_version
@@ -50,7 +50,6 @@ _SAMPLE_FILE_COUNT = 16
 
 _ROUND_COUNT = 8  # A collective holds several copies of its payload, so the shards go in rounds.
 _MAX_LISTED_CHANGES = 10
-_INITIAL_DIRECTORY = os.path.join(os.getcwd(), "")
 
 # The indexes in use by this process, by cache path.
 active_indexes: dict[Path, ShardIndex] = {}
@@ -181,6 +180,8 @@ class Indexer(msgspec.Struct, frozen=True):
                 return [shard.file for shard in known.data.shards]
             files = list_launch_files(self.context, statuses[rank].list_key, self.files)
             self.files.check_aliases(files, self._has_records)
+            if rank == source_rank and not source.has_list:
+                check_spare_copies(self.context, source.list_key, self.files, files)
             return files
 
         reference_rank = source_rank if source.has_list else None
@@ -299,7 +300,7 @@ def get_cache_name(format_name: str, files: ShardFiles) -> str:
 
 def get_list_key(format_name: str, files: ShardFiles) -> str:
     """Return the name of the launch's file list. Machines may differ in their working directory."""
-    path = files.get_path("").removeprefix(_INITIAL_DIRECTORY)
+    path = files.get_path("").removeprefix(INITIAL_DIRECTORY)
     key = [_get_definition(format_name, files), path, get_sampler_version()]
     return _hash_value(key + _list_versioned_keys(files))
 
