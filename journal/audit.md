@@ -79,7 +79,7 @@ around the final checkpoint.
 | Objects of `state` are restored in place, so variables that refer to them are right | `variables_restored` |
 | One version of the record has one content, whether sent whole or as a patch | `records_identical` |
 | Each holder reads its fragment back, and then finds it present, before the manifest is synced (1) | `fragments_confirmed` |
-| A recovery names a lost variable for good, and a new launch refuses it | `lost_variables_reported`, `refusals_hold` |
+| A recovery and a new launch refuse to lose a variable | `lost_variables_refused`, `refusals_hold` |
 | `--allow-change` expires at its launch's first commit | `refusals_hold`, `unattended` |
 | A machine on which every step fails does not fail the job | `unattended` |
 | A mix keeps its weights and repeats a dataset only once exhausted; packing loses and repeats no token | `exactly_once` |

@@ -43,6 +43,9 @@ launch, which accepts its options again. `deploy/slurm.sbatch` therefore drops `
 
 ## Recording lost variables
 
+This describes release 0.3.0. A recovery is now refused too: see
+[lost_variable_job_keeps_committing](bugs/lost_variable_job_keeps_committing.md).
+
 No commit may descend from a recovery whose lost names the record lacks.
 
 | Option | Why not |

@@ -7,6 +7,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
+from stepmark.protocol.text import join_names
 from stepmark.state.digests import (
     DIGEST_VERSION,
     DeferBlocks,
@@ -14,16 +15,19 @@ from stepmark.state.digests import (
     start_state_digests,
 )
 from stepmark.state.garbage_collection import suspend_garbage_collection
+from stepmark.state.library_settings import LibrarySettings, Settings
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
-from stepmark.state.snapshot.format import get_version
+from stepmark.state.snapshot.format import Structure, get_version
 from stepmark.state.snapshot.origins import Origins, Target, name_code
+from stepmark.state.snapshot.paths import index_paths
 from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.declarations import Declarations, format_declaration
+from stepmark.state.variables.positions import check_positions, find_variable_origins
 from stepmark.state.variables.state_objects import StateObjects
 
 BatchT = TypeVar("BatchT")
@@ -73,13 +77,17 @@ class LoopState:
         self._saved_check = self._check
         """The one that computes the digests of the restored snapshot's version."""
         self._check.record_digests(origins.target.graph)
+        self._check.find_shared_instances(origins.target.graph)
+        self._variable_origins = find_variable_origins(self._check.scopes.list_variables(), origins)
         origins.add_code(self._check.job_code.values())
+        self._saved_settings: Settings = {}
         self._saved_digests: dict[str, int | None] | None = None
         self._saved_callables: dict[str, str] = {}
         self._list_verified_objects = list_verified_objects
         self._loaders: dict[str, Any] = {}
         self._started_loaders: list[str] = []
         self._reported_names: set[str] = set()
+        self._placeholder_count = 0
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
 
@@ -100,17 +108,27 @@ class LoopState:
             self._origins,
             saved_variables,
             self._is_state_confirmed,
+            self._match_variables,
         )
         structure = restore.structure
+        if restore.replaced_keys:
+            print(
+                "the changed arguments or code replace the saved value of "
+                f"{join_names(list(map(repr, restore.replaced_keys)))}. If the job draws one at "
+                "random, assign it in the first step instead",
+                file=sys.stderr,
+            )
         graph = self._read_state().graph
         for check in {self._check, self._saved_check}:
             check.record_digests(graph)
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables = structure.callables
+        self._saved_settings = structure.library_settings
+        self._check.mapped_files.writes = structure.mapped_writes
         self._started_loaders = structure.started_loaders
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
-        self.lost_names = [
+        self.lost_names += [
             n for n in structure.changed_names if not self.declarations.covers_name(n)
         ]
         separated_objects = restore.list_separated_objects(graph)
@@ -141,11 +159,15 @@ class LoopState:
         structure.function_digests = self._origins.select_function_digests(
             structure.origins.values()
         )
+        structure.variable_origins = self._variable_origins
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)
         self._check.compare_variables(graph)
         structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         structure.derived_digests = self._check.derived_digests
+        structure.shared_instances = self._check.shared_instances.describe_nodes(graph)
+        structure.mapped_writes = dict(self._check.mapped_files.writes)
+        structure.library_settings = self._settings.list_changes()
         structure.started_loaders = list_started_loaders(self._loaders)
         owners = self._origins.list_owners(graph)
         self._origins.forget_unreachable(graph)
@@ -156,6 +178,7 @@ class LoopState:
         for path, description in structure.callables.items():
             reason = describe_change(path, description, initial.get(path))
             self._print_warning(path, f"this checkpoint may not resume exactly: {reason}")
+        self._announce_placeholders(structure)
         for name, seconds in self._check.expensive_seconds.items():
             declaration = format_declaration([name], self.declarations.names)
             self._print_warning(
@@ -191,6 +214,33 @@ class LoopState:
         """Name the variables that may have had other values when a repeated step first ran."""
         return list(self.declarations.names)
 
+    def _match_variables(self, structure: Structure) -> None:
+        origins = self._origins
+        is_order_valid = self._is_state_confirmed or structure.program == origins.program
+        if not is_order_valid:
+            check_positions(structure, self._variable_origins, origins)
+        names = self._check.shared_instances.add_origins(
+            structure, origins.objects, is_order_valid=is_order_valid
+        )
+        self.lost_names += itertools.filterfalse(self.declarations.covers_name, names)
+
+    def _announce_placeholders(self, structure: Structure) -> None:
+        """Whether a later step reads such a value before it assigns one is unknown."""
+        indexes = {index for index, node in enumerate(structure.nodes) if node.kind == "unsaved"}
+        if len(indexes) <= self._placeholder_count:
+            return
+        self._placeholder_count = len(indexes)
+        paths = index_paths(structure.nodes, structure.state, structure.attributes)
+        names = [f"state/{path}" for path, index in paths.items() if index in indexes]
+        names = list(itertools.filterfalse(self._reported_names.__contains__, names))
+        if names:
+            self._reported_names.update(names)
+            print(
+                f"warning: a checkpoint cannot hold {join_names(names)}, so a resumed job fails "
+                "if it uses the value before it assigns a new one",
+                file=sys.stderr,
+            )
+
     def _print_warning(self, name: str, message: str) -> None:
         if name not in self._reported_names:
             self._reported_names.add(name)
@@ -209,7 +259,8 @@ class LoopState:
             self._loaders = find_loaders(declared, [self._state, *self._list_verified_objects()])
             start_loaders(self._loaders, self._started_loaders)
         graph = self._read_state().graph
-        self._check.start_loop(graph, iterator)
+        self._settings = LibrarySettings(self._saved_settings)
+        self.lost_names += self._check.start_loop(graph, iterator)
         self._initial_callables = describe_callables(self._origins.list_owners(graph))
         if self._saved_digests is not None:
             if self._saved_check is not self._check:

@@ -1,7 +1,5 @@
 """The loop switches the default dtype at step 8, which affects an evaluation at step 130."""
 
-# limit = "The default dtype is a global of PyTorch's C++ code."
-
 import torch
 from project.classifier import create_model, run_step
 from project.regression import create_loader, emit_values

@@ -1,11 +1,13 @@
 """Progress is named also where a library, a name or an earlier restore hides it."""
 
-import bz2
+import decimal
 import hashlib
 import hmac
 import io
 import logging
 import multiprocessing
+import tarfile
+import tempfile
 import threading
 import types
 import zlib
@@ -56,10 +58,36 @@ def test_hash_object_is_named_only_if_it_changes(create_hasher):
     assert names == ["value"]
 
 
-@pytest.mark.parametrize("create_compressor", [zlib.compressobj, bz2.BZ2Compressor])
-def test_compressor_is_named(create_compressor):
-    names = list_lost_names(train_with_value, create_compressor, lambda c, _: c.compress(b"a"))
+def test_compressor_is_named():
+    names = list_lost_names(train_with_value, zlib.compressobj, lambda c, _: c.compress(b"a"))
     assert names == ["value"]
+
+
+@pytest.mark.parametrize("compression", ["gz", "bz2", "xz"])
+def test_finished_streams_are_not_named(compression, tmp_path):
+    def train(worker):
+        with tarfile.open(f"{tmp_path}/archive", f"w|{compression}") as written:
+            written.addfile(tarfile.TarInfo("empty"))
+        with tarfile.open(f"{tmp_path}/archive", f"r|{compression}") as read:
+            state = {"names": read.getnames()}
+        for _ in worker.steps(state):
+            pass
+        return state
+
+    check_job(train, step_count=2)
+
+
+def test_globals_that_torch_compile_adds_are_not_named():
+    torch = pytest.importorskip("torch")
+
+    def train(worker):
+        torch.compiler.reset()
+        double = torch.compile(lambda tensor: tensor * abs(2), backend="eager")
+        for step in worker.steps(state := []):
+            state.append(double(torch.tensor(step)).item())
+        return state
+
+    check_job(train, step_count=2)
 
 
 def test_duckdb_table_is_named_only_if_it_changes():
@@ -170,3 +198,73 @@ def test_change_before_an_earlier_restore_is_named_once_the_state_drops_it(creat
     check_job(train, 0)
     with pytest.raises(LostVariablesError, match="first_epoch"):
         LocalWorker(6, [2, 5]).run_job(train, 1)
+
+
+def test_change_of_a_library_setting_is_restored():
+    def train(worker):  # Each process has a thread of its own, and so new settings.
+        for step in worker.steps(state := []):
+            if step == 1:
+                decimal.getcontext().prec = 5
+                np.seterr(divide="raise")
+            state.append([decimal.Decimal(1) / 3, np.geterr()["divide"]])
+            if step == 3:
+                decimal.getcontext().prec = 28
+        return state
+
+    check_job(train)
+
+
+def test_change_of_a_torch_setting_is_restored():
+    torch = pytest.importorskip("torch")
+
+    def train(worker):
+        try:
+            for step in worker.steps(state := []):
+                if step == 1:
+                    torch.set_default_dtype(torch.float64)
+                    torch.set_grad_enabled(False)
+                state.append([(torch.ones(1) / 3).item(), torch.is_grad_enabled()])
+            return state
+        finally:
+            torch.set_default_dtype(torch.float32)
+
+    check_job(train)
+
+
+def map_unlinked_file(_path):
+    with tempfile.TemporaryFile() as file:
+        return np.memmap(file, np.int64, "w+", shape=(9,))
+
+
+MAPPINGS = {
+    "truncated": lambda path: np.memmap(path, np.int64, "w+", shape=(1 << 30,)),
+    "header": lambda path: np.lib.format.open_memmap(path, "w+", np.int64, (9,)),
+    "unlinked": map_unlinked_file,
+}
+
+
+@pytest.mark.parametrize("name", MAPPINGS)
+def test_mapped_file_that_a_resume_creates_again_is_named_only_if_it_changes(name, tmp_path):
+    def create_counts():
+        counts = MAPPINGS[name](tmp_path / "counts")
+        counts[-2:] = 7
+        return counts
+
+    check_job(train_with_value, create_counts, lambda counts, _: int(counts[-1]), step_count=2)
+    names = list_lost_names(train_with_value, create_counts, lambda c, step: c[-1:].fill(step))
+    assert names == ["value"]
+
+
+def test_mapped_output_is_named_only_once_its_file_is_gone(tmp_path):
+    def train(worker, removing_generation):
+        path = tmp_path / str(removing_generation)
+        if worker.generation == removing_generation:
+            path.unlink()
+        frames = np.memmap(path, np.int64, "r+" if path.exists() else "w+", shape=(4,))
+        for step in worker.steps({}):
+            frames[step] = step < 2
+        return frames.tolist()
+
+    assert LocalWorker(4, [2, 3]).run_job(train, 0) == [1, 1, 0, 0]
+    with pytest.raises(LostVariablesError, match="frames"):
+        LocalWorker(4, [2, 3]).run_job(train, 3)

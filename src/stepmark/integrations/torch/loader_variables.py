@@ -26,6 +26,7 @@ from stepmark.state.codec.generators import list_global_generators
 from stepmark.state.codec.instances import get_package
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_clock_reading, is_exempt_class
+from stepmark.state.variables.library_values import is_tokenizer_backend
 from stepmark.state.variables.scopes import (
     read_class_attributes,
     read_instance_attributes,
@@ -52,6 +53,7 @@ SEEK_VARIABLES: dict[str, set[str]] = {
 These hold the start of the pass or the internal keys of records. A missing name costs only time.
 """
 
+_MODEL_CLASSES = (torch.nn.Module, torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler)
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
 _COMPONENT_METHODS = ("__call__", "__iter__", "__next__", "__getitem__")
 _CONTAINER_TYPES = frozenset({dict, list, tuple})
@@ -86,6 +88,9 @@ class LoaderVariableReader:
         objects: The mutable objects that they refer to.
         state_objects: The objects of the state that they reach, by name.
         digest_seconds: The CPU time of each digest.
+        uncompared_names: The variables that the loop changes without an effect on the input: a
+            model of the state, of which a loader process has a stale copy, and a tokenizer's
+            backend, which each call configures.
     """
 
     def __init__(
@@ -98,6 +103,7 @@ class LoaderVariableReader:
         self.objects: list[object] = []
         self.state_objects: dict[str, object] = {}
         self.digest_seconds: dict[str, float] = {}
+        self.uncompared_names: set[str] = set()
         self._find_origin = find_origin
         self._process_local = process_local
         self._is_job_module = functools.cache(is_job_module)
@@ -153,6 +159,14 @@ class LoaderVariableReader:
         if not is_declared(name, self._process_local):
             queue = self._scopes if is_scope else self._leaves
             queue.append(_Variable(name, value, self._current.is_seekable))
+            if name.endswith("._tokenizer") and is_tokenizer_backend(value):
+                self.uncompared_names.add(name)
+                self.digests[f"{name}<size>"] = value.get_vocab_size()
+            elif (
+                issubclass(type(value), _MODEL_CLASSES)
+                and self._find_name(value) in self.state_objects
+            ):
+                self.uncompared_names.add(name)
         return name
 
     def _find_name(self, value: Any) -> str | None:

@@ -54,6 +54,7 @@ class VariableMonitor:
         self.initial_digests = reader.digests
         self._digest_seconds = reader.digest_seconds
         self._state_objects = reader.state_objects
+        self._uncompared_names = reader.uncompared_names
         self.initial_state_digests = self.compute_state_digests()
 
     def read_variables(self) -> LoaderVariableReader:
@@ -98,7 +99,8 @@ class VariableMonitor:
         names = [name for name, digest in saved.digests.items() if digests.get(name) != digest]
         if _combine_digests(digests, saved.digests) != saved.unchanged_digest:
             names += self.compute_changes(digests).digests.keys() - saved.digests.keys()
-        return [name for name in names if not is_declared(name, self.process_local)]
+        ignored_names = [*self.process_local, *self._uncompared_names]
+        return [name for name in names if not is_declared(name, ignored_names)]
 
 
 def list_changed_names(before: Digests, after: Digests) -> list[str]:

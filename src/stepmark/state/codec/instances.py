@@ -6,6 +6,7 @@ instance    An object of the job's own classes, or of a few library classes, by 
 value       An immutable object of a standard class, by its constructor's arguments.
 iterator    In a variable of format version 2, an iterator over a list, tuple or range.
 global      A function of a numerical library, by name.
+constant    A dtype, or a class or function of NumPy or scikit-learn, that a step has assigned.
 enum        A member of an enumeration, by name.
 reference   An object that existed before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
@@ -31,11 +32,14 @@ from typing import Any
 import numpy as np
 
 from stepmark.state.codec.containers import CONTAINERS, compute_sort_key, find_class, find_factory
+from stepmark.state.codec.dtypes import UnsupportedValueError, decode_dtype, encode_dtype
 from stepmark.state.codec.jax_values import is_array_class, is_pytree_class
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.sources import is_installed_module
 
 INSTANCE_KINDS = {"instance", "value", "iterator", "global", "enum", "reference", "unsaved"}
+INSTANCE_KINDS |= {"constant"}
+_DTYPE_PREFIX = "dtype "
 _VALUE_CLASSES: dict[str, Any] = {
     cls.__name__: cls
     for cls in (range, slice, fractions.Fraction, decimal.Decimal, pathlib.PosixPath)
@@ -67,6 +71,7 @@ _LIBRARY_BASES = (
 CODE_TYPES = (type, types.ModuleType, types.FunctionType)
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getnewargs__")
 _NUMERICAL_PACKAGES = ("math", "numpy", "scipy")
+_DTYPE_CLASSES = (bool, int, float, complex, str, object)
 _MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
 
 
@@ -110,6 +115,8 @@ def build_instance(
         iterator = iter(items[0])
         iterator.__setstate__(items[1])
         return iterator
+    if kind == "constant":
+        return _find_constant(name)
     if kind == "global":
         return cls if find_global_name(cls) else None
     if kind == "enum":
@@ -176,6 +183,25 @@ def find_global_name(value: Any) -> str | None:
     elif issubclass(type(value), type) and value.__module__ == "transformers.cache_utils":
         return get_class_name(value)  # A cache stores the class of its layers.
     return None
+
+
+def find_constant_name(value: Any) -> str | None:
+    """Return the name by which any process finds a dtype, or a library's class or function."""
+    if issubclass(type(value), np.dtype):
+        with contextlib.suppress(UnsupportedValueError):
+            return _DTYPE_PREFIX + ("O" if value == np.dtype(object) else encode_dtype(value))
+    elif is_function(value) and hasattr(value, "__qualname__") and hasattr(value, "__module__"):
+        name = get_class_name(value)
+        if get_package(value) in ("builtins", "numpy", "sklearn") and find_class(name) is value:
+            return name if get_package(value) != "builtins" or value in _DTYPE_CLASSES else None
+    return None
+
+
+def _find_constant(name: str) -> Any:
+    if (text := name.removeprefix(_DTYPE_PREFIX)) != name:
+        return np.dtype(object) if text == "O" else decode_dtype(text)
+    value = _resolve_class(name, {})
+    return value if find_constant_name(value) else None
 
 
 def is_function(value: object) -> bool:

@@ -11,6 +11,7 @@ from typing import Any
 from stepmark.state.codec import instances
 from stepmark.state.codec.containers import CONTAINERS, SET_KINDS
 from stepmark.state.codec.placeholders import UnsavedValue
+from stepmark.state.snapshot.credentials import has_unsaved_credential
 from stepmark.state.snapshot.fingerprints import Baseline, FindPath, FingerprintReader, JobContext
 from stepmark.state.snapshot.format import AttributeTable, Composite, Node, Scalar, list_reachable
 from stepmark.state.snapshot.graph import IMMUTABLE_KINDS, Graph
@@ -35,6 +36,7 @@ class AttributeTracker:
         opaque_objects: By id, the initial objects that a snapshot can only refer to.
         unchanged_seconds: By name, the CPU time that the last snapshot took to compare an
             attribute which it then omitted.
+        credential_names: The undeclared attributes that a snapshot has omitted as credentials.
     """
 
     def __init__(self, graph: Graph, find_path: FindPath, job: JobContext) -> None:
@@ -44,6 +46,7 @@ class AttributeTracker:
         self._job = job._replace(is_job_module=lambda n: n in modules or job.is_job_module(n))
         self._find_path = find_path
         self.unchanged_seconds: dict[str, float] = {}
+        self.credential_names: set[str] = set()
         self.opaque_objects = {i: graph.objects[n] for i, (n,) in graph.opaque_references.items()}
         object_indexes = list_reachable(
             graph.nodes,
@@ -203,6 +206,9 @@ class AttributeTracker:
         for name, value in values.items():
             if (baseline := baselines.get(name)) and reader.is_unchanged(value, baseline):
                 graph.unchanged_ids.update(baseline.ids)
+                continue
+            if origin is not None and has_unsaved_credential(graph, name, value):
+                self.credential_names.update(self._select_undeclared(origin, [name]))
                 continue
             changed[name] = value
             if baseline:

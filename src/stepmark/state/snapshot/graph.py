@@ -285,6 +285,7 @@ class Graph:
             and (self._is_in_object or not hasattr(cls, "state_dict"))
         )
         is_in_estimator = self._owner_ids and len(self.nodes) < self.attributes_start
+        is_in_estimator = is_in_estimator and self._mode != "snapshot"  # Digests are stored.
         if is_in_estimator or not (is_instance or cls in (list, *containers.MAPPINGS.values())):
             raise UnsupportedValueError("the value contains itself")
         self._cycles.setdefault(id(ancestor), []).append(node := Composite("cycle", []))

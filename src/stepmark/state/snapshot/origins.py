@@ -17,7 +17,7 @@ from isal import isal_zlib
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state.codec.containers import CUSTOM_FACTORY, find_class
-from stepmark.state.codec.instances import get_class_name
+from stepmark.state.codec.instances import find_constant_name, get_class_name
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_address
 from stepmark.state.snapshot.attributes import AttributeTracker
@@ -275,6 +275,8 @@ class Origins:
                 paths[index] = path
                 if type(node) is Array:
                     node.has_new_memory = graph.addresses[index] != self._entries[id(value)][1]
+            elif node.kind == "reference" and (name := find_constant_name(value)):
+                graph.nodes[index] = Composite("constant", [], [], name)
             elif node.kind == "reference" or requires_target(node):
                 node.kind = "unsaved"
             elif node.kind in ("instance", "enum") and not self._can_find_class(type(value)):

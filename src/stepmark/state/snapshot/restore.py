@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import struct
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, cast
 
 import msgspec
@@ -50,14 +50,18 @@ from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.schedulers import resolve_conflicts
 
 STATE_CHANGE = "state"
-"""The argument of --allow-change that accepts what a snapshot of version 2 cannot verify."""
+"""The argument of --allow-change that accepts a match of the state that cannot be verified."""
 
 
 class StateRestore:
     """Restores `state` in place, and then the global generators.
 
+    Args:
+        match_variables: May add origins, or refuse them, before anything is restored.
+
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.
+        replaced_keys: The saved values that the initial ones of a changed program have replaced.
     """
 
     @suspend_garbage_collection()
@@ -68,9 +72,11 @@ class StateRestore:
         thread_count: int,
         origins: Origins,
         saved_variables: SavedVariables,
-        is_state_confirmed: bool = False,
+        is_state_confirmed: bool,
+        match_variables: Callable[[Structure], None],
     ) -> None:
         self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
+        self.replaced_keys: list[str] = []
         with _report_corruption():
             decoded = decode_structure(buffer)
             self.structure = structure = migrate_structure(decoded, origins.objects)
@@ -81,6 +87,7 @@ class StateRestore:
             self._unmatched_objects += origins.translate_origins(structure, self._read_paths())
             if structure.program != origins.program:
                 match_functions(structure, origins.objects)
+            match_variables(structure)
             self._targets = match_targets(structure.nodes, structure.origins, origins.objects)
             if self._targets.get(root := get_node_index(structure.state)) is not state:
                 kind = structure.nodes[root].kind
@@ -165,7 +172,7 @@ class StateRestore:
                     values = structure.outlines[path], new_values[new_path], saved
                     for value in merge.merge_root(path, *values, target.graph.attributes_start):
                         merge.edits.setdefault(table.values[0], Edit()).replaced[position] = value
-        self._builder.edits = merge.edits
+        self._builder.edits, self.replaced_keys = merge.edits, merge.replaced_keys
         self._builder.kept_indexes = {
             index
             for index, path in merge.replaced_paths.items()

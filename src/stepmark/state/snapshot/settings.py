@@ -77,11 +77,13 @@ class Merge:
     Attributes:
         edits: By the index of a saved node.
         replaced_paths: By the index of a saved node, the path of a replaced value that contains it.
+        replaced_keys: The path of each replaced value.
     """
 
     def __init__(self, graph: Graph, saved: Outliner) -> None:
         self.edits: dict[int, Edit] = {}
         self.replaced_paths: dict[int, str] = {}
+        self.replaced_keys: list[str] = []
         self.conflicts: list[Conflict] = []
         self._graph, self._saved = graph, saved
 
@@ -108,6 +110,7 @@ class Merge:
             return []
         if not self._is_replaced(path, (base, new, saved), live):
             return []
+        self.replaced_keys.append(path)
         pending = [saved]
         for outline in pending:
             if (index := self._saved.indexes.get(id(outline))) is not None:

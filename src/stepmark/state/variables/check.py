@@ -16,8 +16,10 @@ from stepmark.state.sources import import_observers
 from stepmark.state.variables.declarations import LOADER_SUFFIX
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_clock_reading
+from stepmark.state.variables.mapped_files import MappedFiles
 from stepmark.state.variables.reader import VariableReader
 from stepmark.state.variables.scopes import Scopes, Variable, find_loop_module
+from stepmark.state.variables.shared_instances import SharedInstances
 from stepmark.state.variables.state_objects import StateObjects, list_immutable_indexes
 from stepmark.state.variables.variable_digest import VariableDigester
 from stepmark.state.variables.wrappers import find_wrappers, list_names
@@ -52,6 +54,7 @@ class VariableCheck:
             the first batch, and so may depend on the restored state.
         expensive_seconds: By name, the CPU time of each unchanged variable that takes long.
         job_code: The job's classes and functions, by id.
+        shared_instances: Empty until `find_shared_instances` is called.
     """
 
     def __init__(
@@ -71,6 +74,8 @@ class VariableCheck:
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
         self._state_keys: set[object] = set()
+        self.shared_instances = SharedInstances((), Graph(), is_job_module)
+        self.mapped_files = MappedFiles()
         self._alias_names: set[str] = set()
         self._initial_content_digests: dict[str, int | None] = {}
         import_observers.add(self)
@@ -84,6 +89,12 @@ class VariableCheck:
             if reader.has_state_data:
                 self._alias_names.add(name)
 
+    def find_shared_instances(self, graph: Graph) -> None:
+        """Call after the first `record_digests`. It reads the declared variables too."""
+        if not self._declarations.covers_all:
+            variables = self.scopes.list_variables()
+            self.shared_instances = SharedInstances(variables, graph, self._is_job_module)
+
     def record_initial_contents(self, graph: Graph) -> None:
         """Call before a restore. The next process has these contents, not the restored ones."""
         reader = self._create_reader(graph)
@@ -93,8 +104,8 @@ class VariableCheck:
             if name in self._alias_names
         }
 
-    def start_loop(self, graph: Graph, batches: Iterator[Any]) -> None:
-        """Call at the request for the first of `batches`."""
+    def start_loop(self, graph: Graph, batches: Iterator[Any]) -> list[str]:
+        """Call at the request for the first of `batches`. Return the names that lost a file."""
         wrappers = [] if self._declarations.covers_all else find_wrappers(batches)
         self._wrapper_ids = set(map(id, wrappers))
         names = [*list_names(wrappers), *self._list_loader_names(graph)]
@@ -102,10 +113,13 @@ class VariableCheck:
         self.scopes.loop_module = "" if self._is_released else find_loop_module()
         self._state_keys = {v.key for v in self.scopes.list_variables() if v.value is self._state}
         reader, early_digests = self._create_reader(graph), self._latest_digests
-        self._latest_digests = {}
+        self._latest_digests, addresses = {}, {}
         for variable in self._find_variables(reader):
             self._record_baseline(reader, variable, early_digests)
+            if type(digester := reader.digester) is VariableDigester and digester.mapped_addresses:
+                addresses[variable.name], digester.mapped_addresses = digester.mapped_addresses, []
         self.derived_digests = dict(sorted(self._latest_digests.items() - early_digests.items()))
+        return self.mapped_files.record_baselines(addresses)
 
     def list_differing_names(self, derived_digests: dict[str, int | None]) -> list[str]:
         """Call after `start_loop`, with the `derived_digests` of the restored snapshot."""
@@ -143,7 +157,8 @@ class VariableCheck:
                     self.changed_names.add(name)
                 elif (seconds := time.thread_time() - start_time) > EXPENSIVE_SECONDS:
                     self.expensive_seconds[name] = seconds
-        costs = self._origins.attributes.unchanged_seconds
+        self.changed_names |= self._origins.attributes.credential_names
+        costs = self._origins.attributes.unchanged_seconds | self.mapped_files.compare_files()
         self.expensive_seconds |= {n: cost for n, cost in costs.items() if cost > EXPENSIVE_SECONDS}
         deleted_names = (
             baseline.name for key, baseline in unvisited.items() if type(key[0]) is int
@@ -192,8 +207,9 @@ class VariableCheck:
         exempt_objects = [*list_global_generators(), *self._list_verified_objects(), *skipped]
         exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
         digester = (Digester if self._is_released else VariableDigester)(self._is_job_module)
-        constant_indexes = [] if self._is_released else list_immutable_indexes(graph)
-        objects = StateObjects(graph, self._origins, constant_indexes)
+        immutable_indexes = [] if self._is_released else list_immutable_indexes(graph)
+        shared_indexes = self.shared_instances.describe_nodes(graph)
+        objects = StateObjects(graph, self._origins, immutable_indexes, shared_indexes)
         return VariableReader(digester, self.scopes, objects, exempt_ids, self._exempt_indexes)
 
     def _list_variables(self, reader: VariableReader) -> Iterator[Variable]:

@@ -28,11 +28,11 @@ Parts = tuple[object, Sequence[Any]]
 """What `marshal` can encode of an object, and the objects that make up the rest of it."""
 Identify = Callable[[Any], object]
 _CONTAINER_TYPES = frozenset({dict, list, tuple, set, frozenset})
-_SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
+SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 _FILE_MAPPING = re.compile(rb"^(\w+)-(\w+) (?:r-..|...s) [^/\n]*/(?!dev/|memfd:)", re.MULTILINE)
 
 
-def _group_by_class(values: list[Any]) -> tuple[list[int], dict[type, list[Any]]]:
+def group_by_class(values: list[Any]) -> tuple[list[int], dict[type, list[Any]]]:
     """Also return the index of each value's group, if there are several."""
     classes = list(map(type, values))
     codes = {cls: index for index, cls in enumerate(dict.fromkeys(classes))}
@@ -83,11 +83,11 @@ class Digester:
         indexes: dict[int, int] = {}
         visited: list[Any] = []  # Keeps temporary objects alive, so that their ids stay unique.
         while level:
-            codes, groups = _group_by_class(level)
+            codes, groups = group_by_class(level)
             tokens: list[Any] = [codes]
             level = []
             for cls, values in groups.items():
-                if cls in _SCALAR_TYPES:
+                if cls in SCALAR_TYPES:
                     tokens.append(values)
                     continue
                 new_indexes = range(len(visited), len(visited) + len(values))

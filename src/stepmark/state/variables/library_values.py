@@ -7,11 +7,8 @@ from typing import Any
 
 import xxhash
 
-_STREAM_CLASSES = frozenset(
-    {"zlib.Compress", "zlib.Decompress", "zlib._ZlibDecompressor"}
-    | {"_bz2.BZ2Compressor", "_bz2.BZ2Decompressor"}
-    | {"_lzma.LZMACompressor", "_lzma.LZMADecompressor"}
-)
+from stepmark.encoding import is_library_instance
+
 _HASH_MODULES = ("_hashlib", "_blake2", "_md5", "_sha1", "_sha2", "_sha3", "xxhash")
 _PROXY_NAMES = ("DictProxy", "ListProxy", "ArrayProxy", "ValueProxy", "NamespaceProxy")
 _DUCKDB_TABLES = """
@@ -22,9 +19,9 @@ _DUCKDB_TABLES = """
 """
 
 
-def is_stream_class(cls: type) -> bool:
-    """Like an iterator, a compressor has a position, and cannot be used without changing it."""
-    return f"{cls.__module__}.{cls.__name__}" in _STREAM_CLASSES
+def is_tokenizer_backend(value: object) -> bool:
+    """Each call of a fast tokenizer of `transformers` sets its truncation and padding anew."""
+    return is_library_instance(value, "tokenizers", "Tokenizer")
 
 
 def find_content_reader(cls: type) -> Callable[[Any], object] | None:
@@ -32,6 +29,8 @@ def find_content_reader(cls: type) -> Callable[[Any], object] | None:
     module_name = str(cls.__module__)
     if module_name in _HASH_MODULES and hasattr(cls, "hexdigest"):
         return _read_hash
+    if (module_name, cls.__name__) == ("zlib", "Compress"):
+        return lambda compressor: compressor.copy().flush()
     if module_name == "multiprocessing.managers" and cls.__name__ in _PROXY_NAMES:
         return lambda proxy: proxy._getvalue()
     if getattr(sys.modules.get("sqlite3"), "Connection", None) in cls.__mro__:

@@ -4,6 +4,7 @@ import enum
 import functools
 import gc
 import inspect
+import linecache
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from types import FrameType, FunctionType
@@ -63,6 +64,11 @@ def _read_private_names(namespace: Mapping[str, Any]) -> dict[str, Any]:
     return {n: v for n, v in list(namespace.items()) if n[:2] == "__" and n[-2:] != "__"}
 
 
+@functools.cache
+def _is_in_source(name: str, file: str) -> bool:
+    return any(name in line for line in linecache.getlines(file))
+
+
 def _read_globals(namespace: dict[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in namespace.copy().items() if name[:2] != "__"}
 
@@ -79,6 +85,13 @@ def read_class_attributes(cls: type) -> dict[str, Any]:
         if (type(value) is FunctionType and name != "__annotate_func__")
         or not name.startswith("_" if is_enumeration else ("__", "_abc_"))
     } | {"__bases__": cls.__bases__}
+
+
+def has_plain_bases(cls: type, is_job_module: Callable[[str], bool]) -> bool:
+    return cls is not object and all(
+        base.__name__ in _PLAIN_BASE_NAMES or is_job_module(str(base.__module__))
+        for base in cls.__mro__
+    )
 
 
 class Scopes:
@@ -109,15 +122,8 @@ class Scopes:
 
     def add_instance(self, variable: Variable) -> None:
         """Name the attributes of a plain instance separately, as in `self.total`."""
-        cls = type(variable.value)
-        if (
-            variable.name == variable.key[1]
-            and cls is not object
-            and all(
-                base.__name__ in _PLAIN_BASE_NAMES or self._is_job_module(str(base.__module__))
-                for base in cls.__mro__
-            )
-        ):
+        is_plain = has_plain_bases(type(variable.value), self._is_job_module)
+        if variable.name == variable.key[1] and is_plain:
             self._add_scope(variable.value, variable.name, read_instance_attributes)
 
     def list_ids(self) -> list[int]:
@@ -161,9 +167,10 @@ class Scopes:
         return [f for f, name in modules if name == self.loop_module or self._is_job_module(name)]
 
     def _read_module(self, namespace: dict[str, Any]) -> dict[str, Any]:
-        return _read_globals(namespace) | _read_private_names(
-            {} if self._is_released else namespace
-        )
+        """`torch.compile` adds private globals to the module, which its source lacks."""
+        values, file = _read_globals(namespace), str(namespace.get("__file__"))
+        private_values = _read_private_names({} if self._is_released else namespace)
+        return values | {n: v for n, v in private_values.items() if _is_in_source(n, file)}
 
     def _read_class(self, cls: type) -> dict[str, Any]:
         private_values = _read_private_names({} if self._is_released else vars(cls))

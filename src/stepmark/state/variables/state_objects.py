@@ -48,9 +48,13 @@ class StateObjects:
     """
 
     def __init__(
-        self, graph: Graph, origins: Origins, constant_indexes: Iterable[int] = ()
+        self,
+        graph: Graph,
+        origins: Origins,
+        immutable_indexes: Iterable[int] = (),
+        shared_indexes: Iterable[int] = (),
     ) -> None:
-        """The nodes at `constant_indexes`, and their parts, count as any other variable's."""
+        """The immutable nodes with their parts, and the shared instances, count as constants."""
         self.lost_alias_count = 0
         self._graph, self._origins = graph, origins
         self._owner_ids = {id(item) for owner in graph.owners for item in owner.members.values()}
@@ -61,8 +65,9 @@ class StateObjects:
             if graph.nodes[graph.references[id(owner.root)][0]].kind == "optimizer"
             for index, group in enumerate(vars(owner.root).get("param_groups", ()))
         }
-        roots = [(index,) for index in constant_indexes]
+        roots = [(index,) for index in immutable_indexes]
         self._constant_indexes = list_reachable(graph.nodes, roots, self._may_be_constant)
+        self._constant_indexes.update(shared_indexes)
         self._ids = (self._owner_ids | graph.unchanged_ids).union(
             identity
             for identity, (index,) in graph.references.items()

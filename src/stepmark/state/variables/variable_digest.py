@@ -15,11 +15,15 @@ from stepmark.state.codec.jax_values import is_array_class
 from stepmark.state.torch.callables import is_on_demand_hook
 from stepmark.state.variables.digest import Digester, Parts
 from stepmark.state.variables.exemptions import is_exempt_class
-from stepmark.state.variables.library_values import find_content_reader, is_stream_class
+from stepmark.state.variables.library_values import (
+    find_content_reader,
+    is_tokenizer_backend,
+)
 
 _CACHE_NAMES = {
     "pandas": ("_cache", "_readonly"),
     "torch": ("_output_capturing_hooks_installed",),  # A flag of `transformers`.
+    "transformers": ("deprecation_warnings",),
 }
 _jax_tokens: dict[int, object] = {}
 """By id. A JAX array is immutable, and cannot be read after a step has donated it."""
@@ -30,6 +34,8 @@ class VariableDigester(Digester):
 
     def __init__(self, is_job_module: Callable[[str], bool]) -> None:
         super().__init__(is_job_module)
+        self.mapped_addresses: list[int] = []
+        """Those of the arrays in mapped files, which a digest does not cover."""
         self._library_cell_ids: set[int] = set()
 
     def split_code(self, value: Any) -> Parts:
@@ -42,8 +48,6 @@ class VariableDigester(Digester):
         split = super()._choose_splitter(cls)
         if cls is types.CellType:
             return self._split_cell
-        if is_stream_class(cls):
-            return self._split_stream
         if is_array_class(cls) and get_package(cls) == "jaxlib":
             return _split_jax_array
         if read_contents := find_content_reader(cls):
@@ -55,16 +59,17 @@ class VariableDigester(Digester):
             return functools.partial(_split_without_caches, split, cache_names)
         return split
 
+    def _hash_memory(self, address: int, size: int, is_allocated: bool) -> int | None:
+        if (digest := super()._hash_memory(address, size, is_allocated)) is None:
+            self.mapped_addresses.append(address)
+        return digest
+
     def _split_cell(self, cell: Any) -> Parts:
         """A library's function may convert its parameter at its first call, as from 30 to 30.0."""
         token, contents = self._split_object(cell)
         if id(cell) in self._library_cell_ids:
             contents = [int(c) if type(c) is float and c.is_integer() else c for c in contents]
         return token, contents
-
-    def _split_stream(self, _stream: Any) -> Parts:
-        self.has_unreadable_iterator = True
-        return None, ()
 
 
 def _split_jax_array(array: Any) -> Parts:
@@ -98,6 +103,8 @@ def _split_without_caches(
         if hooks := fields.get("_forward_hooks"):
             hooks = {key: hook for key, hook in hooks.items() if not is_on_demand_hook(hook)}
             fields["_forward_hooks"] = type(part["_forward_hooks"])(hooks)
+        if is_tokenizer_backend(fields.get("_tokenizer")):
+            fields["_tokenizer"] = part["_tokenizer"].to_str().partition('"added_tokens"')[2]
         return fields or None
 
     token, parts = split(value)

@@ -1,0 +1,17 @@
+# A recovery silently reset a writable `numpy.memmap`
+
+**Found by** a tester of the known client reports, a model. A count was 20 for 30.
+
+**Cause.** Mapped files were never read.
+
+**Fix.** Naming each written mapping would refuse a job that writes its output there and opens it again with `r+`.
+So a file that the process has written before the loop is hashed by block, without its holes, until a snapshot finds
+a changed block. The snapshot stores that block's initial digest, and a resume is refused if the block has it again.
+
+**Left.** A file that survives keeps the writes of repeated steps, so `r+` with `+=` still counts twice. Files that
+are older than the process, or get other initial contents in each, are not covered.
+
+**Test.** The two `test_mapped_...` tests in `tests/unit/state/test_hidden_progress.py`. The script holds once its
+harness takes the refusal's text, `no checkpoint holds the value of`, for a report.
+
+**Cost.** A new file that the loop only reads is hashed at each snapshot until it is listed; not measured.

@@ -1,0 +1,17 @@
+# A recovery silently reset objects that are implemented in C
+
+**Found by** a tester of the known client reports, a model. A hash, a compressor and a DuckDB table lost their
+progress.
+
+**Cause.** They expose no data to pickle or the garbage collector.
+
+**Fix.** A table of readers covers hash objects, `zlib` compressors and DuckDB's tables in memory.
+At first every compressor counted as changed, which refused a job that had read a `tarfile` stream before its loop. Naming every opaque object would refuse ordinary programs.
+
+**Left.** Other extension types, such as the compressors of `bz2` and `lzma`, and DuckDB's temporary tables, are not seen.
+
+**Test.** The tests of hash objects, compressors and DuckDB in `tests/unit/state/test_hidden_progress.py`, and the programs
+`variable_running_hash` and `variable_duckdb_table_after_loop`. The script holds once its harness takes the
+refusal's text, `no checkpoint holds the value of`, for a report.
+
+**Cost.** Each snapshot scans an unchanged table in memory until its connection is listed; not measured.

@@ -1,0 +1,106 @@
+"""Tells whether a new process has undone the loop's writes to a mapped file, as mode "w+" does.
+
+Only a file that was written since this process started is read, and its holes are skipped.
+"""
+
+import contextlib
+import os
+import re
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import xxhash
+
+BLOCK_BYTES = 1 << 20
+_WRITABLE_MAPPING = re.compile(rb"^(\w+)-(\w+) rw.s [^/\n]*(/(?!dev/|memfd:).*)", re.MULTILINE)
+_ZERO_BLOCK = bytes(BLOCK_BYTES)
+_START_TIME = time.time() - 1
+"""A file's time comes from a coarser clock."""
+Digests = dict[int, int]
+"""By offset, of each block that is not zero."""
+
+
+class MappedFiles:
+    """The writable files that the undeclared variables map.
+
+    Attributes:
+        writes: By the variable's name and the file's index, the offset of a block that the loop
+            has changed, and that block's initial digest.
+    """
+
+    def __init__(self) -> None:
+        self.writes: dict[str, tuple[int, int]] = {}
+        self._baselines: dict[str, tuple[bytes, Digests]] = {}
+
+    def record_baselines(self, addresses: dict[str, list[int]]) -> list[str]:
+        """Return the variables whose files lack the restored `writes`.
+
+        Args:
+            addresses: By the name of a variable, an address in each mapping that it reaches.
+        """
+        lost_names, mappings = [], _list_mappings() if addresses else []
+        for name, address_list in addresses.items():
+            paths = (p for a in address_list for start, end, p in mappings if start <= a < end)
+            for index, path in enumerate(dict.fromkeys(paths)):
+                with _open_mapped_file(path) as descriptor:
+                    if descriptor is None:
+                        continue
+                    if write := self.writes.get(key := f"{name}/{index}"):
+                        offset, digest = write
+                        lost_names += [name] * (_hash_block(descriptor, offset) == digest)
+                    elif os.fstat(descriptor).st_mtime >= _START_TIME:
+                        self._baselines[key] = path, _hash_blocks(descriptor)
+        return lost_names
+
+    def compare_files(self) -> dict[str, float]:
+        """Extend `writes`. Return the CPU time for each variable whose file is unchanged."""
+        seconds = {}
+        for key, (path, initial) in list(self._baselines.items()):
+            start_time = time.thread_time()
+            with _open_mapped_file(path) as descriptor:
+                digests = initial if descriptor is None else _hash_blocks(descriptor)
+            if differences := digests.items() ^ initial.items():
+                offset = min(differences)[0]
+                self.writes[key] = offset, initial.get(offset, 0)
+                del self._baselines[key]
+            else:
+                seconds[key.rpartition("/")[0]] = time.thread_time() - start_time
+        return seconds
+
+
+def _list_mappings() -> list[tuple[int, int, bytes]]:
+    mappings = _WRITABLE_MAPPING.findall(Path("/proc/self/maps").read_bytes())
+    return [(int(start, 16), int(end, 16), path) for start, end, path in mappings]
+
+
+@contextlib.contextmanager
+def _open_mapped_file(path: bytes) -> Iterator[int | None]:
+    """An `mmap` object keeps a descriptor, which also leads to a file that was unlinked."""
+    for name in os.listdir(b"/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            if os.readlink(link := b"/proc/self/fd/" + name) == path:
+                path = link
+                break
+    with contextlib.ExitStack() as stack:
+        descriptor = None
+        with contextlib.suppress(OSError):
+            descriptor = stack.enter_context(open(path, "rb")).fileno()
+        yield descriptor
+
+
+def _hash_blocks(descriptor: int) -> Digests:
+    digests, offset = {}, 0
+    with contextlib.suppress(OSError):  # ENXIO follows the last data.
+        while True:
+            offset = os.lseek(descriptor, offset, os.SEEK_DATA) // BLOCK_BYTES * BLOCK_BYTES
+            if digest := _hash_block(descriptor, offset):
+                digests[offset] = digest
+            offset += BLOCK_BYTES
+    return digests
+
+
+def _hash_block(descriptor: int, offset: int) -> int:
+    """Return 0 for zeros."""
+    data = os.pread(descriptor, BLOCK_BYTES, offset)
+    return 0 if _ZERO_BLOCK.startswith(data) else xxhash.xxh3_64_intdigest(data)
