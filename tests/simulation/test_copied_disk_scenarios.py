@@ -1,7 +1,11 @@
 """One machine starts with a directory from a copy of the job."""
 
 import pytest
+from msgspec.structs import replace
 
+from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.lineage import MAX_WRITERS
+from stepmark.quorum.record import ControlRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.job_copies import mount_copied_disk, run_copy
 from tests.simulation.scenario_steps import (
@@ -54,6 +58,27 @@ def test_disk_of_a_copy_is_ignored_after_both_have_continued(copy_seconds):
     cluster.relaunch_job()
     cluster.run_until_step(30)
     assert_copy_is_named(cluster, host)
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize("generation", [2, 50])
+def test_disk_of_a_copy_is_ignored_after_more_leaders_than_a_report_names(generation):
+    cluster = start_stopped_cluster(5)
+    host = cluster.list_hosts("storage")[-1]
+    copied = run_copy(cluster, 1.0)[host.name]
+    record = decode_envelope(copied.state.encoded_record, ControlRecord)
+    record = replace(record, version=record.version._replace(generation=generation))
+    copied.state = replace(
+        copied.state,
+        promised_generation=generation,
+        accepted=record.version,
+        encoded_record=encode_envelope(record),
+    )
+    for _ in range(MAX_WRITERS + 3):
+        cluster.relaunch_job()
+        cluster.run_until_step(cluster.get_committed_step() + 1)
+    mount_copied_disk(cluster, host, copied)
+    cluster.relaunch_job()
     cluster.run_to_end()
 
 

@@ -9,9 +9,9 @@ from itertools import pairwise
 from statistics import median_low
 
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
-from stepmark.quorum.lineage import create_lineage
+from stepmark.quorum.lineage import Lineage, create_lineage
 from stepmark.quorum.proposer import LiveNodes, Proposer
-from stepmark.quorum.record import NO_VERSION, ControlRecord
+from stepmark.quorum.record import NO_VERSION, ControlRecord, Version
 from stepmark.quorum.shutdown import find_wiped_members
 
 
@@ -28,7 +28,7 @@ class CopiedDisks:
     def choose_excluded_nodes(self, now: float, reports: LiveNodes) -> set[int]:
         """reports has the job's storage nodes and witnesses, also those that are excluded."""
         nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
-        self.proven = _find_diverged_nodes(nodes, self._proposer.committed)
+        self.proven = _find_diverged_nodes(nodes, self._proposer)
         nodes = {node: report for node, report in nodes.items() if node not in self.proven}
         ahead = _find_nodes_ahead(nodes)
         if not ahead or not self._seen >= nodes.keys():
@@ -77,21 +77,37 @@ class CopiedDisks:
         )
 
 
-def _find_diverged_nodes(nodes: LiveNodes, committed: ControlRecord | None) -> set[int]:
-    """Compare with a known commit, or else with the history that most storage nodes have."""
-    unconfirmed = {node: report.lineage for node, report in nodes.items() if not report.confirmed}
-    lineages = [report.lineage for report in nodes.values() if report.confirmed]
-    if committed and not lineages:
-        lineages = [create_lineage(committed)]
-    if not lineages:
-        stored = [r.lineage for r in nodes.values() if r.lineage.writers and not r.is_witness]
-        counts = Counter(lineage.get_committed_writer() for lineage in stored)
-        writer = max(counts, key=lambda launch_id: (counts[launch_id], launch_id), default=0)
-        lineages = [lineage for lineage in stored if lineage.get_committed_writer() == writer]
-    if not (unconfirmed and lineages):
+def _find_diverged_nodes(nodes: LiveNodes, proposer: Proposer) -> set[int]:
+    unconfirmed = {node: report for node, report in nodes.items() if not report.confirmed}
+    if not unconfirmed or not (reference := _choose_reference(nodes, proposer.committed)):
         return set()
-    reference = max(lineages)
-    return {node for node, lineage in unconfirmed.items() if lineage.diverges_from(reference)}
+    lineage, version = reference
+    lineages = [lineage]
+    if proposer.known and all(proposer.known.job_id == r.job_id for r in unconfirmed.values()):
+        full = create_lineage(proposer.known, None)  # With the leaders that the reports omit.
+        lineages += [] if full.diverges_from(lineage) else [full]
+    return {
+        node
+        for node, report in unconfirmed.items()
+        if any(map(report.lineage.diverges_from, lineages))
+        # Within one history, a later generation starts from the last commit.
+        or (report.accepted > version and report.accepted.sequence < version.sequence - 1)
+    }
+
+
+def _choose_reference(
+    nodes: LiveNodes, committed: ControlRecord | None
+) -> tuple[Lineage, Version] | None:
+    """Prefer a known commit to the history that most storage nodes have."""
+    reports = [report for report in nodes.values() if report.confirmed]
+    if committed and not reports:
+        return create_lineage(committed), committed.version
+    if not reports:
+        stored = [r for r in nodes.values() if r.lineage.writers and not r.is_witness]
+        counts = Counter(report.lineage.get_committed_writer() for report in stored)
+        writer = max(counts, key=lambda launch_id: (counts[launch_id], launch_id), default=0)
+        reports = [report for report in stored if report.lineage.get_committed_writer() == writer]
+    return max(((report.lineage, report.accepted) for report in reports), default=None)
 
 
 def _find_nodes_ahead(nodes: LiveNodes) -> set[int]:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from stepmark.quorum.record import ControlRecord
 
 MAX_WRITERS = 6
+"""In a storage node's report."""
 
 
 class Lineage(NamedTuple):
@@ -17,6 +18,7 @@ class Lineage(NamedTuple):
     writers: tuple[tuple[int, int], ...] = ()
     """The launch id of each recent leader and the sequence of its last write, newest first."""
     launch_generation: int = 0
+    is_truncated: bool = False
 
     def get_committed_writer(self) -> int:
         """Return the launch id that wrote the previous sequence, or 0 without any writer."""
@@ -48,7 +50,7 @@ class Lineage(NamedTuple):
             return False
         if len(other.writers) < 2 and launch_id not in writers:
             return False  # Formats 1 and 2 name no writer, so other may show only its last write.
-        if len(writers) == MAX_WRITERS and sequence < self.writers[-1][1]:
+        if self.is_truncated and sequence < self.writers[-1][1]:
             return False
         return writers.get(launch_id, 0) < sequence
 
@@ -56,8 +58,10 @@ class Lineage(NamedTuple):
 NO_LINEAGE = Lineage()
 
 
-def create_lineage(record: ControlRecord) -> Lineage:
+def create_lineage(record: ControlRecord, max_writers: int | None = MAX_WRITERS) -> Lineage:
     """The version vector has the sequence that precedes each write."""
     writers = [(key, sequence + 1) for key, sequence in record.archive.version_vector.items()]
     writers.sort(key=lambda writer: writer[1], reverse=True)
-    return Lineage(record.version.sequence, tuple(writers[:MAX_WRITERS]), record.launch_generation)
+    newest = tuple(writers[:max_writers])
+    is_truncated = len(newest) < len(writers)
+    return Lineage(record.version.sequence, newest, record.launch_generation, is_truncated)
