@@ -13,7 +13,7 @@ from stepmark.exchange.group import ExchangeGroup
 from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
 from stepmark.state.variables.declarations import Declarations
-from stepmark.state.variables.scopes import find_loop_module
+from stepmark.state.variables.scopes import find_calling_module
 from stepmark.worker.machine import FINISH, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
@@ -122,7 +122,7 @@ class Worker:
             declarations,
             list_verified,
             session.accepted_changes,
-            find_loop_module(),
+            find_calling_module(),
         )
         self._loop = StepLoop(session, loop_state, source, unverified_keys)
         return loop_state.wrap_batches(self._loop.iterate_batches())

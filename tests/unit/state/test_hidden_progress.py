@@ -15,10 +15,13 @@ import zlib
 import numpy as np
 import pytest
 
+from stepmark.state.variables.scopes import find_calling_module
 from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, list_lost_names
 
 __event_count = 0
 LIBRARY_SOURCE = """
+import time
+
 class Trainer:
     best = 0
 
@@ -28,6 +31,16 @@ class Trainer:
             state["total"] += step
             total, self.best = total + step, step
         return state
+
+class Prefetcher:
+    def __init__(self, batches):
+        self.batches = batches
+
+    def __next__(self):
+        return fetch_batch(self.batches, time.process_time())
+
+def fetch_batch(batches, start_time):
+    return next(batches, None)
 
 def consume_batches(batches):
     total = 0
@@ -183,6 +196,19 @@ def test_variables_of_an_installed_loop_are_named(library):
 
 def test_locals_of_an_installed_function_that_gets_the_batches_are_named(library):
     assert list_lost_names(lambda worker: library.consume_batches(worker.steps({}))) == ["total"]
+
+
+def test_library_whose_iterator_drives_the_batches_is_not_checked(library):
+    def train(worker):
+        batches = library.Prefetcher(
+            worker.steps(state := [], process_local=["Prefetcher", "batches"])
+        )
+        while (step := next(batches)) is not None:
+            state.append(step)
+        return state
+
+    check_job(train)
+    assert next(library.Prefetcher(find_calling_module() for _ in range(1))) == __name__
 
 
 @pytest.mark.parametrize("create_losses", [lambda: [0], lambda: np.zeros(1)])

@@ -18,7 +18,7 @@ from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_clock_reading
 from stepmark.state.variables.mapped_files import MappedFiles
 from stepmark.state.variables.reader import VariableReader
-from stepmark.state.variables.scopes import Scopes, Variable, find_loop_module
+from stepmark.state.variables.scopes import Scopes, Variable
 from stepmark.state.variables.shared_instances import SharedInstances
 from stepmark.state.variables.state_objects import StateObjects, list_immutable_indexes
 from stepmark.state.variables.variable_digest import VariableDigester
@@ -110,7 +110,8 @@ class VariableCheck:
         self._wrapper_ids = set(map(id, wrappers))
         names = [*list_names(wrappers), *self._list_loader_names(graph)]
         self.changed_names.update(filterfalse(self._declarations.covers_name, names))
-        self.scopes.loop_module = "" if self._is_released else find_loop_module()
+        if not self._is_released:
+            self.scopes.add_loop_frames()
         self._state_keys = {v.key for v in self.scopes.list_variables() if v.value is self._state}
         reader, early_digests = self._create_reader(graph), self._latest_digests
         self._latest_digests, addresses = {}, {}

@@ -45,18 +45,15 @@ def read_locals(frame: FrameType) -> dict[str, Any]:
     return values
 
 
-def find_loop_module() -> str:
-    """Return the module whose function is calling Stepmark.
+def find_calling_module() -> str:
+    """Return the module whose function is calling Stepmark."""
+    names = (str(frame.f_globals.get("__name__")) for frame in list_frames())
+    return next(filter(_may_hold_loop, names), "")
 
-    The standard library and the iterators that wrap the batches are skipped.
-    """
-    for frame in list_frames():
-        name, code = str(frame.f_globals.get("__name__")), frame.f_code
-        is_iterator = code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__"
-        is_standard = name.partition(".")[0] in sys.stdlib_module_names
-        if not (is_iterator or is_standard or is_exempt_module(name)):
-            return name
-    return ""
+
+def _may_hold_loop(module_name: str) -> bool:
+    is_standard = module_name.partition(".")[0] in sys.stdlib_module_names
+    return not (is_standard or is_exempt_module(module_name))
 
 
 def _read_private_names(namespace: Mapping[str, Any]) -> dict[str, Any]:
@@ -100,8 +97,7 @@ class Scopes:
     def __init__(self, is_job_module: Callable[[str], bool], is_released: bool = False) -> None:
         """With `is_released`, it lists the variables that release 0.3.0 checked."""
         self._is_job_module, self._is_released = is_job_module, is_released
-        self.loop_module = ""
-        """The module that asks for the batches. Its frames count, even if it is installed."""
+        self._loop_module = ""
         # By id: the prefix of the variables' names, and the function that reads them.
         self._scopes: dict[int, tuple[str, Callable[[], dict[str, Any]]]] = {}
         self._names: dict[tuple[object, str], str] = {}
@@ -112,6 +108,17 @@ class Scopes:
             self._add_module(frame.f_globals)
         for name in sorted(filter(is_job_module, list(sys.modules))):
             self._add_module(getattr(sys.modules.get(name), "__dict__", {}))
+
+    def add_loop_frames(self) -> None:
+        """Add those of an installed function that asks for a batch, outside of any iterator."""
+        for frame in list_frames():
+            name, code = str(frame.f_globals.get("__name__")), frame.f_code
+            if code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__":
+                self._loop_module = ""
+            elif self._is_job_module(name):
+                return
+            elif _may_hold_loop(name):
+                self._loop_module = self._loop_module or name
 
     def add_code(self, value: Any) -> None:
         """Add a class, or the module of a function, which need not be in sys.modules."""
@@ -164,7 +171,7 @@ class Scopes:
 
     def _list_job_frames(self) -> list[FrameType]:
         modules = ((frame, str(frame.f_globals.get("__name__"))) for frame in list_frames())
-        return [f for f, name in modules if name == self.loop_module or self._is_job_module(name)]
+        return [f for f, name in modules if name == self._loop_module or self._is_job_module(name)]
 
     def _read_module(self, namespace: dict[str, Any]) -> dict[str, Any]:
         """`torch.compile` adds private globals to the module, which its source lacks."""
