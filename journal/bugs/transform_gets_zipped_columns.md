@@ -9,4 +9,4 @@
   depth, where the dataset is read, so mixes and packs get it too, and a column may be a tuple.
 - **Test.** `tests/unit/data/test_record_forms.py::test_transform_gets_the_rows_of_a_tuple` and
   `test_transform_gets_the_rows_of_nested_columns`. The script passes.
-- **Cost.** One more read of one or two records for a square tuple.
+- **Cost.** One more read of fewer records, or of three, for a square tuple.

@@ -10,7 +10,7 @@ import msgspec
 
 from stepmark.data.batch import Batch
 from stepmark.data.cursor import Cursor
-from stepmark.data.generator_setters import observe_setters
+from stepmark.data.generator_setters import observe_torch_setters
 from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draws
 from stepmark.data.layout import IntArray
 from stepmark.data.order.streams import (
@@ -202,7 +202,7 @@ class BatchReader:
         self, names: Set[str], step: int, wait_for_request: Callable[[float], bool]
     ) -> DrawMonitor:
         if self._watched_names:
-            observe_setters()
+            observe_torch_setters()
         is_prefetched = self._schedule.prefetch > 0
         return DrawMonitor(names, step, wait_for_request, self._is_synchronous, is_prefetched)
 

@@ -36,7 +36,8 @@ def transform_chunk(
 
 def _list_inputs(records: Any, count: int) -> list[Any]:
     is_square = isinstance(records, tuple | Mapping) and len(records) == count > 0
-    if is_square and not apply_rule(2, "the transform gets columns or their names, not records"):
+    defect = "a transform gets the items of a dict or tuple, even if they are columns"
+    if is_square and not apply_rule(2, defect):
         return list(records)
     return list_records(records, count)
 

@@ -20,6 +20,7 @@ import numpy  # noqa: F401
 # isort: split
 import msgspec
 
+from stepmark.data.generator_setters import observe_setters
 from stepmark.data.index.contexts import begin_job_import, confirm_imported_indexes
 from stepmark.data.order.sampler_version import select_sampler_version
 from stepmark.data.rules import select_rules_version
@@ -67,6 +68,7 @@ def main() -> None:
     link.start(handle_directive)
     preload_encryption(setup.config.credentials)
     begin_job_import(get_cache_directory(setup.config), file_lists)
+    observe_setters()
     assert job.target
     try:
         with _freeze_loaded_objects(), forbid_rank_reads(job.workers), explain_missing_group():

@@ -1,5 +1,6 @@
 """Draws from the global generators in a transform or dataset repeat, or are refused."""
 
+import pickle
 import random
 import threading
 from collections import Counter
@@ -9,11 +10,18 @@ import numpy as np
 import pytest
 
 from stepmark.data import GeneratedDataset, JsonlDataset, Loader, PackedDataset
+from stepmark.data.generator_setters import observe_setters
 from stepmark.errors import UsageError
 from tests.unit.data.support import create_context, write_jsonl_shards
 from tests.unit.state.helpers import restore_state, take_snapshot
 
 STEP_COUNT = 6
+
+
+@pytest.fixture(autouse=True)
+def wrap_setters():
+    """A worker does this before it imports the job."""
+    observe_setters()
 
 
 def draw_from_torch():
@@ -257,3 +265,9 @@ def test_draw_of_a_packed_dataset_is_refused(draw_number, prefetch, first_id):
     packed = PackedDataset(GeneratedDataset(create_documents, record_count=200), 4, pad_token=0)
     with pytest.raises(UsageError, match="packed dataset drew from the global generator"):
         list(Loader(packed, 10, shuffle=False, prefetch=prefetch))
+
+
+def test_setters_that_the_job_has_bound_can_be_pickled(tmp_path):
+    setters = [random.seed, np.random.seed, pytest.importorskip("torch").random.set_rng_state]
+    run_steps(open_loader(tmp_path), 0, None, int)
+    assert pickle.loads(pickle.dumps(setters)) == setters

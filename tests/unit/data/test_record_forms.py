@@ -4,6 +4,7 @@ import gzip
 import io
 from contextlib import closing
 from dataclasses import replace
+from operator import itemgetter
 
 import numpy as np
 import pandas
@@ -76,6 +77,21 @@ def test_transform_gets_the_rows_of_nested_columns(batch_size):
         {"text": f"r{index}", "pair": (index, index + 10), "id": (index,)}
         for index in range(RECORD_COUNT)
     ]
+
+
+def test_transform_gets_the_rows_of_itemgetter():
+    rows = list_pairs(np.arange(RECORD_COUNT))
+    dataset = create_dataset(lambda ids: itemgetter(*ids)(rows))
+    assert read_all(dataset, 2, transform=return_record) == rows
+
+
+def test_job_of_version_1_reads_no_sample(monkeypatch):
+    """A dataset may draw from a global generator in each call."""
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "1")
+    calls = []
+    dataset = create_dataset(lambda ids: calls.extend(ids.tolist()) or (ids, ids))
+    list(Loader(MixedDataset([dataset] * 2, [1, 1]), 4, prefetch=0))
+    assert sorted(calls) == sorted([*range(RECORD_COUNT)] * 2)
 
 
 @pytest.mark.parametrize("create_table", TABLE_TYPES[1:])

@@ -16,6 +16,7 @@ from stepmark.data.layout import DatasetLayout, IntArray, divide_up
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.record_order import EpochOrder, compute_rank_range
 from stepmark.data.order.records import replace_row_tuples
+from stepmark.data.rules import get_rules_version
 from stepmark.data.skipping import is_skippable, remove_malformed
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
@@ -126,7 +127,9 @@ class EpochReader:
         self._window_blocks = source.window_blocks
         self._read_records = layout.create_reader(cancelled)
         self._skip_malformed = source.settings.skip_malformed
-        self._needs_rows = source.settings.needs_rows and source.has_user_code
+        self._needs_rows = (
+            source.settings.needs_rows and source.has_user_code and get_rules_version() > 1
+        )
         self._unread = range(0)
         self._ids = NO_IDS
         self._records: list[Any] = []
@@ -176,10 +179,10 @@ class EpochReader:
         return ids, records
 
     def _choose_sample(self, ids: IntArray) -> IntArray:
-        """Return another number of ids."""
-        if len(ids) > 1:
-            return ids[:1]
-        return np.arange(2 if self._layout.record_count > 1 else 0, dtype=np.int64)
+        """Return another number of ids, from the same blocks. One id may give a bare record."""
+        if len(ids) > 2:
+            return ids[:-1]
+        return np.arange(ids[0], ids[0] + 3, dtype=np.int64) % self._layout.record_count
 
 
 class EpochSource(RecordSource):
