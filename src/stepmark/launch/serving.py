@@ -33,8 +33,9 @@ def remove_coordinator_target(plan: LaunchPlan, supervisor: Supervisor) -> None:
 
 
 def start_repair_agent(plan: LaunchPlan, supervisor: Supervisor) -> None:
+    """It also takes over the witness that ran inside one of the job's agents."""
     for node in plan.nodes:
-        if node.role == "storage":
+        if node.role == "storage" or (node.role == "agent" and node.witnesses and node.job.target):
             name, data_dir = f"{plan.machine}/repair", Path(node.run_dir) / "agent-0"
             agent = replace(node, role="agent", name=name, data_dir=str(data_dir))
             supervisor.add_node(_remove_target(agent))

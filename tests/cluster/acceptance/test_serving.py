@@ -5,8 +5,11 @@ import shutil
 
 import pytest
 
+from stepmark.quorum.envelope import decode_envelope
+from stepmark.quorum.record import ControlRecord
+from stepmark.storage.control_files import read_state
 from tests.cluster.acceptance.machines import Machines
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import kill_launchers, wait_until
 
 OPTIONS = ("--keep-serving", "--coordinators", 2)
 
@@ -79,3 +82,24 @@ def test_resume_beside_serving_machines_says_why_it_does_not_run(machines):
     machines.start([3])
     machines.wait(75, [3])
     assert "first end the `node` commands that still serve it" in machines.read_logs()
+
+
+def test_worker_machine_keeps_its_witness_while_it_serves(machines, expected_output):
+    machines.hold_at("step-6")
+    machines.start(range(3), "--create", *OPTIONS)
+    machines.start([3], "--no-storage", *OPTIONS)
+    witness_dir = machines.root / machines.hosts[3] / "witness"
+
+    def is_witness_named():
+        state = read_state(witness_dir)
+        record = state and state.job_id and decode_envelope(state.encoded_record, ControlRecord)
+        return record and record.witnesses
+
+    wait_until(is_witness_named, machines.read_logs)
+    machines.hold_at(None)
+    wait_until(lambda: machines.read_logs().count("finished") >= 4, machines.read_logs)
+    kill_launchers([machines.processes.pop(2)])
+    machines.wait_for_status(
+        lambda s: s["has_quorum"] and sum(n["role"] == "storage" for n in s["nodes"]) == 2
+    )
+    assert machines.call("output").stdout == expected_output
