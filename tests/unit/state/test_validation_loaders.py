@@ -67,3 +67,18 @@ def test_resume_has_the_draws_of_an_uninterrupted_run(create_loader, options):
     for kill_steps in ([1], [2, 3]):
         worker = LocalWorker(STEP_COUNT, kill_steps)
         assert worker.run_job(train, create_loader, options) == expected
+
+
+def test_resume_leaves_a_generator_of_the_state():
+    def validate(worker):
+        state = {"generator": torch.Generator().manual_seed(0), "orders": []}
+        options = {"generator": state["generator"], "num_workers": 1, "persistent_workers": True}
+        loader = torch.utils.data.DataLoader(range(16), 16, shuffle=True, **options)
+        try:
+            for _ in worker.steps(state, process_local=["loader"]):
+                state["orders"] += [batch.tolist() for batch in loader]
+        finally:
+            stop_processes(loader)
+        return state["orders"]
+
+    assert LocalWorker(3, [1]).run_job(validate) == LocalWorker(3).run_job(validate)

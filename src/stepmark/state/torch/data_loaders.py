@@ -68,8 +68,19 @@ def start_loaders(loaders: dict[str, Any], paths: Collection[str]) -> None:
         is_first_pass_special = loader.persistent_workers or loader._iterator is not None
         if path in paths and is_first_pass_special and not _has_started(loader):
             states = get_global_states()
+            own_states = [(other, other.get_state()) for other in _list_generators(loader)]
             iter(loader)
             set_global_states(states)
+            for generator, state in own_states:
+                generator.set_state(state)
+
+
+def _list_generators(loader: Any) -> list[Any]:
+    """They may be objects of the state, which the restore has set."""
+    samplers = [loader.sampler, loader.batch_sampler]
+    owners = [loader, *samplers, *(getattr(sampler, "sampler", None) for sampler in samplers)]
+    generators = (getattr(owner, "generator", None) for owner in owners)
+    return [other for other in generators if isinstance(other, sys.modules["torch"].Generator)]
 
 
 def _has_started(loader: Any) -> bool:
