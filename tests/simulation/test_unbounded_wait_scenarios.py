@@ -76,7 +76,7 @@ def move_rank_to_spare(cluster):
     cluster.destroy_host(find_agent(cluster, 0).host)
     [agent] = cluster.list_nodes("agent")
     cluster.run_until(lambda: agent.machine.directive.assignment)
-    agent.send_from_worker(ProgressMessage("the part is on unavailable storage nodes"))
+    agent.machine.restore_error = "the part is on unavailable storage nodes"
     cluster.run_for(LONG_WAIT_SECONDS)
     assert len(cluster.list_events("failure")) == 1
 
@@ -100,3 +100,17 @@ def test_rank_stays_while_no_machine_could_read_its_part():
     cluster.run_for(10 * FAILURE_TIMEOUT)
     assert len(cluster.list_events("failure")) == 1
     assert get_message(cluster) == "the part is on unavailable storage nodes"
+
+
+def test_progress_of_the_index_is_no_blocked_download():
+    cluster = start_cluster(workers=1, spares=1)
+    [spare] = set(cluster.list_hosts("agent")) - {find_agent(cluster, 0).host}
+    cluster.network.partitions.append({(spare, host) for host in cluster.list_hosts("storage")})
+    cluster.destroy_host(find_agent(cluster, 0).host)
+    [agent] = cluster.list_nodes("agent")
+    cluster.run_until(lambda: agent.machine.directive.assignment)
+    agent.send_from_worker(ProgressMessage("Indexing shards 1/1"))
+    cluster.add_hosts([("agent",)])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert len(cluster.list_events("failure")) == 1
+    assert get_message(cluster) == "Indexing shards 1/1"

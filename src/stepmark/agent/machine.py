@@ -82,7 +82,7 @@ class AgentMachine:
         self._failure: Failure | None = None
         self._first_input: FirstInput | None = None
         self._spare_listing: SpareListing | None = None
-        self._progress_text = self._store_error = ""
+        self._progress_text = self._store_error = self.restore_error = ""
         self._progress = Progress()
         self._steps = StepWindow(sample_seconds)
         self._progress_time = self._snapshot_time = 0.0
@@ -103,7 +103,7 @@ class AgentMachine:
         if directive.generation > current.generation:
             self._progress_time = now
             self.buffers.enter_generation()
-            self._progress_text = self._store_error = ""
+            self._progress_text = self._store_error = self.restore_error = ""
             if self._failure and self._failure.cause != "replay":
                 self._failure = None
         if directive.assignment:
@@ -173,7 +173,7 @@ class AgentMachine:
         self, now: float, verified: bool, damage: str | None = None
     ) -> list[AgentAction]:
         """damage says why the part can never be read. Neither is set after a Cancel."""
-        directive, self._progress_text = self.directive, ""
+        directive, self._progress_text, self.restore_error = self.directive, "", ""
         is_current = self.buffers.finish_restore(directive, verified, damage is not None)
         if is_current and damage and directive.restore and directive.assignment:
             step = directive.restore.step
@@ -347,6 +347,7 @@ class AgentMachine:
             archive_progress=self.archive_progress,
             next_upload=next_upload,
             options=self._options,
+            restore_error=self.restore_error,
             first_input=self._first_input,
             spare_listing=self._spare_listing,
             file_list_requests=self.file_list_requests,

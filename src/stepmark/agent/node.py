@@ -202,7 +202,7 @@ class AgentNode:
                     self._start_task(
                         "restore",
                         partial(
-                            transfers.restore_part, action, report_wait=self._post_progress_message
+                            transfers.restore_part, action, report_wait=self._post_restore_error
                         ),
                         lambda now, result: machine.handle_restore_done(now, *result),
                     )
@@ -226,10 +226,12 @@ class AgentNode:
         excess = max(0, self._workers.worker.read_private_bytes() - LIBRARY_BYTES)
         self._reserve.resize(size - excess)
 
-    def _post_progress_message(self, text: str) -> None:
-        call_in_task_group(
-            self._loop, self._tasks, self._handle_worker_message, ProgressMessage(text)
-        )
+    def _post_restore_error(self, text: str) -> None:
+        def report_error() -> None:
+            self._machine.restore_error = text
+            self._handle_tick()
+
+        call_in_task_group(self._loop, self._tasks, report_error)
 
     def _start_task(
         self,

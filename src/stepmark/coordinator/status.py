@@ -136,8 +136,8 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
         if (rank := min(group.blocked_restores.start_times, default=None)) is not None:
             report = group.reports[rank]
             subject = f"{report.info.machine} cannot reach storage nodes that are up"
-            return "waiting", f"{subject}: {report.progress_text}"
-        blocked = [r.progress_text for r in group.reports if r.progress_text and r.restoring]
+            return "waiting", f"{subject}: {report.restore_error}"
+        blocked = [r.restore_error for r in group.reports if r.restore_error and r.restoring]
         progress_text = next(
             (report.progress_text for report in group.reports if report.progress_text), ""
         )

@@ -355,6 +355,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     file_list_requests: tuple[FileListRequest, ...] = ()
     spare_listing: SpareListing | None = None
     first_input: FirstInput | None = None
+    restore_error: str = ""
+    """Why the download of the part is being retried."""
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

@@ -28,7 +28,7 @@ class BlockedRestores:
         self.start_times = {
             rank: self.start_times.get(rank, now)
             for rank, report in enumerate(reports)
-            if report.restoring and report.progress_text
+            if report.restoring and report.restore_error
             if checkpoint and _is_part_readable(checkpoint, rank, storage)
         }
         if not (self.start_times and checkpoint and has_spare):
