@@ -269,11 +269,14 @@ class TimelineBuilder:
         state, time = self._state, self.timeline.active_seconds
         self._end_interruption()
         self._add_loss("repeated_steps", max(0, state.step - step))
+        # Ranks that outlive their leader are, on average, half a step past the reported one.
+        last = self.timeline.interruptions[-1]
+        partial_step = 0.5 if last.cause == FAILOVER and not last.detection_seconds else 0.0
         while state.spans:
             span = state.spans[-1]
             if span.first_step < step and span.last_step <= step:
                 break
-            step_count = max(1, span.last_step - span.first_step)
+            step_count, partial_step = max(1, span.last_step - span.first_step) + partial_step, 0.0
             kept_fraction = max(0, step - span.first_step) / step_count
             self._add_loss("repeated_seconds", span.seconds * (1 - kept_fraction))
             span.seconds *= kept_fraction
