@@ -7,5 +7,6 @@
 **Fix.** The report has `restore_error` for the first.
 
 **Test.** `tests/simulation/test_unbounded_wait_scenarios.py`: `test_progress_of_the_index_is_no_blocked_download`.
+The script holds.
 
 **Cost.** None.
