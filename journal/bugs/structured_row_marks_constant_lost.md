@@ -4,7 +4,7 @@
 
 **Cause.** Every row was saved as a view, so the constant seemed to share memory with `state`.
 
-**Fix.** Only a row of an array in `state` is a view. If a step created that array, it must precede the row in `state`.
+**Fix.** Only a row of an array in `state` is a view.
 
 **Test.** `test_row_of_a_constant_array_is_a_value` in `tests/unit/state/test_exact_values.py`. The tester's script holds.
 

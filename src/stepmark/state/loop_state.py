@@ -7,7 +7,6 @@ import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any, TypeVar
 
-from stepmark.protocol.text import join_names
 from stepmark.state.digests import (
     DIGEST_VERSION,
     DeferBlocks,
@@ -34,6 +33,11 @@ BatchT = TypeVar("BatchT")
 NO_DECLARATIONS = Declarations()
 RELEASED_VERSION = 3
 """That of the snapshots of release 0.3.0. Earlier ones have no digests of variables."""
+
+
+def _list_names(names: Iterable[str]) -> str:
+    ordered = sorted(names)
+    return ", ".join(ordered[:8]) + (" and more" if ordered[8:] else "")
 
 
 class LoopState:
@@ -114,7 +118,7 @@ class LoopState:
         if restore.replaced_keys:
             print(
                 "the changed arguments or code replace the saved value of "
-                f"{join_names(list(map(repr, restore.replaced_keys)))}. If the job draws one at "
+                f"{_list_names(map(repr, restore.replaced_keys))}. If the job draws one at "
                 "random, assign it in the first step instead",
                 file=sys.stderr,
             )
@@ -236,7 +240,7 @@ class LoopState:
         if names:
             self._reported_names.update(names)
             print(
-                f"warning: a checkpoint cannot hold {join_names(names)}, so a resumed job fails "
+                f"warning: a checkpoint cannot hold {_list_names(names)}, so a resumed job fails "
                 "if it uses the value before it assigns a new one",
                 file=sys.stderr,
             )

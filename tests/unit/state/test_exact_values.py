@@ -150,6 +150,20 @@ def test_row_of_a_structured_array_remains_a_view():
     check_job(run_job)
 
 
+def test_row_that_precedes_its_new_array_remains_a_view():
+    accounts = np.zeros(4, "i2,f4")
+
+    def run_job(worker):
+        state = {}
+        for step in worker.steps(state):
+            if step == 0:
+                state["row"], state["accounts"] = (copy := accounts.copy())[2], copy
+            state["row"]["f1"] += step
+        return state["accounts"].tolist()
+
+    check_job(run_job)
+
+
 def test_row_of_a_constant_array_is_a_value():
     def run_job(worker):
         candidates, state = np.ones(6, "i2,f4"), {}

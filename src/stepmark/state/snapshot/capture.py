@@ -190,6 +190,10 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
     """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
     graph = origins.create_graph("snapshot")
     root = graph.add_root("state", state)
+    if owner_ids := graph.row_owner_ids & graph.copied_row_owner_ids:  # A row precedes its array.
+        graph = origins.create_graph("snapshot")
+        graph.row_owner_ids = owner_ids
+        root = graph.add_root("state", state)
     saved_cursor = graph.add_root("cursor", cursor)
     generators = graph.add_root("global generators", get_global_states())
     origins.match_replacements(graph, root)  # A replacement's attributes need its origin.

@@ -91,7 +91,9 @@ class Graph:
         self.function_indexes: list[int] = []
         self._viewed_buffer_ids: set[int] = set()
         self._copy_on_write_groups: dict[object, list[tuple[Composite, Any]]] = defaultdict(list)
-        self._row_owner_ids: set[int] = set()
+        # The owners of the memory of structured arrays, and of rows that were saved by value.
+        self.row_owner_ids: set[int] = set()
+        self.copied_row_owner_ids: set[int] = set()
         self._tensors: Any = None
         self._modules: Any = None
         self._attributes: Any = None
@@ -354,7 +356,7 @@ class Graph:
             self._viewed_buffer_ids.add(id(buffer))
             self._check_buffer(buffer)
         if dtype.names:
-            self._row_owner_ids.add(id(_list_memory_owners(array)[-1]))
+            self.row_owner_ids.add(id(_list_memory_owners(array)[-1]))
         return describe_ndarray(array)
 
     def _check_buffer(self, value: object) -> None:
@@ -425,7 +427,10 @@ class Graph:
     def _is_row_of_state(self, row: Any) -> bool:
         """A row of a structured array is a view. That of any other array is saved by value."""
         owners = _list_memory_owners(row)[1:]
-        return any(id(owner) in self._row_owner_ids or self.is_initial(owner) for owner in owners)
+        if any(id(owner) in self.row_owner_ids or self.is_initial(owner) for owner in owners):
+            return True
+        self.copied_row_owner_ids.update(map(id, owners))
+        return False
 
     def _describe_reduction(self, value: Any, parts: list[Any]) -> Composite:
         """The parts are temporary objects, so a target has none to refill."""
