@@ -48,6 +48,22 @@ def test_result_is_that_of_the_job_and_not_of_an_earlier_task(tmp_path, exit_cod
     assert (tmp_path / "requeued").exists() == (expected == 75)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize(
+    "srun",
+    [
+        # A real srun waits for a dead node's task until the time limit kills the script.
+        PROGRAMS["srun"].replace("exit $highest", "kill -KILL $PPID"),
+        f"kill -KILL $PPID; {PROGRAMS['srun']}",
+    ],
+    ids=["node_fails_before_the_time_limit", "batch_host_fails"],
+)
+def test_stopped_job_is_requeued_after_a_node_failure(tmp_path, monkeypatch, srun):
+    monkeypatch.setitem(PROGRAMS, "srun", srun)
+    run_script(tmp_path, "75 75")
+    assert (tmp_path / "requeued").exists()
+
+
 def test_job_keeps_its_own_environment_variables(tmp_path, monkeypatch):
     monkeypatch.setitem(PROGRAMS, "stepmark", 'echo "$RESULT_FILE $RUN_DIRECTORY $HOSTS"')
     environment = {"RESULT_FILE": "score.txt", "RUN_DIRECTORY": "mine", "HOSTS": "db"}
