@@ -4,6 +4,7 @@ A request ends with its launch, also in a coordinator that outlives the launch. 
 keeps an edit of the checkpoints, and only during its term.
 """
 
+import math
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -112,9 +113,15 @@ class Operations:
 def _roll_back(record: ControlRecord, index: int, outcome: Outcome) -> ControlRecord:
     target = record.checkpoints[index]
     rollbacks = (*record.archive.rollbacks, (record.version.sequence, target.step))
+    is_ahead = (record.archive.step or 0) > target.step
     return replace(
         record.truncate_history(target.step),
-        archive=replace(record.archive, step=None, rollbacks=rollbacks),
+        archive=replace(
+            record.archive,
+            step=None if is_ahead else record.archive.step,
+            elapsed_seconds=-math.inf,
+            rollbacks=rollbacks,
+        ),
         finished=False,
         running_generation=0,
         outcome=Outcome("stopped", f"rolled back to step {target.step}", False, outcome.launch_ids),

@@ -1,0 +1,13 @@
+import pytest
+
+from stepmark.coordinator.operations import _roll_back
+from stepmark.quorum.record import ArchiveState, Checkpoint, ControlRecord, Outcome, Version
+
+
+@pytest.mark.parametrize(("archived_step", "expected_step"), [(10, 10), (110, 110), (120, None)])
+def test_rollback_defers_the_next_copy_only_if_the_archive_is_ahead(archived_step, expected_step):
+    """ArchiveSchedule defers the copy while the step is None."""
+    checkpoints = tuple(Checkpoint(step, 1, step, 0.0, ()) for step in (110, 120))
+    archive = ArchiveState(url="archive", step=archived_step, published_sequence=3)
+    record = ControlRecord(7, Version(1, 9), 1, (), checkpoints=checkpoints, archive=archive)
+    assert _roll_back(record, 0, Outcome("stopped")).archive.step == expected_step
