@@ -321,6 +321,9 @@ class RandomFaults:
     def drain_host(self) -> None:
         host = self._rng.choice(self._cluster.hosts)
         command = Command("drain", machine=host.name, is_forced=self._rng.random() < 0.5)
+        is_required = "storage" in host.roles and len(self._cluster.list_hosts("storage")) < 4
+        if is_required and not (command.is_forced or self._command):
+            self._cluster.add_hosts([("storage",)])  # A drain must leave three storage nodes.
         self._command = self._command or command
 
     def _call_later(self, delay: float, callback: Callable[..., object], *args: object) -> None:

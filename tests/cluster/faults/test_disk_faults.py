@@ -26,8 +26,21 @@ def test_fragments_avoid_a_faulty_disk_without_losing_redundancy(scenario, fault
     scenario.stop_and_check(redundancy=2)
 
 
+def test_one_of_five_nodes_whose_fsync_fails_keeps_its_vote_but_does_not_count(scenario):
+    scenario.launch_and_commit()
+    scenario.set_disk_fault(NAMES[4], "failing_fsync")
+    scenario.wait_for_status(lambda s: s.redundancy == 1 and any(n.disk_error for n in s.nodes))
+    text = read_command_output("status", "--dir", scenario.run_dir).decode()
+    assert f"{NAMES[4]} cannot write: [Errno 5]" in text
+    scenario.wait_for_commits()
+    assert len(scenario.read_record().voters) == 5
+    scenario.set_disk_fault(NAMES[4], "")
+    scenario.wait_for_status(lambda status: status.redundancy == 2)
+    scenario.stop_and_check(redundancy=2)
+
+
 def test_node_whose_fsync_fails_loses_its_vote_until_it_recovers(scenario):
-    scenario.launch_and_commit(storage_nodes=6, failure_timeout=SHORT_TIMEOUT_SECONDS)
+    scenario.launch_and_commit(storage_nodes=6)
     scenario.set_disk_fault(NAMES[4], "failing_fsync")
     scenario.wait_for_voters([*NAMES[:4], "storage-5"])
     text = read_command_output("status", "--dir", scenario.run_dir).decode()
