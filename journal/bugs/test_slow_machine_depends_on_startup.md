@@ -5,5 +5,5 @@
 **Cause.** The test was wrong. Its job had about a minute left, and a move must save twice the measured restart. With a start of 20 s,
 the planner rightly did not move.
 
-**Fix.** The job declares 100,000 steps and calls `worker.finish()` after the same 400, without a trial restore. Every assertion is
+**Fix.** `train_numpy` is unchanged. The DDP job declares 100,000 steps and calls `worker.finish()` after the same 400, without a trial restore. Every assertion is
 unchanged. The test passed at a load of about 80 on 32 cores (one run).

@@ -7,7 +7,7 @@ import pytest
 from stepmark.coordinator.scheduling.trial import TrialPhase
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import ConfirmFragments
-from tests.simulation.cluster import Cluster, Settings
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.late_damage import call_after_read_back, call_during_upload
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
@@ -81,6 +81,20 @@ def test_presence_expires_while_another_write_is_pending():
     cluster.run_for(1.0)
     cluster.delete_fragments(disk, fragments)
     cluster.run_for(LONG_WAIT_SECONDS)
+    heal_network(cluster)
+    cluster.run_to_end()
+    assert "is corrupt or missing" in cluster.list_events("abort")[0]["message"]
+
+
+def test_read_back_expires_while_another_write_is_pending():
+    cluster = start_cluster()
+    cluster.run_for(0.1)
+    drop_writes_to(cluster, cluster.hosts)
+    cluster.find_leader().machine.leader.rewrites.has_garbage = True
+    disk, fragments = run_until_read_back(cluster)
+    cluster.run_for(1.0)
+    cluster.corrupt_fragments(disk, fragments)
+    cluster.run_for(30 * FAILURE_TIMEOUT)
     heal_network(cluster)
     cluster.run_to_end()
     assert "is corrupt or missing" in cluster.list_events("abort")[0]["message"]

@@ -6,25 +6,19 @@ import numpy as np
 
 STEP_COUNT = 400
 DECLARED_STEP_COUNT = 100_000
-"""A move repays its restart in this many steps, however long a busy host takes to start ranks."""
+"""A move repays its restart in this many steps, however long PyTorch's ranks take to start."""
 
 
 def wait_for_machine(worker):
     time.sleep(0.16 if (worker.rank, worker.generation) == (1, 1) else 0.005)
 
 
-def end_step(worker, step):
-    worker.emit(b"%d\n" % step)
-    if step + 1 == STEP_COUNT:
-        worker.finish()
-
-
 def train_numpy(worker):
     state = {"weights": np.zeros(4)}
-    for step in worker.steps(state, range(DECLARED_STEP_COUNT)):
+    for step in worker.steps(state, range(STEP_COUNT)):
         wait_for_machine(worker)
         state["weights"] += worker.all_reduce(np.full(4, step))
-        end_step(worker, step)
+        worker.emit(b"%d\n" % step)
     assert state["weights"][0] == worker.world_size * sum(range(STEP_COUNT))
 
 
@@ -43,4 +37,6 @@ def train_ddp(worker):
         wait_for_machine(worker)
         loss.backward()
         optimizer.step()
-        end_step(worker, step)
+        worker.emit(b"%d\n" % step)
+        if step + 1 == STEP_COUNT:
+            worker.finish()

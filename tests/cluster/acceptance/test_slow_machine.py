@@ -14,7 +14,7 @@ from tests.cluster.harness import run_command
 def test_slow_machine_is_shown_and_replaced(tmp_path, request, function):
     machines = Machines(tmp_path)
     request.addfinalizer(machines.kill)
-    options = ("--create", "--keep-serving", "--no-trial-restore")
+    options = ("--create", "--keep-serving", *["--no-trial-restore"] * (function == "train_ddp"))
     machines.start(range(WORKERS + 1), *options, job=f"speed_jobs.py:{function}")
     profile = machines.wait_for_status(lambda s: s["step"] >= 20 and s["profile"])["profile"]
     fast, slow = profile["ranks"][:2]
