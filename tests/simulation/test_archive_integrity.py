@@ -118,8 +118,7 @@ def test_first_commit_of_a_new_launch_replaces_the_archived_outcome():
     assert cluster.archive_store.record.outcome is None
 
 
-@pytest.mark.parametrize("is_archived", [True, False])
-def test_accepted_loss_of_output_stops_the_copies_only_if_the_archive_lacks_it(is_archived):
+def finish_after_accepted_loss(is_archived):
     cluster = create_cluster({"segment_bytes": 1}, archive_seconds=1000.0)
     cluster.run_until_step(10)
     segment = cluster.checker.newest.outputs[0][0 if is_archived else -2]
@@ -130,7 +129,17 @@ def test_accepted_loss_of_output_stops_the_copies_only_if_the_archive_lacks_it(i
     cluster.checker.accepts_lost_output = True
     cluster.relaunch_job(accept_lost_output=True)
     cluster.run_until(lambda: cluster.checker.newest.finished)
-    archive = wait_for_final_status(cluster).archive
+    return cluster, wait_for_final_status(cluster).archive
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_job_is_archived_after_an_accepted_loss_of_output_that_the_archive_lacks():
+    assert not finish_after_accepted_loss(is_archived=False)[1].error
+
+
+@pytest.mark.parametrize("is_archived", [True, False])
+def test_accepted_loss_of_output_stops_the_copies_only_if_the_archive_lacks_it(is_archived):
+    cluster, archive = finish_after_accepted_loss(is_archived)
     if is_archived:
         assert not archive.error and cluster.archive_store.record.finished
     else:

@@ -1,0 +1,37 @@
+# Recorded client histories
+
+The recorder runs 5 to 12 `stepmark node` machines, each in a network namespace, under random faults, while clients send commands.
+The checker compares the record with a model that does not import Stepmark. They need root, iproute2 (with `tbf`), nftables and gcc,
+and use the `stepmark` next to `sys.executable`. A run takes about 1.2 cores. Do not edit `job.py` or `model.py` during one.
+
+```sh
+python recorder.py runs 7 240                 # seed 7, about 240 s of faults; add episode names to select them
+python recorder.py runs 8 0 create            # only faults during --create (about 30 s)
+python recorder.py runs 9 600 long            # faults of 130 to 320 s; not in the default mix
+python checker.py runs/7                      # exits 1 on a violation; HISTORY_VERBOSE=1 also lists refused requests
+python checker.py --self-test runs/7          # plants 19 violations; use a complete run of several ranks, without rollback or migrate
+python show_history.py runs/7 60 90
+```
+
+| Variable | Effect |
+|---|---|
+| `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. |
+| `HISTORY_COORDINATORS` | `--coordinators`, 1 to 3; by default the seed selects it. |
+| `HISTORY_KNOWN=1` | Adds triggers of known losses: `EIO` on reads, a pause before the loss of two domains, and a repeated `--create` with `--storage-nodes 3`. |
+
+## Faults and checks
+
+- Clients run on random machines, preferably inside a partition. The event's `client` is that machine.
+- Every run has faults during `--create`, timed by the size of the `control` files.
+- Faults: `disk_error` and `disk_delay` (`disk_faults.c`, through `LD_PRELOAD`: ten kinds of error, hangs and delays, on 5 to 100% of the
+  calls of one, two or all machines), `rack`, `client_cut` and `bandwidth`.
+- Episodes: `disk_storm`, `partition`, `long`, `lose_domains`, `swap_directories`, `staggered_sigterm` and `restart_coordinators`.
+- Checks: `client_reports_loss`, `drained_machine_runs_rank` and `stale_read_in_partition`. The last two have never fired, and the
+  self-test does not plant them. `[compare: NAME]` after a violation names a known bug with that symptom; confirm it with `show_history.py`.
+
+## Limits
+
+- The random schedules met only one of the core tester's eight finds. The others came from reading, so a clean run shows little about narrow windows.
+- Not recorded: changed options or code between launches, a disk of another job, offline `--dir` readers, S3, delayed packets (no netem),
+  and more than 16 storage nodes. Liveness bounds are loose (100 s), and the promises on datasets, state and PyTorch are not checked.
+- The checker ignores tracebacks of `OSError`, which the injected disk errors cause while a node starts.
