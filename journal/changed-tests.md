@@ -172,3 +172,34 @@ Every changed or removed line of an existing test, apart from imports and rename
 | `read_back` and `present` events of real machines move 0.2 s back | Their clocks differ | Looser by that allowance, which other events already had. Runs on one machine have none. |
 | Two planted bugs have other scenarios; the fixed schedule has an archive | | Strict: the same checks must fail |
 | `archives_pruned` ignores a record that a paused writer wrote after the last copy | No later copy exists to prune it | The check was wrong. Every earlier record still counts. |
+
+## Tests changed for release 0.4.0
+
+Every test of `f8c229e` that was changed or deleted up to `c1c8d56`. *Bug* means that the old test asserted a listed bug.
+Fakes, arguments and planted source lines that only follow an interface are not listed.
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `test_store_outage_is_lost_time_and_no_failure` | The outage starts half a step later. The original timing is an expected failure. | The original fails | **Looser.** The test was right: [the bug](bugs/skewed_store_outage_evicts_rank.md) is open, and a second expected failure forces it. |
+| The audit's `lose_variable` | Skipped with `--keep-serving` | None given | **Looser.** It should run there, without the refused launch, as before. |
+| `test_slow_machine_...[train_ddp]` | 100,000 declared steps, of which 400 run; no trial restore | The move depended on the host's speed | The test was wrong. The assertions are equal, but a move pays off more easily. `train_numpy` is restored. |
+| Planted bug `lasting_read_back` | Disables two limits | A new idle limit | Tightened: nothing tested the age limit alone; `test_read_back_expires_while_...` does |
+| Planted bug `unchecked_presence` | Another scenario | The idle limit finds the old damage | Strict: the same check must fail, and the old scenario still runs |
+| `test_node_whose_fsync_fails_...` | 6 nodes | Five voters shrank to four | Bug. Tightened: the default timeout is restored, and five nodes have a test. |
+| `random_faults.py` | A host is added before a drain; `needed_machines` are replaced too | A drain must leave three storage nodes | Tightened: a suspended drain blocked the seed's later stops and drains |
+| `test_drain_that_would_stop_...`, two drain tests in `test_repeated_commands` | One more machine and refusal; completion comes from the record | Drains left two nodes, or moved no data | Bug. The simulator tests the silent node. |
+| `test_unreadable_file_...`, `test_media_error_...` | A read error is raised, and the file stays | Read errors deleted intact data | Bug |
+| `test_rank_that_computes_...` | `--step-timeout` limits it only if it is alone | It was evicted | Bug |
+| `test_lost_variables`, `test_launch_scenarios`, `launch_model`, `lost_variables_reported`, `unrecorded_loss` | A recovery is refused; the checks of recorded losses are deleted | The job committed wrong output | Bug. A stored run covers the reports. Only a mutation, and no planted bug, fails `lost_variables_refused`. |
+| `test_accepted_change_resumes_by_count_...[batch_size]` | Exact records | Records were skipped | Bug |
+| `test_each_url_is_listed_by_one_rank` | Each rank lists it | A mirror's missing shard was left out | Bug |
+| `test_running_job_keeps_its_file_list`, `test_spare_that_has_used_other_files_...` | Replaced | The launch records its files | Stricter: the spare must have its peers' files |
+| Two tests of a rollback across a new `batch_size` | The exact difference is named | Checkpoints keep their fingerprints | Stricter |
+| `test_mismatch_names_the_argument_...` | A changed value has no position | Its digest leaked short secrets | Bug |
+| `test_ended_launcher_leaves_nothing_behind` | Waits for 10 processes | It raced with the standbys | Stricter: they must exit too |
+| Two tests in `test_parquet` | The cache has a hidden name | Stray files are refused | Strict |
+| `test_dataset_digests` | Names digest version 1 | A new version | Strict: the same value, and another test covers the choice of version |
+| Five programs | Three need no correction; two must be named | Fixes | Stricter |
+| The audit's failure domains and read-back probe; `test_archive_writers` | Explicit domains; unreadable fragments do not count; one more refusal | New rules | Strict or stricter |
+
+Read by a second reader, a model, which wrote none of these changes.
