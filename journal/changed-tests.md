@@ -180,8 +180,8 @@ Fakes, arguments and planted source lines that only follow an interface are not 
 
 | Test | Change | Reason | Verdict |
 |---|---|---|---|
-| `test_store_outage_is_lost_time_and_no_failure` | The outage starts half a step later. The original timing is an expected failure. | The original fails | **Looser.** The test was right: [the bug](bugs/skewed_store_outage_evicts_rank.md) is open, and a second expected failure forces it. |
-| The audit's `lose_variable` | Skipped with `--keep-serving` | None given | **Looser.** It should run there, without the refused launch, as before. |
+| `test_store_outage_is_lost_time_and_no_failure` | The outage started half a step later | The original failed | Looser, and since undone: the original timing passes, because [the model now probes the store](bugs/skewed_store_outage_evicts_rank.md) as the real worker does. That change had no second reader. |
+| The audit's `lose_variable` | Was skipped with `--keep-serving` | None given | Looser, and since undone in the form that the reader proposed. |
 | `test_slow_machine_...[train_ddp]` | 100,000 declared steps, of which 400 run; no trial restore | The move depended on the host's speed | The test was wrong. The assertions are equal, but a move pays off more easily. `train_numpy` is restored. |
 | Planted bug `lasting_read_back` | Disables two limits | A new idle limit | Tightened: nothing tested the age limit alone; `test_read_back_expires_while_...` does |
 | Planted bug `unchecked_presence` | Another scenario | The idle limit finds the old damage | Strict: the same check must fail, and the old scenario still runs |

@@ -74,8 +74,7 @@ def change_arguments_twice(run, rng):
 def lose_variable(run, rng):
     """A recovery that lacks an undeclared variable is refused, and so is a new launch."""
     deployment, path = run.deployment, run.directory / "undeclared"
-    is_possible = "--no-trial-restore" in run.scenario.options and not deployment.keeps_serving
-    if not is_possible or not prepare_fault(run):
+    if "--no-trial-restore" not in run.scenario.options or not prepare_fault(run):
         return None
     with run.restart_launchers(deployment.machines):
         path.touch()
@@ -85,7 +84,8 @@ def lose_variable(run, rng):
         generation = max(event["generation"] for event in events)
         kill_workers(run)
         run.collect_exits(deployment.machines, 1)
-        launch_refused_job(run, "a lost variable")
+        if not deployment.keeps_serving:
+            launch_refused_job(run, "a lost variable")
         run.log.append("variable_lost", generation=generation)
         path.unlink()
     return "local_step_count"

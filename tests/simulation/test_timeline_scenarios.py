@@ -72,10 +72,6 @@ def test_lost_time_is_right_after_the_loss_of_two_leaders(monkeypatch, colocated
     assert stored.count_events("commit") == len(cluster.list_events("commit"))
 
 
-SKEWED_OUTAGE = "ranks that have their batch do not report an outage, so the others are evicted"
-
-
-@pytest.mark.xfail(strict=True, reason=SKEWED_OUTAGE)
 def test_store_outage_that_one_rank_meets_first_is_no_failure(monkeypatch):
     cluster = MeasuredCluster(monkeypatch)
     cluster.run_until_completed(51)
@@ -87,11 +83,7 @@ def test_store_outage_that_one_rank_meets_first_is_no_failure(monkeypatch):
 
 
 @pytest.mark.parametrize("loses_leader", [False, True])
-@pytest.mark.parametrize(
-    "delay_steps",
-    # At a boundary, the random stream decides whether a rank has fetched its batch.
-    [pytest.param(0, marks=pytest.mark.xfail(strict=False, reason=SKEWED_OUTAGE)), 0.5],
-)
+@pytest.mark.parametrize("delay_steps", [0, 0.5])
 def test_store_outage_is_lost_time_and_no_failure(monkeypatch, loses_leader, delay_steps):
     cluster = MeasuredCluster(monkeypatch, upload_seconds=2.0)
     cluster.run_until_completed(51)

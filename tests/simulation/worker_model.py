@@ -28,6 +28,7 @@ from stepmark.worker.machine import (
 )
 from stepmark.worker.output import OutputBuffer
 from stepmark.worker.replay import MAX_REFERENCE_STEPS
+from stepmark.worker.store_outages import PROBE_TIMEOUTS
 from tests.simulation import job
 from tests.simulation.event_loop import Process
 
@@ -181,14 +182,14 @@ class Session:
             encoded = msgspec.msgpack.encode(self._reference_states)
             self._send(ReferenceDigests(self._generation, machine.pending.attempt, encoded))
 
-    def _wait_for_store(self) -> Iterator[None]:
+    def _wait_for_store(self, is_cancelled: Callable = lambda _: False) -> Iterator[None]:
         def is_unreachable() -> bool:
             return any(self.worker.host in hosts for hosts in self._cluster.store_outages)
 
         if is_unreachable():
             self._send(StoreOutage(self._generation, "503"))
-            while is_unreachable():
-                yield from self._wait_until(lambda _: False, self._cluster.rng.random())
+            while is_unreachable() and not is_cancelled(None):
+                yield from self._wait_until(is_cancelled, self._cluster.rng.random())
             self._send(StoreOutage(self._generation, ""))
 
     def _inject_error(self) -> Iterator[None]:
@@ -236,6 +237,12 @@ class Session:
         if sum(index in p.contributions for p in self._peers.values()) == len(self._peers):
             for peer in self._peers.values():
                 peer.worker.call_later(0.004 * self._cluster.rng.random(), peer.worker.wake)
+        # The real probe starts after one or two of its intervals.
+        probe_seconds = 2 * PROBE_TIMEOUTS * self._cluster.config.failure_timeout
+        while self._cluster.store_outages and not self._poll_peers(index):
+            yield from self._wait_until(lambda _: self._poll_peers(index), probe_seconds)
+            if not self._poll_peers(index):
+                yield from self._wait_for_store(lambda _: self._poll_peers(index))
         yield from self._wait_until(lambda _: self._poll_peers(index))
         if (rank := worker.waiting_for) != NOT_WAITING:
             step = self._machine.step
