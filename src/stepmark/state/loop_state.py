@@ -123,8 +123,7 @@ class LoopState:
                 file=sys.stderr,
             )
         graph = self._read_state().graph
-        for check in {self._check, self._saved_check}:
-            check.record_digests(graph)
+        self._check.record_digests(graph)
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables = structure.callables
         self._saved_settings = structure.library_settings
@@ -138,6 +137,10 @@ class LoopState:
         separated_objects = restore.list_separated_objects(graph)
         self.lost_names += self._check.list_referring_names(graph, separated_objects)
         self.lost_names += restore.lost_names
+        if self._saved_check is not self._check:
+            # No read of `_check` may come between this pass and that in `_start_loop`. It leaves
+            # traces that the digests of release 0.3.0 cover, such as a SQLite connection's cursor.
+            self._saved_check.record_digests(graph)
         return restore.cursor
 
     def wrap_batches(self, batches: Iterator[BatchT]) -> Iterator[BatchT]:
@@ -264,11 +267,11 @@ class LoopState:
             start_loaders(self._loaders, self._started_loaders)
         graph = self._read_state().graph
         self._settings = LibrarySettings(self._saved_settings)
+        if self._saved_digests is not None and self._saved_check is not self._check:
+            self._saved_check.start_loop(graph, iterator)
         self.lost_names += self._check.start_loop(graph, iterator)
         self._initial_callables = describe_callables(self._origins.list_owners(graph))
         if self._saved_digests is not None:
-            if self._saved_check is not self._check:
-                self._saved_check.start_loop(graph, iterator)
             differing_names = self._saved_check.list_differing_names(self._saved_digests)
             self.lost_names = sorted({*self.lost_names, *differing_names})
         self._saved_check = self._check
