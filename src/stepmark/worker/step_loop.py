@@ -5,7 +5,6 @@ import time
 import weakref
 from collections.abc import Collection, Iterator
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -15,7 +14,6 @@ from stepmark.data.batch import Batch
 from stepmark.data.loader import Loader
 from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import BatchSource, InputContext
-from stepmark.data.step_range import RangeSource
 from stepmark.errors import MismatchError, UsageError
 from stepmark.protocol.file_lists import FirstInput
 from stepmark.protocol.fingerprint import describe_differences
@@ -24,7 +22,6 @@ from stepmark.protocol.worker import ProgressMessage
 from stepmark.state.codec.generators import get_global_states, set_global_states
 from stepmark.state.loop_state import LoopState
 from stepmark.state.torch.sharding import reshard_modules
-from stepmark.worker.idle_steps import IdleSteps
 from stepmark.worker.input_changes import check_input
 from stepmark.worker.lost_variables import check_lost_variables
 from stepmark.worker.machine import (
@@ -82,12 +79,6 @@ class StepLoop(Generic[BatchT]):
         self._snapshots = Snapshots(session, state, fingerprint)
         cursor = self._snapshots.restore_checkpoint(restored)
         self._restored_generators = get_global_states() if session.step else None
-        self.idle_steps = None
-        if isinstance(source, RangeSource) and not restored:
-            threads = session.config.copy_threads
-            self.idle_steps = IdleSteps(
-                session, partial(state.compute_digests, threads, unverified_keys)
-            )
         # After a change of the input, only its cursor tells a Loader how many steps remain.
         may_continue = isinstance(source, Loader) and not machine.finish_called
         # The code after the loop may read the objects that the source's resume reproduces.
@@ -203,8 +194,6 @@ class StepLoop(Generic[BatchT]):
         self._snapshots.end_step()  # The agent must hear of a snapshot before its digests.
         session.program.check_imports()  # Its error is more specific than the replay check's.
         self._replay.end_step(self._snapshots.copier)
-        if self.idle_steps:
-            self.idle_steps.end_step()
         if session.config.job.trace_state:
             self._trace_state()
         self._execute_actions(session.machine.end_step())

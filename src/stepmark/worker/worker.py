@@ -237,6 +237,4 @@ def run_function(function: Callable[[Worker], object], session: Session) -> None
         raise UsageError("the job's function returned without calling worker.steps()")
     if session.machine.phase is not WorkerPhase.FINISHED:
         raise UsageError(_LOOP_EXIT_ERROR)
-    if worker._loop.idle_steps:
-        worker._loop.idle_steps.check_final_state()
     session.run_barrier()

@@ -89,10 +89,12 @@ def mismatch_step_counts(worker):
         pass
 
 
-def collect_range(worker):
-    state = {"total": 0}
-    for step in list(worker.steps(state, range(5))):
-        state["total"] += worker.all_reduce(step)
+def search_without_matches(worker):
+    state = {"matches": []}
+    for step in worker.steps(state, range(5)):
+        if step * step == 7:
+            state["matches"].append(step)
+    state["match_count"] = len(state["matches"])
 
 
 def work_on_one_rank(worker):

@@ -125,9 +125,9 @@ def test_misuse_stops_the_job_with_nothing_committed(job, function, workers, exp
     assert expected in status.message.rpartition("Error: ")[2]
 
 
-def test_collected_range_fails_the_job(job):
-    log = job.run(target="misuse_jobs.py:collect_range", workers=2, exit_code=1)
-    assert "UsageError" in log and "changed only after all 5 steps had been requested" in log
+def test_job_whose_steps_change_nothing_may_change_its_state_after_the_loop(job):
+    job.run(target="misuse_jobs.py:search_without_matches", workers=2)
+    assert job.cluster.get_status().state == "finished"
 
 
 def test_rank_with_idle_steps_may_change_its_state_after_the_loop(job):
