@@ -8,6 +8,7 @@ from typing import Any
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.scopes import Scopes
 from stepmark.state.variables.state_objects import StateObjects
+from stepmark.state.variables.variable_digest import VariableDigester
 
 
 class VariableReader:
@@ -36,7 +37,16 @@ class VariableReader:
     def compute_digest(self, value: object) -> int | None:
         """Return None if a change cannot be ruled out."""
         self.has_state_data = False
-        return self._compute_digest(value, self._identify_with_data)
+        if not isinstance(digester := self.digester, VariableDigester):
+            return self._compute_digest(value, self._identify_with_data)
+        digester.has_scipy_cache = False
+        digest = self._compute_digest(value, self._identify_with_data)
+        if self.has_state_data and digester.has_scipy_cache:
+            # A cache of the state's data depends on the step that filled it.
+            digester.includes_scipy_caches = True
+            digest = self._compute_digest(value, self._identify_with_data)
+            digester.includes_scipy_caches = False
+        return digest
 
     def compute_content_digest(self, value: object) -> int | None:
         """Return the digest that it has once the state has dropped its data.

@@ -19,6 +19,7 @@ from stepmark.state.variables.library_values import (
     find_content_reader,
     is_tokenizer_backend,
 )
+from stepmark.state.variables.scipy_caches import list_scipy_cache_names, read_lazy_properties
 
 _CACHE_NAMES = {
     "pandas": ("_cache", "_readonly"),
@@ -36,6 +37,9 @@ class VariableDigester(Digester):
         super().__init__(is_job_module)
         self.mapped_addresses: list[int] = []
         """Those of the arrays in mapped files, which a digest does not cover."""
+        self.has_scipy_cache = False
+        """Whether a digest has omitted the caches of a SciPy object."""
+        self.includes_scipy_caches = False
         self._library_cell_ids: set[int] = set()
 
     def split_code(self, value: Any) -> Parts:
@@ -55,7 +59,12 @@ class VariableDigester(Digester):
         library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
         if is_exempt_class(cls) and cls not in library_bases:
             return functools.partial(_split_own_fields, _list_used_names(library_bases))
-        if cache_names := _list_cache_names(library_bases):
+        cache_names = _list_cache_names(library_bases)
+        if not self.includes_scipy_caches and (names := list_scipy_cache_names(library_bases)):
+            self.has_scipy_cache = True
+            split = functools.partial(_split_without_caches, split, cache_names | names)
+            return functools.partial(_split_with_lazy_properties, split)
+        if cache_names:
             return functools.partial(_split_without_caches, split, cache_names)
         return split
 
@@ -89,6 +98,11 @@ def _split_contents(read_contents: Callable[[Any], object], value: Any) -> Parts
 def _split_own_fields(inherited_names: frozenset[str], value: Any) -> Parts:
     """Read what the job's subclass of an exempt class adds to it."""
     return None, [{n: v for n, v in get_fields(value).items() if n not in inherited_names}]
+
+
+def _split_with_lazy_properties(split: Callable[[Any], Parts], value: Any) -> Parts:
+    token, parts = split(value)
+    return token, [*parts, *read_lazy_properties(value)]
 
 
 def _split_without_caches(
