@@ -1,4 +1,4 @@
-"""Wrong results that remain after partial fixes. The README's known issues describe them."""
+"""Faults that remain after partial fixes. The README's known issues describe them."""
 
 import bz2
 import os
@@ -27,6 +27,22 @@ def test_list_of_a_listed_constant_keeps_its_identity():
         return state["is_same"]
 
     check_exact_or_refused(run_job)
+
+
+@pytest.mark.parametrize("use", ["cache", "view"])
+def test_constant_is_not_named(use):
+    spatial = pytest.importorskip("scipy.spatial")
+
+    def run_job(worker):
+        points, state = np.random.default_rng(0).random((9, 2)), {}
+        diagram = spatial.Voronoi(points.copy())
+        for step in worker.steps(state):
+            state["last"] = len(diagram.ridge_dict) if use == "cache" else points[step]
+
+    try:
+        check_job(run_job)
+    except LostVariablesError as error:
+        raise AssertionError(f"{error.args} never change") from error
 
 
 def test_progress_in_a_compressor_is_not_lost():
