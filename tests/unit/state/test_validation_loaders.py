@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from tests.unit.state.helpers import LocalWorker
@@ -80,5 +81,34 @@ def test_resume_leaves_a_generator_of_the_state():
         finally:
             stop_processes(loader)
         return state["orders"]
+
+    assert LocalWorker(3, [1]).run_job(validate) == LocalWorker(3).run_job(validate)
+
+
+class EpochSampler:
+    def __init__(self, state):
+        self.state = state
+
+    def __len__(self):
+        return 8
+
+    def __iter__(self):
+        self.state["epoch"] += 1
+        return iter(self.state["rng"].permutation(8).tolist())
+
+
+@pytest.mark.parametrize("batch_size", [None, 4])
+@pytest.mark.parametrize("loader_class", [torch.utils.data.DataLoader, StatefulDataLoader])
+def test_resume_does_not_iterate_over_the_sampler(loader_class, batch_size):
+    def validate(worker):
+        state = {"rng": np.random.default_rng(0), "epoch": 0, "orders": []}
+        options = {"sampler": EpochSampler(state), "num_workers": 1, "persistent_workers": True}
+        loader = loader_class(range(8), batch_size, **options)
+        try:
+            for _ in worker.steps(state, process_local=["loader", "options"]):
+                state["orders"].append([np.asarray(batch).tolist() for batch in loader])
+        finally:
+            stop_processes(loader)
+        return state["orders"], state["epoch"], torch.rand(()).item()
 
     assert LocalWorker(3, [1]).run_job(validate) == LocalWorker(3).run_job(validate)

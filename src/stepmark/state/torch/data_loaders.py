@@ -69,10 +69,25 @@ def start_loaders(loaders: dict[str, Any], paths: Collection[str]) -> None:
         if path in paths and is_first_pass_special and not _has_started(loader):
             states = get_global_states()
             own_states = [(other, other.get_state()) for other in _list_generators(loader)]
-            iter(loader)
+            if loader._iterator is None and getattr(loader, "next_iter_state", None) is None:
+                _create_idle_iterator(loader)
+            else:  # A StatefulDataLoader has its iterator, or needs the sampler to load a state.
+                iter(loader)
             set_global_states(states)
             for generator, state in own_states:
                 generator.set_state(state)
+
+
+def _create_idle_iterator(loader: Any) -> None:
+    """Start the worker processes without the sampler, which may change objects of the state."""
+    name = "sampler" if loader.batch_sampler is None else "batch_sampler"
+    attributes = vars(loader)  # DataLoader.__setattr__ refuses both names.
+    sampler, attributes[name] = attributes[name], ()
+    try:
+        loader._iterator = loader._get_iterator()
+    finally:
+        attributes[name] = sampler
+    loader._iterator._index_sampler = loader._index_sampler
 
 
 def _list_generators(loader: Any) -> list[Any]:
