@@ -1,5 +1,7 @@
 """A launch keeps the files that it found when it first opened a dataset."""
 
+import os
+import time
 from dataclasses import replace
 
 import msgspec
@@ -8,6 +10,7 @@ import pytest
 from stepmark.data import JsonlDataset
 from stepmark.data.index import indexing, spare_copies
 from stepmark.errors import DataError
+from stepmark.quorum.file_lists import ListingTotals
 from tests.unit.data.support import (
     MemoryFileLists,
     ThreadGroup,
@@ -108,8 +111,9 @@ def test_machine_with_another_working_directory_has_the_same_list(tmp_path, monk
 
 
 @pytest.mark.parametrize("is_shared", [False, True])
-def test_file_that_a_spare_lists_is_refused_unless_it_is_new(tmp_path, is_shared):
+def test_file_that_a_spare_lists_is_refused_unless_it_is_new(tmp_path, monkeypatch, is_shared):
     write_jsonl_shards(tmp_path / "data", SIZES)
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", time.time())
     launch, path = Launch(tmp_path), tmp_path / "data/new.jsonl"
 
     def list_spares(probe, _rank_count):
@@ -125,3 +129,13 @@ def test_file_that_a_spare_lists_is_refused_unless_it_is_new(tmp_path, is_shared
     else:
         with pytest.raises(DataError, match=r"has 3 files .* but 4 with \d+ on the spare other"):
             launch.open_dataset("a", "b")
+
+
+def test_files_that_the_process_has_written_are_not_compared_with_a_spare(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", time.time() - 1)
+    write_jsonl_shards(tmp_path / "data", SIZES)
+    for path in (tmp_path / "data").iterdir():
+        os.utime(path, (0, 0))  # As after the extraction of an archive.
+    launch = Launch(tmp_path)
+    launch.file_lists.list_spares = lambda *_: ListingTotals(4, 1000, "other")
+    assert launch.open_dataset("a", "b")[1] == SIZES

@@ -1,6 +1,7 @@
 """Compares the ranks' copy of a local dataset with those of the spares."""
 
 import os
+import time
 
 from stepmark.data.files.directories import match_parquet_directory, match_saved_directory
 from stepmark.data.files.file_systems import create_shard_files
@@ -11,6 +12,7 @@ from stepmark.errors import DataError
 from stepmark.quorum.file_lists import ListingProbe, ListingTotals
 
 INITIAL_DIRECTORY = os.path.join(os.getcwd(), "")
+_PROCESS_START_TIME = time.time()
 _MATCHERS = {each.__name__: each for each in (match_parquet_directory, match_saved_directory)}
 
 
@@ -27,6 +29,8 @@ def check_spare_copies(
     probe = ListingProbe(key, tuple(patterns), files.matcher_name)
     spare = context.file_lists.list_spares(probe, context.world_size)
     if spare <= _compute_totals(listed, spare.machine):
+        return
+    if _are_files_new(files, listed):  # The job writes them, and a spare has not run it yet.
         return
     # On a shared file system, the spare may have seen a file that was added meanwhile.
     if spare > (own := _compute_totals(files.list_files(), spare.machine)):
@@ -45,6 +49,11 @@ def list_probed_files(probe: ListingProbe, machine: str) -> ListingTotals:
         return _compute_totals(files.list_files(), machine)
     except (DataError, OSError):
         return ListingTotals()
+
+
+def _are_files_new(files: ShardFiles, listed: list[ShardFile]) -> bool:
+    """Use st_ctime, because an extracted or copied file may keep its source's st_mtime."""
+    return all(os.lstat(files.root + file.name).st_ctime > _PROCESS_START_TIME for file in listed)
 
 
 def _compute_totals(files: list[ShardFile], machine: str) -> ListingTotals:
