@@ -14,6 +14,7 @@ import pytest
 
 from stepmark.compatibility import zstd
 from stepmark.data import BinaryDataset, GeneratedDataset, Loader, MixedDataset, PackedDataset
+from stepmark.data.skipping import create_malformed_error
 from stepmark.errors import DataError
 from tests.unit.data.support import create_context, read_values
 
@@ -83,6 +84,17 @@ def test_transform_gets_the_rows_of_itemgetter():
     rows = list_pairs(np.arange(RECORD_COUNT))
     dataset = create_dataset(lambda ids: itemgetter(*ids)(rows))
     assert read_all(dataset, 2, transform=return_record) == rows
+
+
+@pytest.mark.parametrize("malformed_id", [2, 3])
+def test_sample_of_a_tuple_skips_a_malformed_record(malformed_id):
+    def generate(ids):
+        if malformed_id in ids:
+            raise create_malformed_error("invalid JSON")
+        return ids, ids + 10
+
+    records = read_all(create_dataset(generate), 2, transform=return_record, skip_malformed=True)
+    assert records == list_pairs(np.delete(np.arange(RECORD_COUNT), malformed_id))
 
 
 def test_job_of_version_1_reads_no_sample(monkeypatch):

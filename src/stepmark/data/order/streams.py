@@ -174,9 +174,18 @@ class EpochReader:
             records = self._read_records(ids[ids >= 0], segments)
         self._unread = self._unread[count:]
         if self._needs_rows and len(valid_ids := ids[ids >= 0]):
-            read_sample = cache(lambda: self._read_records(self._choose_sample(valid_ids), []))
+            read_sample = cache(lambda: self._read_sample(valid_ids))
             records = replace_row_tuples(records, len(valid_ids), read_sample)
         return ids, records
+
+    def _read_sample(self, valid_ids: IntArray) -> Any:
+        """Repeat an id only to avoid a malformed record, since a dataset may need distinct ids."""
+        try:
+            return self._read_records(self._choose_sample(valid_ids), [])
+        except DataError as error:
+            if not is_skippable(error):
+                raise
+            return self._read_records(np.append(valid_ids, valid_ids[-1]), [])
 
     def _choose_sample(self, ids: IntArray) -> IntArray:
         """Return another number of ids, from the same blocks. One id may give a bare record."""
