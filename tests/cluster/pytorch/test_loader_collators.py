@@ -1,4 +1,4 @@
-"""A collator may hold the state's model, and a tokenizer that the loop calls too."""
+"""A collator may hold a tokenizer that the loop calls too. A copy of the model is compared."""
 
 import pytest
 
@@ -63,12 +63,33 @@ def test_loop_may_call_a_tokenizer_outside_the_loader():
     check_job(train, step_count=2)
 
 
-def test_collator_in_loader_processes_may_hold_the_model():
+class LabelingCollator(Collator):
+    def __call__(self, records):
+        return [self.model.weight.item() if record >= 7 else record for record in records]
+
+
+def resume_with_model(collator_class, **run_options):
     def create_run(*arguments):
         model = torch.nn.Linear(1, 1, bias=False).requires_grad_(False)
-        options = {"dataset": range(99), "collate_fn": Collator(model=model), "num_workers": 1}
+        collator = collator_class(model=model)
+        options = {"dataset": range(99), "collate_fn": collator, "num_workers": 1}
         model.weight.zero_()
-        return Run(options, *arguments, state={"model": model}), model
+        return Run(options, *arguments, state={"model": model}, **run_options), model
 
-    expected, actual = resume_run(create_run, lambda model: model.weight.add_(1))
+    return resume_run(create_run, lambda model: model.weight.add_(1))
+
+
+def test_model_that_a_loader_process_uses_is_named():
+    with pytest.raises(MismatchError, match=r"collate_fn\.model"):
+        resume_with_model(LabelingCollator)
+
+
+def test_collator_that_only_holds_the_model_resumes_once_declared():
+    expected, actual = resume_with_model(Collator, process_local=["collate_fn.model"])
+    assert actual == expected
+
+
+@pytest.mark.xfail(raises=MismatchError, strict=True, reason="collator_holds_model")
+def test_collator_in_loader_processes_may_hold_the_model():
+    expected, actual = resume_with_model(Collator)
     assert actual == expected

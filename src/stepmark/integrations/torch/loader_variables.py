@@ -53,7 +53,6 @@ SEEK_VARIABLES: dict[str, set[str]] = {
 These hold the start of the pass or the internal keys of records. A missing name costs only time.
 """
 
-_MODEL_CLASSES = (torch.nn.Module, torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler)
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
 _COMPONENT_METHODS = ("__call__", "__iter__", "__next__", "__getitem__")
 _CONTAINER_TYPES = frozenset({dict, list, tuple})
@@ -89,8 +88,7 @@ class LoaderVariableReader:
         state_objects: The objects of the state that they reach, by name.
         digest_seconds: The CPU time of each digest.
         uncompared_names: The variables that the loop changes without an effect on the input: a
-            model of the state, of which a loader process has a stale copy, and a tokenizer's
-            backend, which each call configures.
+            tokenizer's backend, which each call configures.
     """
 
     def __init__(
@@ -162,11 +160,6 @@ class LoaderVariableReader:
             if name.endswith("._tokenizer") and is_tokenizer_backend(value):
                 self.uncompared_names.add(name)
                 self.digests[f"{name}<size>"] = value.get_vocab_size()
-            elif (
-                issubclass(type(value), _MODEL_CLASSES)
-                and self._find_name(value) in self.state_objects
-            ):
-                self.uncompared_names.add(name)
         return name
 
     def _find_name(self, value: Any) -> str | None:
