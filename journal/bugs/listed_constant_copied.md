@@ -11,6 +11,8 @@ the program, a match by index alone needs `--allow-change state`.
 
 **Left.** The state still gets copies of a listed constant's lists, dicts and arrays, of instances that only a
 closure reaches, of members of a set with equal scalars, and of instances whose scalars differ in each process.
+So it does of an instance to which the loop has rebound a reference
+([rebound_variable_aliases_saved_instance](rebound_variable_aliases_saved_instance.md)).
 
 **Test.** `tests/unit/state/test_shared_instances.py`. The script holds.
 

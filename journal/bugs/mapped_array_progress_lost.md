@@ -15,3 +15,4 @@ are older than the process, or get other initial contents in each, are not cover
 harness takes the refusal's text, `no checkpoint holds the value of`, for a report.
 
 **Cost.** A new file that the loop only reads is hashed at each snapshot until it is listed; not measured.
+A scratch file that each step overwrites must be listed too, or a resume is refused.

@@ -294,3 +294,18 @@ def test_mapped_output_is_named_only_once_its_file_is_gone(tmp_path):
     assert LocalWorker(4, [2, 3]).run_job(train, 0) == [1, 1, 0, 0]
     with pytest.raises(LostVariablesError, match="frames"):
         LocalWorker(4, [2, 3]).run_job(train, 3)
+
+
+def test_mapped_scratch_file_resumes_once_declared(tmp_path):
+    def train(worker, names):
+        scratch = np.memmap(tmp_path / "scratch", np.int64, "w+", shape=(4,))
+        for step in worker.steps(state := [], process_local=names):
+            scratch[:] = step + 1
+            state.append(int(scratch.sum()))
+        return state
+
+    check_job(train, ["scratch"])
+    assert list_lost_names(train, []) == ["scratch"]
+    (worker := LocalWorker(3, [-1])).run_job(train, [])
+    worker.step_count = 6
+    assert worker.run_job(train, ["scratch"]) == [4, 8, 12, 16, 20, 24]

@@ -72,6 +72,83 @@ def test_frozen_instance_of_a_constant_keeps_its_identity():
     check_job(train)
 
 
+@dataclasses.dataclass
+class Episode:
+    rewards: list = dataclasses.field(default_factory=list)
+
+
+def collect_by_rebinding(worker):
+    episode = Episode()
+    for step in worker.steps(state := [], process_local=["episode"]):
+        episode.rewards.append(step)
+        state.append(episode)
+        episode = Episode()
+    return state
+
+
+def collect_with_second_reference(worker):
+    first_episode = episode = Episode()
+    for step in worker.steps(state := [], process_local=["episode", "first_episode"]):
+        episode.rewards.append(step)
+        state.append(episode)
+        episode = Episode()
+    return state, type(first_episode)
+
+
+def collect_from_container(worker):
+    pending = {"episodes": [Episode()]}
+    for step in worker.steps(state := [], process_local=["pending"]):
+        pending["episodes"][0].rewards.append(step)
+        state.append(pending["episodes"][0])
+        pending["episodes"].insert(0, Episode())
+    return state
+
+
+def collect_nested_instance(worker):
+    owner = City(Episode())
+    for step in worker.steps(state := [], process_local=["owner"]):
+        owner.name.rewards.append(step)
+        state.append(owner.name)
+        owner = City(Episode())
+    return state
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        collect_by_rebinding,
+        collect_with_second_reference,
+        collect_from_container,
+        collect_nested_instance,
+    ],
+)
+def test_instance_that_the_loop_moves_into_the_state_is_not_aliased(job):
+    check_job(job)
+
+
+def test_instances_with_cycles_keep_their_identity():
+    def create_cities(_worker):
+        cities = [City(index) for index in range(9)]
+        for index, city in enumerate(cities):
+            city.neighbors = [cities[index - 1], cities[index - 2]]
+        return cities
+
+    check_job(run_tour, create_cities, ["cities"])
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="listed_constant_copied")
+def test_member_of_a_constant_keeps_its_identity_after_its_variable_is_rebound():
+    def train(worker):
+        cities = [City(index) for index in range(9)]
+        city = cities[0]
+        for _ in worker.steps(state := [], process_local=["cities", "city"]):
+            city = next(each for each in cities if each not in state)
+            state.append(city)
+        return [each.name for each in state]
+
+    check_job(train)
+
+
 def test_change_of_a_shared_instance_is_named():
     def train(worker):
         cities = [City(0)]

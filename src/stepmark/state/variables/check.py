@@ -74,7 +74,7 @@ class VariableCheck:
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
         self._state_keys: set[object] = set()
-        self.shared_instances = SharedInstances((), Graph(), is_job_module)
+        self.shared_instances = SharedInstances(tuple, Graph(), is_job_module)
         self.mapped_files = MappedFiles()
         self._alias_names: set[str] = set()
         self._initial_content_digests: dict[str, int | None] = {}
@@ -92,8 +92,8 @@ class VariableCheck:
     def find_shared_instances(self, graph: Graph) -> None:
         """Call after the first `record_digests`. It reads the declared variables too."""
         if not self._declarations.covers_all:
-            variables = self.scopes.list_variables()
-            self.shared_instances = SharedInstances(variables, graph, self._is_job_module)
+            list_variables = self.scopes.list_variables
+            self.shared_instances = SharedInstances(list_variables, graph, self._is_job_module)
 
     def record_initial_contents(self, graph: Graph) -> None:
         """Call before a restore. The next process has these contents, not the restored ones."""

@@ -1,6 +1,8 @@
 """The instances that the variables reach before the loop, and that a step may add to the state.
 
 A restore refills the new process's own instance, so that `city in state["tour"]` stays true.
+It creates a copy if the loop has rebound a reference to the instance, because the new process has
+that reference again, and a write through it would change the state.
 """
 
 import enum
@@ -22,6 +24,7 @@ from stepmark.state.snapshot.format import SharedInstance, Structure
 from stepmark.state.snapshot.graph import Graph
 from stepmark.state.variables.digest import SCALAR_TYPES, group_by_class
 from stepmark.state.variables.exemptions import is_exempt_class
+from stepmark.state.variables.reference_paths import ReferencePaths
 from stepmark.state.variables.scopes import Variable, has_plain_bases
 
 _CONTAINER_TYPES: tuple[Any, ...] = (dict, list, tuple, deque, set, frozenset)
@@ -35,9 +38,13 @@ class SharedInstances:
     """
 
     def __init__(
-        self, variables: Iterable[Variable], graph: Graph, is_job_module: Callable[[str], bool]
+        self,
+        list_variables: Callable[[], Iterable[Variable]],
+        graph: Graph,
+        is_job_module: Callable[[str], bool],
     ) -> None:
-        self._is_job_module = is_job_module
+        self._list_variables, self._is_job_module = list_variables, is_job_module
+        variables = list(list_variables())
         # By id: the variable's name, the digest, the index among equal digests, and the instance.
         self._entries: dict[int, tuple[str, int, int, Callable[[], Any]]] = {}
         self._counts: Counter[int] = Counter()
@@ -48,6 +55,8 @@ class SharedInstances:
             set_members.append((name, self._add_values(name, [value], visited, is_ordered=True)))
         for name, members in set_members:
             self._add_values(name, members, visited, is_ordered=False)
+        objects = {i: v for i, v in visited.items() if v is not None} if self._entries else {}
+        self._paths = ReferencePaths(variables, objects, self._entries, _list_children)
 
     def describe_nodes(self, graph: Graph) -> dict[int, SharedInstance]:
         """Return those of the graph's nodes that the next process can find, by index."""
@@ -61,7 +70,11 @@ class SharedInstances:
             is_identified = count == 1 or (has_identity and digest not in self._unordered_digests)
             if is_same and is_identified and graph.nodes[index].kind == "instance":
                 found[index] = SharedInstance(name, digest, position, count)
-        return dict(sorted(found.items()))
+        if not found:
+            return {}
+        target_ids = {id(graph.objects[index]) for index in found}
+        moved_ids = self._paths.find_moved_ids(self._list_variables(), target_ids)
+        return {i: found[i] for i in sorted(found) if id(graph.objects[i]) not in moved_ids}
 
     def add_origins(
         self, structure: Structure, objects: dict[str, Any], *, is_order_valid: bool
@@ -126,6 +139,18 @@ class SharedInstances:
 def _is_leaf_class(cls: Any) -> bool:
     leaf_classes = type, ModuleType, FunctionType, enum.Enum, np.ndarray, np.generic
     return issubclass(cls, leaf_classes) or is_exempt_class(cls)
+
+
+def _list_children(value: Any) -> list[Any]:
+    """Return the items or fields. An addition at the end changes the index of no other."""
+    cls: Any = type(value)
+    if cls in SCALAR_TYPES or _is_leaf_class(cls):
+        return []
+    if issubclass(cls, dict):
+        return list(chain.from_iterable(dict.items(value)))
+    if issubclass(cls, _CONTAINER_TYPES):
+        return list(next(b for b in _CONTAINER_TYPES if issubclass(cls, b)).__iter__(value))
+    return list(get_fields(value).values())
 
 
 def _select_scalars(value: Any) -> object:
