@@ -9,4 +9,6 @@
 
 **Test.** `test_digest_covers_the_type_of_a_container` in `tests/unit/state/test_exact_values.py`. The script holds.
 
-**Cost.** One more hash for each leaf below an instance or tuple; not measured.
+**Cost.** One more hash for each leaf below an instance or tuple. With the other changes of
+version 2, digesting 20,000 instances takes 1.65 s, against 1.39 s in 0.3.0; 1,000 arrays take 17 ms in both (medians of three
+alternating runs on an idle AMD EPYC).
