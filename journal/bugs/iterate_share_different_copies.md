@@ -1,3 +1,6 @@
+Status: open in part. If the machine that lacks the shard records the launch's file list first, the others adopt that list,
+and the shard is left out with exit code 0. The script then fails: 2 of 4 runs. No record is repeated.
+
 # `iterate_share` skipped and repeated records if the ranks' input differed
 
 - **Found by** the data tester, a model.

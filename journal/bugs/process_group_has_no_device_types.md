@@ -10,3 +10,6 @@
 script holds.
 
 **Cost.** None.
+
+PyTorch 2.16 reads `_device_types` while it creates the group, and then fails without a C++ backend. So the list is empty until
+the group is registered. `scripts/test-platforms` found that.

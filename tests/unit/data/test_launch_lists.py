@@ -124,11 +124,11 @@ def test_file_that_a_spare_lists_is_refused_unless_it_is_new(tmp_path, monkeypat
         return totals
 
     launch.file_lists.list_spares = list_spares
-    if is_shared:
-        assert launch.open_dataset("a", "b")[1] == SIZES
+    if is_shared:  # The listing of a second rank would race with the new file.
+        assert launch.open_dataset("a")[1] == SIZES
     else:
         with pytest.raises(DataError, match=r"has 3 files .* but 4 with \d+ on the spare other"):
-            launch.open_dataset("a", "b")
+            launch.open_dataset("a")
 
 
 def test_files_that_the_process_has_written_are_not_compared_with_a_spare(tmp_path, monkeypatch):

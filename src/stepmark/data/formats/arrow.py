@@ -122,9 +122,15 @@ def _scan_file(
         batch = file.get_batch(index)
         header_ranges.difference_update(source.ranges)
         yield batch, min(source.ranges)[0], max(map(sum, source.ranges))
+    # The fingerprint covers these, and the version of pyarrow decides how it divides its reads.
+    merged: list[list[int]] = []
+    for start, size in sorted(header_ranges):
+        if merged and start <= merged[-1][1]:
+            merged[-1][1] = max(merged[-1][1], start + size)
+        else:
+            merged.append([start, start + size])
     details.headers = [
-        describe_block(start, reader.read_range(start, size), 0)
-        for start, size in sorted(header_ranges)
+        describe_block(start, reader.read_range(start, end - start), 0) for start, end in merged
     ]
 
 

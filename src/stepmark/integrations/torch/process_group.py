@@ -49,7 +49,8 @@ class FencedProcessGroup(dist.ProcessGroup):
 
     @property
     def _device_types(self) -> list[torch.device]:
-        return [torch.device("cpu")]
+        """Empty during the creation: PyTorch 2.16 would then look for a C++ backend to record."""
+        return [torch.device("cpu")] if self in dist.distributed_c10d._world.pg_map else []
 
     def getBackendName(self) -> str:
         return BACKEND_NAME
