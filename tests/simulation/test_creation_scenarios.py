@@ -1,7 +1,14 @@
 """Launches in which the storage nodes that are up hold no job."""
 
+from msgspec.structs import replace
+
 from tests.simulation.cluster import Cluster, Settings
-from tests.simulation.scenario_steps import LONG_WAIT_SECONDS, start_cluster, stop_and_shut_down
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    heal_network,
+    start_cluster,
+    stop_and_shut_down,
+)
 
 
 def test_disk_that_cannot_be_written_does_not_block_the_creation():
@@ -23,5 +30,75 @@ def test_empty_machines_wait_for_the_other_hosts_of_join():
     (status,) = cluster.list_statuses()
     assert status.state != "failed"
     assert "1 of 2 coordinators are up" in status.message
+    cluster.start(*late)
+    cluster.run_to_end()
+
+
+def list_states(cluster):
+    return {status.state for status in cluster.list_statuses()}
+
+
+def restart_on_empty_disks(cluster):
+    """Repeat --create. The agents run on, so that they alone know the job."""
+    hosts = cluster.list_hosts("storage") + cluster.list_hosts("coordinator")
+    cluster.cut_power(*hosts)
+    for host in hosts:
+        host.disk = cluster.create_disk()
+    cluster.config = replace(cluster.config, create=True)
+    cluster.start(*hosts)
+
+
+def test_refused_creation_stays_refused_once_the_workers_have_exited():
+    cluster = start_cluster()
+    restart_on_empty_disks(cluster)
+    cluster.run_until(lambda: "failed" in list_states(cluster))
+    cluster.cut_power(*cluster.list_hosts("agent"))
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert not any(host.disk.state.job_id for host in cluster.list_hosts("storage"))
+    assert "failed" in list_states(cluster)
+
+
+def test_no_coordinator_reports_lost_data_while_the_first_may_create_the_job():
+    cluster = Cluster(Settings(step_count=4))
+    first, second = cluster.list_hosts("coordinator")
+    second.processes["coordinator"].kill()
+    cluster.config = replace(cluster.config, create=False)
+    cluster.start(second)
+    cluster.network.filters.append(
+        lambda source, target, _: source.role == "storage" and target.host is first
+    )
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert "failed" not in list_states(cluster)
+    heal_network(cluster)
+    cluster.run_to_end()
+
+
+def test_lost_quorum_is_reported_to_the_last_machine_but_not_to_the_next_launch():
+    cluster = start_cluster()
+    storage_hosts = cluster.list_hosts("storage")
+    for host in storage_hosts[:2]:
+        cluster.replace_disk(host)
+    cluster.relaunch_job()
+    cluster.run_until(lambda: list_states(cluster) == {"failed"})
+    cluster.cut_power(*storage_hosts)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    for status in cluster.list_statuses():
+        assert (status.state, status.superseded_launch_ids) == ("failed", (cluster.launch_id,))
+    cluster.start(storage_hosts[2])
+    cluster.run_until(lambda: "failed" not in list_states(cluster))
+
+
+def test_empty_machines_with_every_coordinator_wait_for_the_workers():
+    cluster = start_cluster(colocated=True, workers=5, coordinators=1)
+    stop_and_shut_down(cluster)
+    late = list(cluster.hosts)
+    late[0].roles = ("storage", "agent")
+    cluster.add_hosts([("storage", "coordinator", "agent"), *[("storage", "agent")] * 2])
+    cluster.relaunch_job()
+    cluster.cut_power(*late)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    (status,) = cluster.list_statuses()
+    assert status.state != "failed"
+    assert "3 agents are up for 5 workers" in status.message
     cluster.start(*late)
     cluster.run_to_end()

@@ -8,6 +8,7 @@ from stepmark.coordinator.checkpoint.placement import choose_parity_count
 from stepmark.coordinator.copied_disks import CopiedDisks
 from stepmark.coordinator.live_timeline import import_timeline
 from stepmark.coordinator.registry import Registry
+from stepmark.coordinator.unrecoverable import UnrecoverableState
 from stepmark.protocol.archive import create_origin_state
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import describe_disk_errors, join_names
@@ -37,8 +38,7 @@ class Campaign:
         coordinator_count is the number that --join names.
         """
         self.message = "waiting for storage nodes"
-        self.is_unrecoverable = False
-        """No election can succeed without an operator."""
+        self.unrecoverable = UnrecoverableState(registry, config.failure_timeout)
         self.created_job_id = 0
         self._id = coordinator_id
         self._priority = priority
@@ -52,7 +52,6 @@ class Campaign:
         self._may_create = config.create
         self._start_time: float | None = None
         self._contested_time: float | None = None
-        self._unrecoverable_time: float | None = None
 
     def advance_election(self, now: float, may_start_election: bool) -> None:
         proposer, registry = self._proposer, self._registry
@@ -78,11 +77,13 @@ class Campaign:
             self.message = "standing by"
         if proposer.phase is not ProposerPhase.STANDBY:
             self.message = self.describe_missing_quorum() or "electing a leader"
-        self._unrecoverable_time = (self._unrecoverable_time or now) if problem else None
-        self.is_unrecoverable = (
-            now - (self._unrecoverable_time or now) > self._config.failure_timeout
-        )
-        self.message = problem or self.message
+        has_creator = any(report.may_create for report in registry.coordinators.values())
+        self.unrecoverable.observe_problem(now, problem, bool(registry.job_id) or not has_creator)
+        self._may_create &= not self.unrecoverable.message
+        self.message = self.unrecoverable.message or problem or self.message
+
+    def may_create_job(self) -> bool:
+        return self._may_create and self._priority == 0 and not self._registry.job_id
 
     def describe_copied_disks(self) -> str:
         reports = self._registry.excluded.values()
@@ -183,6 +184,12 @@ class Campaign:
             self.message = (
                 f"{problem}; waiting for the other hosts of --join: "
                 f"{count} of {self._coordinator_count} coordinators are up"
+            )
+            return None
+        if (count := len(self._registry.agents)) < config.workers:
+            self.message = (
+                f"{problem}; waiting for the other machines: "
+                f"{count} agents are up for {config.workers} workers; a new job needs --create"
             )
             return None
         if has_job:

@@ -155,7 +155,12 @@ class CoordinatorMachine:
         has_quorum = self._clock is not None and self._has_quorum(self._clock)
         registry = self.registry
         return CoordinatorReport(
-            self.context.info, self._report_count, len(registry.agents), registry.job_id, has_quorum
+            self.context.info,
+            self._report_count,
+            len(registry.agents),
+            registry.job_id,
+            has_quorum,
+            self._campaign.may_create_job(),
         )
 
     def get_coordinator_list(self) -> CoordinatorList:
@@ -192,7 +197,7 @@ class CoordinatorMachine:
             foreign_machines=self.other_jobs.list_machines(),
             superseded_launch_ids=self._superseded_launch_ids
             if self.leader and self.leader.get_outcome()
-            else (),
+            else self._campaign.unrecoverable.launch_ids,
         )
         if (warning := self._campaign.describe_copied_disks()) and status.state not in FINAL_STATES:
             return replace(status, message="; ".join(filter(None, (status.message, warning))))
@@ -216,7 +221,7 @@ class CoordinatorMachine:
         failure_count = context.live_timeline.timeline.count_events("failure")
         counters["failure_count"] = failure_count
         status = JobStatus(
-            state="failed" if campaign.is_unrecoverable else state,
+            state="failed" if campaign.unrecoverable.message else state,
             message=campaign.message,
             generation=record.version.generation if record else 0,
             step=checkpoint.step if checkpoint else 0,

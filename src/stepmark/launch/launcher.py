@@ -132,7 +132,8 @@ def run_launch(
                     time.sleep(max(MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS, plan.job.failure_timeout))
                 _wait_for_readers(supervisor, poller, is_terminating)
                 supervisor.stop_nodes(["storage"])
-                if not status.superseded_launch_ids:  # Otherwise they wait for this one.
+                # A new launch waits for the exit of a superseded leader.
+                if not (status.superseded_launch_ids and status.is_leader):
                     _wait_for_other_machines(plan, supervisor, poller, status)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:

@@ -24,6 +24,8 @@ class CoordinatorReport(Struct, frozen=True, tag=True):
     agent_count: int
     job_id: int = 0
     has_quorum: bool = False
+    may_create: bool = False
+    """It would create a job on empty nodes, so no other coordinator may report their data lost."""
 
 
 class CoordinatorList(Struct, frozen=True, tag=True):

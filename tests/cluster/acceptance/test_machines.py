@@ -71,7 +71,7 @@ def test_job_with_tls_is_created_read_resumed_and_served(machines, tmp_path, exp
 
 
 def test_empty_storage_needs_create(machines):
-    machines.start(range(3), "--failure-timeout", 1, "--coordinators", 1, "--agents", 0)
+    machines.start(range(3), "--failure-timeout", 1, "--coordinators", 1)
     machines.wait(1)
     assert machines.read_logs().count("needs --create") >= 3
 
