@@ -206,8 +206,10 @@ def create_logged_event(history, name):
 
 
 def ignore_local_set(history):
-    snapshot = create_logged_event(history, "snapshot")
-    history[:] = [snapshot | {"step": snapshot["step"] + 1}, *select_events(history, "restore")]
+    """The commit rules out a pending milestone, which would justify the restore."""
+    commit, snapshot = (create_logged_event(history, name) for name in ("commit", "snapshot"))
+    snapshot["step"] += 1
+    history[:] = [commit, snapshot, find_last_event(history, "restore")]
 
 
 def repeat_trial_restore(history):
