@@ -13,6 +13,4 @@ checkpoints, and says what the archive will lose and how to keep it.
 
 **Cost.** The archive serves the discarded history until that commit, instead of until the launch.
 
-**Regression.** The tester of this fix, a model, found that the copy was also deferred if the archive had nothing after the
-rollback's step, so a launch that failed early left it stale. A rollback now clears `archive.step` only if the archive is ahead.
-`tests/unit/coordinator/test_rollback_archive_state.py` shows it.
+**Regression.** See rollback_skips_last_copy.md.
