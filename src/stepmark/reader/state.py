@@ -35,9 +35,10 @@ def read_merged_state(job: Job, rank: int, step: int | None) -> Any:
 def load_state(
     run_dir: str | os.PathLike[str], rank: int = 0, step: int | None = None, *, merge: bool = False
 ) -> Any:
-    """Return rank's state in the checkpoint of step, by default the newest. No job need be running.
+    """Return rank's state in the checkpoint of step, by default the newest.
 
-    run_dir may also be the directory or the URL of an archive.
+    run_dir may also be the directory or the URL of an archive. No job need be running, but the
+    run directory of a job on many machines is readable only while its nodes are up.
     An object with `state_dict` is returned as that dict. With `merge`, DTensors and ZeRO optimizer
     states are whole, and a module's keys lack the prefixes of DDP and `torch.compile`.
     """
