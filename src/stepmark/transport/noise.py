@@ -1,27 +1,29 @@
 """Noise_XXpsk3_25519_AESGCM_SHA256, from the Noise Protocol Framework. No I/O happens here.
 
-    -> e
-    <- e, ee, s, es
+    -> e              payload: the client's CPace share
+    <- e, ee, s, es   payload: the server's CPace share
     -> s, se, psk
 
-Only the pre-shared key authenticates; the static keys are random too. XXpsk3 is the standard
-pattern in which that key enters last, in a message of the client. So neither connecting to a node
-nor recording traffic yields anything to test guessed tokens on. See journal/encryption.md.
+Only the pre-shared key authenticates; the static keys are random too. It depends on the token and
+on the connection's CPace key, so a peer can test one guessed token for each connection, and none
+offline. See journal/encryption.md.
 """
 
 import hashlib
+import hmac
 import os
 import struct
 from collections.abc import Generator
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from stepmark.errors import ForkError
+from stepmark.transport.cpace import SHARE_BYTES, PasswordExchange, multiply_point
 from stepmark.transport.handshake import (
     MAGIC,
     NOISE_MODE,
@@ -80,25 +82,26 @@ class SessionCiphers(NamedTuple):
     receiving: Cipher
 
 
-def _derive_shared_key(credentials: Credentials) -> bytes:
+def _derive_job_key(credentials: Credentials) -> bytes:
     return credentials.compute_proof(PROLOGUE, b"")
 
 
 def agree_as_client(
     credentials: Credentials,
 ) -> Generator[tuple[bytes, int], bytes, SessionCiphers]:
-    state, shared_key = _HandshakeState(), _derive_shared_key(credentials)
+    state, job_key = _HandshakeState(), _derive_job_key(credentials)
     ephemeral, static = X25519PrivateKey.generate(), X25519PrivateKey.generate()
-    message = state.mix_ephemeral(_encode_public_key(ephemeral)) + state.encrypt(b"")
+    exchange = PasswordExchange(job_key)
+    message = state.mix_ephemeral(_encode_public_key(ephemeral)) + state.encrypt(exchange.share)
 
     peer_ephemeral = state.mix_ephemeral((yield message, KEY_BYTES))
     state.mix_exchange(ephemeral, peer_ephemeral)
     state.mix_exchange(ephemeral, state.decrypt((yield b"", _STATIC_KEY_BYTES)))
-    state.decrypt((yield b"", TAG_BYTES))
+    peer_share = state.decrypt((yield b"", SHARE_BYTES + TAG_BYTES))
 
     message = state.encrypt(_encode_public_key(static))
     state.mix_exchange(static, peer_ephemeral)
-    state.mix_shared_key(shared_key)
+    state.mix_shared_key(hmac.digest(job_key, exchange.derive_key(peer_share, True), "sha256"))
     confirmation = yield message + state.encrypt(b""), TAG_BYTES
 
     sending, receiving = state.create_ciphers()
@@ -113,19 +116,20 @@ def agree_as_server(
     credentials: Credentials,
 ) -> Generator[tuple[bytes, int], bytes, SessionCiphers]:
     """The first transport message is empty and confirms the key. Zeros instead are a refusal."""
-    state, shared_key = _HandshakeState(), _derive_shared_key(credentials)
+    state, job_key = _HandshakeState(), _derive_job_key(credentials)
     peer_ephemeral = state.mix_ephemeral((yield b"", KEY_BYTES))
-    state.decrypt((yield b"", TAG_BYTES))
+    peer_share = state.decrypt((yield b"", SHARE_BYTES + TAG_BYTES))
 
     ephemeral, static = X25519PrivateKey.generate(), X25519PrivateKey.generate()
+    exchange = PasswordExchange(job_key)
     message = state.mix_ephemeral(_encode_public_key(ephemeral))
     state.mix_exchange(ephemeral, peer_ephemeral)
     message += state.encrypt(_encode_public_key(static))
     state.mix_exchange(static, peer_ephemeral)
-    message += state.encrypt(b"")
+    message += state.encrypt(exchange.share)
 
     state.mix_exchange(ephemeral, state.decrypt((yield message, _STATIC_KEY_BYTES)))
-    state.mix_shared_key(shared_key)
+    state.mix_shared_key(hmac.digest(job_key, exchange.derive_key(peer_share, False), "sha256"))
     try:
         state.decrypt((yield b"", TAG_BYTES))
     except ProtocolError:
@@ -154,10 +158,7 @@ class _HandshakeState:
         return public_key
 
     def mix_exchange(self, private_key: X25519PrivateKey, public_key: bytes) -> None:
-        try:
-            self._mix_key(private_key.exchange(X25519PublicKey.from_public_bytes(public_key)))
-        except ValueError as error:
-            raise ProtocolError(f"public key {public_key.hex()} is invalid") from error
+        self._mix_key(multiply_point(private_key, public_key))
 
     def mix_shared_key(self, shared_key: bytes) -> None:
         self._chaining_key, hash_input, key = self._derive_keys(shared_key, 3)

@@ -17,7 +17,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stepmark.errors import ForkError
-from stepmark.transport import noise
+from stepmark.transport import cpace, noise
 from stepmark.transport.handshake import AuthenticationError, Credentials, ProtocolError
 from stepmark.transport.records import (
     BATCH_PLAINTEXT_BYTES,
@@ -69,7 +69,7 @@ def run_key_agreement(client_credentials, server_credentials):
 @pytest.fixture
 def use_fixed_keys(monkeypatch):
     key_class = noise.X25519PrivateKey
-    keys = itertools.cycle(key_class.from_private_bytes(bytes([n]) * 32) for n in (1, 2, 3, 4))
+    keys = itertools.cycle(key_class.from_private_bytes(bytes([n]) * 32) for n in range(1, 7))
     monkeypatch.setattr(key_class, "generate", lambda: next(keys))
 
 
@@ -92,26 +92,23 @@ def decrypt_with_stream(records, size):
     return plaintext
 
 
-def test_shared_key_is_the_hmac_of_the_prologue_and_the_job_name():
+def test_job_key_is_the_hmac_of_the_prologue_and_the_job_name():
     expected = hmac.digest(b"the token", noise.PROLOGUE + b"night", "sha256")
-    assert noise._derive_shared_key(Credentials("the token", "night")) == expected
+    assert noise._derive_job_key(Credentials("the token", "night")) == expected
 
 
 def test_messages_equal_those_of_another_noise_implementation(use_fixed_keys, monkeypatch):
     """The expected values were computed with the noiseprotocol package, version 0.3.1."""
     monkeypatch.setattr(noise, "PROLOGUE", b"STEPMRK\x03N")
-    token = CREDENTIALS.token.encode()
-    key = hashlib.scrypt(token, salt=b"STEPMRK\x03Ndefault", n=4096, r=8, p=1, dklen=32)
-    monkeypatch.setattr(noise, "_derive_shared_key", lambda credentials: key)
     sent, (client, _) = run_key_agreement(CREDENTIALS, CREDENTIALS)
     assert [hashlib.sha256(data).hexdigest() for data in sent] == [
-        "cba8930c28c807d6c9ef2e4bcd8f5c9076f0ab854ab875879962d20e630c885c",
-        "35a793ddcebdf5b34825f67d374482ae6d697a4c2a38d35d6503e0fc24c5a55c",
+        "353ea1ce68bceb64a782e2f16d2b11bf43a51138e9fbfcddd6870b5a005f9b81",
+        "fe176f3a9f543b5e2d77ea509db36b907a797fa9c2f29ac172a8c706d44220a3",
     ]
     monkeypatch.setattr(noise, "REKEY_MESSAGE_COUNT", 2)
     records = [encrypt_records(client.sending, memoryview(b"state")).hex() for _ in range(3)]
-    assert records[0] == "0015f7baa9d2ae36f1925ddfee0357ed53d019a96a35b5"
-    assert records[2] == "001584f71791f9f2f3cd5e6c5f153ea29bef4870421704"
+    assert records[0] == "00152eeccb3b0e2aa5b9ed35e7ecd741c41a5667e88176"
+    assert records[2] == "0015176dd383e3da4f75e0b8f5757b84567e2f18de4b33"
 
 
 def test_each_connection_and_direction_has_its_own_key():
@@ -119,7 +116,52 @@ def test_each_connection_and_direction_has_its_own_key():
     assert len({bytes(encrypt_records(s.sending, memoryview(b"state"))) for s in sessions}) == 4
 
 
-def test_server_sends_nothing_that_depends_on_its_token_to_another_job(use_fixed_keys):
+def test_password_exchange_matches_the_test_vector_of_its_specification(monkeypatch):
+    """Appendix B.1 of draft-irtf-cfrg-cpace."""
+    scalars = [
+        "21b4f4bd9e64ed355c3eb676a28ebedaf6d8f17bdc365995b319097153044080",
+        "848b0779ff415f0af4ea14df9dd1d3c29ac41d836c7808896c4eba19c51ac40a",
+    ]
+    keys = map(cpace.X25519PrivateKey.from_private_bytes, map(bytes.fromhex, scalars))
+    monkeypatch.setattr(cpace.X25519PrivateKey, "generate", lambda: next(keys))
+    ids = b"oc\x0bB_responder\x0bA_initiator", bytes.fromhex("7e4b4791d6a8ef019b936c79fb7f2c57")
+    client, server = (cpace.PasswordExchange(b"Password", *ids) for _ in scalars)
+    assert client.share.hex() == "1b02dad6dbd29a07b6d28c9e04cb2f184f0734350e32bb7e62ff9dbcfdb63d15"
+    key = client.derive_key(server.share, True, (b"ADa", b"ADb"))
+    assert key == server.derive_key(client.share, False, (b"ADa", b"ADb"))
+    assert key.hex().startswith("a051ee5ee2499d16da3f69f430218b8ea94a18a45b67f9e86495b382c33d14a5")
+
+
+def test_generator_is_on_the_curve_for_any_password():
+    """The order of a point on the twist would let a share reveal a bit about the password."""
+    prime = 2**255 - 19
+    for index in range(50):
+        x = int.from_bytes(cpace.PasswordExchange(b"%d" % index).share, "little")
+        assert pow(x**3 + 486662 * x**2 + x, (prime - 1) // 2, prime) == 1
+
+
+@pytest.mark.parametrize("point", [0, 1, 2**255 - 20])
+def test_share_of_low_order_is_refused(point):
+    with pytest.raises(ProtocolError, match="is invalid"):
+        cpace.PasswordExchange(KEY).derive_key(point.to_bytes(32, "little"), True)
+
+
+@pytest.mark.parametrize("passwords", [[None, KEY], [KEY, None]], ids=["server", "client"])
+def test_peer_cannot_confirm_a_token_that_it_did_not_use_for_its_share(monkeypatch, passwords):
+    """That end has the right token for everything else, as when it tests guesses afterwards."""
+    remaining = iter(passwords)
+    monkeypatch.setattr(
+        noise,
+        "PasswordExchange",
+        lambda key: cpace.PasswordExchange(next(remaining) or key),
+        raising=False,
+    )
+    _, results = run_key_agreement(CREDENTIALS, CREDENTIALS)
+    assert list(map(type, results)) == [AuthenticationError] * 2
+
+
+def test_server_sends_nothing_but_its_share_that_depends_on_its_token(use_fixed_keys, monkeypatch):
+    monkeypatch.setattr(noise, "PasswordExchange", lambda _: cpace.PasswordExchange(KEY))
     replies = set()
     for credentials in (Credentials("another token"), replace(CREDENTIALS, job_name="other")):
         sent, errors = run_key_agreement(CREDENTIALS, credentials)

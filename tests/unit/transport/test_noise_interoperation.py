@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from stepmark.transport import noise
+from stepmark.transport.cpace import PasswordExchange
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.records import EncryptedSocket
 from stepmark.transport.sockets import receive_exactly
@@ -16,7 +17,8 @@ library = pytest.importorskip("noise.connection")
 
 CREDENTIALS = Credentials("a secret of the unit tests", "night")
 PROLOGUE = b"STEPMRK\x05N"
-HANDSHAKE_MESSAGE_BYTES = 48, 96, 64
+HANDSHAKE_MESSAGE_BYTES = 80, 128, 64
+JOB_KEY = hmac.digest(b"a secret of the unit tests", PROLOGUE + b"night", "sha256")
 
 
 def run_echo(connection, is_client, message_sizes):
@@ -36,14 +38,19 @@ def run_library_handshake(connection, is_client):
     peer = library.NoiseConnection.from_name(b"Noise_XXpsk3_25519_AESGCM_SHA256")
     (peer.set_as_initiator if is_client else peer.set_as_responder)()
     peer.set_prologue(PROLOGUE)
-    peer.set_psks(hmac.digest(b"a secret of the unit tests", PROLOGUE + b"night", "sha256"))
+    peer.set_psks(bytes(32))  # Replaced once the shares have been exchanged.
     peer.set_keypair_from_private_bytes(library.Keypair.STATIC, os.urandom(32))
     peer.start_handshake()
+    exchange, payloads = PasswordExchange(JOB_KEY), []
     for index, size in enumerate(HANDSHAKE_MESSAGE_BYTES):
+        if index == 2:
+            key = exchange.derive_key(bytes(payloads[0]), is_client)
+            peer.noise_protocol.psks[:] = [hmac.digest(JOB_KEY, key, "sha256")]
         if (index % 2 == 0) == is_client:
-            connection.sendall(peer.write_message())
+            connection.sendall(peer.write_message(exchange.share if index < 2 else b""))
         else:
-            assert peer.read_message(bytes(receive_exactly(connection, size))) == b""
+            payloads.append(peer.read_message(bytes(receive_exactly(connection, size))))
+    assert not any(payloads[1:])
     if is_client:
         assert peer.decrypt(bytes(receive_exactly(connection, 16))) == b""
     else:
