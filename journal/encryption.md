@@ -43,7 +43,7 @@ The price is our own code for the handshake and the framing. A test compares its
 | `NNpsk0` | Anyone who records a connection or accepts one |
 | `XXpsk3` (chosen; one more round trip) | Only someone who accepts a client's connection |
 
-Only a password-authenticated key exchange would close the last case. Release 0.2.0 accepted `passwordpassword`, and
+Only a password-authenticated key exchange closes the last case, and [was added later](bugs/weak_token_guessed_offline.md). Release 0.2.0 accepted `passwordpassword`, and
 a guess cost 15 ms of scrypt, because every process derived the key. With `--trusted-network` it cost one HMAC.
 
 | Option | Result |

@@ -11,6 +11,9 @@ refused nor counts as changed. A key is not possible, because an archive resumes
 constant, because agents compare fingerprints before a job exists. One short secret among known arguments therefore
 still falls to about a million scrypts, and files that 0.3.0 wrote keep their digests.
 
+**Left.** No fix exists for that. An archive must resume with only its arguments, and refuse others, so a resume is
+itself a test of a guess, whatever the fingerprint. `tests/fixtures/test_stored_secrets.py` has the expected failure.
+
 **Test.** `tests/unit/launch/test_argument_mismatch.py`: `test_each_guess_needs_all_arguments_and_a_slow_hash`,
 `test_no_file_of_a_run_or_its_archive_holds_an_argument`, with 0.3.0's values and the stored runs for the resume. The
 script holds.

@@ -5,14 +5,15 @@ omitted.
 
 **Cause.** A snapshot saves every changed attribute.
 
-**Fix.** A changed string under a name such as `access_token`, `password` or `Authorization`, in an attribute or one
-level below, is left out unless the state has it anyway. It is reported like a variable outside the state, so a
+**Fix.** A changed string under a name such as `access_token`, `password` or `Authorization`, in an attribute or in
+its small lists, dicts, namespaces and dataclasses, is left out unless the state has it anyway. It is reported like a variable outside the state, so a
 wrong guess is refused by name and never lost silently.
 
-**Left.** A secret under another name, or deeper, is still saved. Nothing tells it from a string that is progress,
-such as a phase's name.
+**Left.** A secret under another name, or beyond 64 fields or 1,024 values, is still saved. No fix exists for the name:
+`self.ticket = fetch()` is a secret in one job and a position in another. Storing it leaks the first, and omitting it
+refuses the second, as it would every job that keeps a phase's name or a `page_token` in an attribute.
 
 **Test.** `test_credential_that_state_dict_omits_is_named_and_not_stored` in
-`tests/unit/state/test_unsaved_values.py`. The script holds.
+`tests/unit/state/test_unsaved_values.py`. The script holds. An expected failure there shows the rest.
 
 **Cost.** A job with such an attribute must list it before it can resume.

@@ -28,7 +28,7 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 - Not covered: a persistent validation loader that the loop creates, a change of `state` before the first batch, a damaged
   copy behind an index that one rank built alone, and stores that differ only in credentials.
 - `worker.broadcast(model.state_dict())` is refused, a transform's `rng.spawn()` fails, and tar members in hidden directories are records.
-- A `drain` ends a job that has an undeclared variable. One short secret argument still falls to about a million scrypt calls.
+- A `drain` ends a job that has an undeclared variable.
 - A resume fills instances of library classes that a checkpoint names (`snapshot_calls_named_code.md`).
 
 ## Tests

@@ -31,6 +31,8 @@ from stepmark.protocol.config import NodeConfig
 
 KNOWN_BASE_COUNT = 4
 """The two bases that checkpoints alternate between, and those of aborted attempts."""
+_RELEASED_HEADERS = [b"STEPMARK" + version.to_bytes(8, "little") for version in (1, 2, 3)]
+"""Such a snapshot reveals the job's arguments, so no new checkpoint keeps it alive as its base."""
 
 
 class Transfers:
@@ -103,7 +105,8 @@ class Transfers:
                 self.source.timeout_seconds = min(1.5 * self.source.timeout_seconds, 60.0)
                 transfer.cancelled.wait(delay)
             else:
-                self._cache_bases(digests)
+                if buffer[: len(_RELEASED_HEADERS[0])] not in _RELEASED_HEADERS:
+                    self._cache_bases(digests)
                 return True, None
         return False, None
 

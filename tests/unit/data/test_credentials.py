@@ -50,6 +50,30 @@ def test_failed_read_shows_no_credential(server, caplog, status, user_info, opti
 
 
 @pytest.mark.parametrize(
+    ("arguments", "variable", "is_hidden"),
+    [
+        (["--api-key", SECRET], "UNUSED", True),
+        ([f"--token={SECRET}"], "UNUSED", True),
+        ([f"database.password={SECRET}"], "UNUSED", True),
+        ([], "AWS_SECRET_ACCESS_KEY", True),
+        ([], "GITHUB_TOKEN", True),
+        (["--sort-key", SECRET, "--eos-token", SECRET], "TOKENIZER_NAME", False),
+    ],
+)
+def test_exception_text_hides_credentials_of_the_job(monkeypatch, arguments, variable, is_hidden):
+    monkeypatch.setattr("sys.argv", ["job.py", *arguments])
+    monkeypatch.setenv(variable, SECRET)
+    expected = f"PermissionError: {'***' if is_hidden else SECRET} was refused"
+    assert describe_error(PermissionError(f"{SECRET} was refused")) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exception_text_holds_secret")
+def test_exception_text_hides_a_credential_from_a_file(tmp_path):
+    (path := tmp_path / "key").write_text(SECRET)
+    assert SECRET not in describe_error(PermissionError(f"{path.read_text()} was refused"))
+
+
+@pytest.mark.parametrize(
     ("text", "expected"),
     [
         ("'sftp://user:p@ss@host:22/a': lost", "'sftp://user:***@host:22/a': lost"),

@@ -90,6 +90,8 @@ def send_reports(worker, name, create_value, saved_names=(), process_local=()):
         ("_token", TOKEN.encode),
         ("headers", lambda: {"Authorization": f"Bearer {TOKEN}"}),
         ("session", lambda: types.SimpleNamespace(api_key=TOKEN)),
+        ("options", lambda: {"http": types.SimpleNamespace(headers={"Authorization": TOKEN})}),
+        ("accounts", lambda: [{"password": TOKEN}]),
     ],
 )
 def test_credential_that_state_dict_omits_is_named_and_not_stored(name, create_value):
@@ -106,6 +108,12 @@ def test_credential_that_state_dict_omits_is_named_and_not_stored(name, create_v
 )
 def test_other_strings_are_restored(name, value, saved_names):
     check_job(send_reports, name, lambda: value, saved_names, step_count=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_token_is_archived")
+def test_credential_with_an_ordinary_name_is_not_stored():
+    (worker := LocalWorker(2, [9])).run_job(send_reports, "ticket", lambda: TOKEN)
+    assert TOKEN.encode() not in bytes(worker.snapshot)
 
 
 def test_setting_that_a_changed_program_replaces_is_named(capsys):

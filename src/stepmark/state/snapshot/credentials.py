@@ -2,6 +2,8 @@
 
 import re
 from collections.abc import Iterator
+from dataclasses import is_dataclass
+from types import SimpleNamespace
 from typing import Any
 
 from stepmark.state.snapshot.format import Composite
@@ -16,6 +18,12 @@ _MINIMUM_TOKEN_LENGTH = 16
 """A shorter `token` is part of a text."""
 _MAXIMUM_FIELD_COUNT = 64
 """A larger dict holds data, such as a vocabulary, and not headers or options."""
+_MAXIMUM_VALUE_COUNT = 1024
+"""Bounds the search in one attribute, which is breadth first."""
+
+
+def is_credential_name(name: str) -> bool:
+    return bool(_CREDENTIAL_NAME.search(name))
 
 
 def has_unsaved_credential(graph: Graph, name: object, value: object) -> bool:
@@ -26,15 +34,30 @@ def has_unsaved_credential(graph: Graph, name: object, value: object) -> bool:
 
 
 def _list_credentials(graph: Graph, name: object, value: Any) -> Iterator[str | bytes]:
-    """The fields of an initial instance are attributes of their own."""
-    fields = value if issubclass(type(value), dict) else {}
-    if type(value).__dictoffset__ and not fields and not graph.is_initial(value):
+    pending, visited = [(name, value)], set()
+    for key, item in pending:
+        if type(item) in (str, bytes):
+            match = type(key) is str and _CREDENTIAL_NAME.search(key)
+            if match and len(item) >= (_MINIMUM_TOKEN_LENGTH if match["ambiguous"] else 1):
+                yield item
+        elif id(item) not in visited and len(pending) < _MAXIMUM_VALUE_COUNT:
+            visited.add(id(item))
+            pending += _list_fields(graph, key, item, is_nested=item is not value)
+
+
+def _list_fields(graph: Graph, name: object, value: Any, is_nested: bool) -> list[tuple[Any, Any]]:
+    """The fields of an initial instance are attributes of their own.
+
+    A nested object of another class may be a library's client, of which a snapshot saves nothing.
+    """
+    cls = type(value)
+    if cls in (list, tuple):
+        return [(name, item) for item in value] if len(value) <= _MAXIMUM_FIELD_COUNT else []
+    fields = value if issubclass(cls, dict) else {}
+    is_searched = not is_nested or cls is SimpleNamespace or is_dataclass(cls)
+    if is_searched and cls.__dictoffset__ and not fields and not graph.is_initial(value):
         fields = object.__getattribute__(value, "__dict__")
-    pairs = list(fields.items()) if len(fields) <= _MAXIMUM_FIELD_COUNT else []
-    for key, item in (name, value), *pairs:
-        match = type(item) in (str, bytes) and type(key) is str and _CREDENTIAL_NAME.search(key)
-        if match and len(item) >= (_MINIMUM_TOKEN_LENGTH if match["ambiguous"] else 1):
-            yield item
+    return list(fields.items()) if len(fields) <= _MAXIMUM_FIELD_COUNT else []
 
 
 def _is_in_state(graph: Graph, credential: str | bytes) -> bool:

@@ -1,0 +1,16 @@
+# An upgraded job kept the arguments' text, and copied it to new archives
+
+**Found by** the fixer of secrets, a model, from a known issue. A job of 0.2.0 with `--api-key` was extended by six
+checkpoints with a new `--archive`. The key was in four fragments and in two objects of that archive.
+
+**Cause.** The new checkpoints were deltas, whose base was the snapshot of 0.2.0. With a mostly constant state it never
+retires.
+
+**Fix.** An agent does not use a restored snapshot of an earlier release as a base.
+
+**Left.** Checkpoints and archives that an earlier release wrote keep their bytes, also in a copy by `stepmark archive`.
+They are named by their digests, and copies may exist anywhere, so only changing the secret helps.
+
+**Test.** `test_new_checkpoints_have_no_base_of_an_earlier_release` in `tests/fixtures/test_stored_secrets.py`.
+
+**Cost.** One more whole upload after the upgrade.
