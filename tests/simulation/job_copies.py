@@ -10,7 +10,7 @@ from tests.simulation.event_loop import Disk, Host
 COPY_LAUNCH_ID = 1000
 
 
-def run_copy(original: Cluster, seconds: float) -> dict[str, Disk]:
+def run_copy(original: Cluster, seconds: float, launch_count: int = 1) -> dict[str, Disk]:
     """Copy every disk at one instant, and launch the job on those. Return them by host name."""
     copy = Cluster(original.settings, original.rng.getrandbits(32))
     copy.cut_power(*copy.hosts)
@@ -21,8 +21,9 @@ def run_copy(original: Cluster, seconds: float) -> dict[str, Disk]:
         replace(host, disk=host.disk and host.disk.create_image(), processes={}, buffers=[])
         for host in original.hosts
     ]
-    copy.relaunch_job()
-    copy.run_for(seconds)
+    for _ in range(launch_count):
+        copy.relaunch_job()
+        copy.run_for(seconds)
     copy.cut_power(*copy.hosts)
     return {host.name: host.disk for host in copy.hosts if host.disk}
 

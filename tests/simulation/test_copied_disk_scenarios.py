@@ -12,6 +12,7 @@ from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     assert_no_commit,
     drop_writes_to,
+    has_full_redundancy,
     heal_network,
     start_cluster,
     stop_and_shut_down,
@@ -179,3 +180,33 @@ def test_only_current_disk_is_trusted_if_one_old_image_explains_the_others(missi
     cluster.cut_power(*hosts[3 : 3 + missing_count])
     cluster.run_until(lambda: cluster.get_committed_step() > 10, LONG_WAIT_SECONDS)
     cluster.run_to_end()
+
+
+def test_copy_that_was_launched_many_times_is_ignored_after_a_crash():
+    cluster = start_cluster(has_witnesses=False, step_count=200)
+    cluster.cut_power(*cluster.hosts)
+    host = cluster.list_hosts("storage")[0]
+    host.disk = run_copy(cluster, 2.0, launch_count=MAX_WRITERS + 2)[host.name]
+    host.disk.is_copy = True
+    cluster.relaunch_job()
+    assert_no_commit(cluster)
+    assert_copy_is_named(cluster, host)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_second_machine_with_the_same_disk_image_is_ignored(is_restarted):
+    cluster = start_cluster(step_count=60)
+    original = cluster.list_hosts("storage")[0]
+    (clone,) = cluster.add_hosts([("storage",)])
+    cluster.cut_power(clone)
+    clone.disk = original.disk.create_image()
+    if is_restarted:
+        cluster.relaunch_job()
+    cluster.start(clone)
+    cluster.run_until_step(20)
+    assert not clone.find_acceptor().machine.acceptor.confirmed
+    expected = f"ignoring {clone.name}-storage, whose --dir is a copy of that of another live node"
+    assert expected in cluster.find_leader().get_status().message
+    cluster.cut_power(clone)
+    cluster.hosts.remove(clone)
+    assert has_full_redundancy(cluster)

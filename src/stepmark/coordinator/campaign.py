@@ -63,7 +63,7 @@ class Campaign:
         )
         if known := proposer.known:
             registry.named_witnesses = known.witnesses + known.next_witnesses
-            registry.node_names = known.node_names
+            registry.set_node_names(known.node_names)
         excluded = self._copied_disks.choose_excluded_nodes(now, registry.list_job_disks())
         registry.set_excluded_nodes(excluded)
         nodes = registry.get_acceptors()
@@ -88,12 +88,18 @@ class Campaign:
     def describe_copied_disks(self) -> str:
         reports = self._registry.excluded.values()
         names = [r.info.name for r in reports if r.node_id in self._copied_disks.proven]
-        if not names:
-            return ""
-        return (
-            f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
-            "keep that directory, and restart with the right one or a new one"
-        )
+        if names:
+            return (
+                f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
+                "keep that directory, and restart with the right one or a new one"
+            )
+        names = [report.info.name for report in self._registry.duplicates.values()]
+        if names:
+            return (
+                f"ignoring {join_names(names)}, whose --dir is a copy of that of another live "
+                "node; restart with a new one"
+            )
+        return ""
 
     def describe_missing_quorum(self) -> str:
         record, nodes = self._proposer.known, self._registry.get_acceptors()

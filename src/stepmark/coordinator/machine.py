@@ -8,6 +8,7 @@ import random
 from msgspec.structs import replace
 
 from stepmark.coordinator.campaign import Campaign
+from stepmark.coordinator.committed_outcome import CommittedOutcome
 from stepmark.coordinator.context import CoordinatorAction, CoordinatorContext
 from stepmark.coordinator.drains import should_yield_leadership
 from stepmark.coordinator.leader import Leader, LeaderDecision
@@ -74,6 +75,7 @@ class CoordinatorMachine:
         )
         self._own_config = config
         """context.config has the options of the launch instead, once it has fixed them."""
+        self._committed_outcome = CommittedOutcome(context)
         self._history = FailureHistory()
         self._recorder = FailureRecorder(context)
         self.membership = Membership(config.failure_timeout)
@@ -94,7 +96,8 @@ class CoordinatorMachine:
                     return False
                 return self.registry.add_report(now, message)
             case RecordContent():
-                self.proposer.handle_content(message)
+                if not self._committed_outcome.handle_content(message):
+                    self.proposer.handle_content(message)
             case FragmentsConfirmed():
                 return self.leader is not None and self.leader.handle_confirmation(message)
             case Command() if message.job_id not in (0, self.registry.job_id):
@@ -131,6 +134,7 @@ class CoordinatorMachine:
             self.leader = None
             self._operations.discard_edit()
             self._announce_coordinators(now)
+            self._committed_outcome.fetch_record(now, registry.get_acceptors())
         proposer.send_messages(now, registry.get_acceptors())
         actions, context.actions = context.actions, []
         return actions
@@ -190,14 +194,15 @@ class CoordinatorMachine:
         )
 
     def get_status(self, now: float, include_nodes: bool) -> JobStatus:
+        status = self._create_status(now, include_nodes)
         status = replace(
-            self._create_status(now, include_nodes),
+            status,
             job_id=self.registry.job_id,
             join_digest=self.context.info.join_digest,
             foreign_machines=self.other_jobs.list_machines(),
             superseded_launch_ids=self._superseded_launch_ids
             if self.leader and self.leader.get_outcome()
-            else self._campaign.unrecoverable.launch_ids,
+            else status.superseded_launch_ids,
         )
         if (warning := self._campaign.describe_copied_disks()) and status.state not in FINAL_STATES:
             return replace(status, message="; ".join(filter(None, (status.message, warning))))
@@ -213,7 +218,8 @@ class CoordinatorMachine:
 
     def _create_status(self, now: float, include_nodes: bool) -> JobStatus:
         self._observe_clock(now)
-        context, record, campaign = self.context, self.proposer.committed, self._campaign
+        context, campaign, final_record = self.context, self._campaign, self._find_final_record()
+        record = final_record or self.proposer.committed
         checkpoint = record.get_newest_checkpoint() if record else None
         missing_quorum = campaign.describe_missing_quorum()
         state: JobState = "waiting" if missing_quorum else "recovering" if record else "starting"
@@ -239,8 +245,17 @@ class CoordinatorMachine:
             coordinators=self.proposer.coordinators,
             counters=counters | context.gauges,
             nodes=list_nodes(context, self.leader) if include_nodes else (),
+            superseded_launch_ids=campaign.unrecoverable.launch_ids,
         )
         status = status.add_variables(record) if record else status
+        if final_record and (outcome := final_record.outcome):
+            return replace(
+                status.add_archive(final_record, context.unix_time),
+                state=outcome.state,
+                message=outcome.message,
+                is_leader=False,
+                superseded_launch_ids=outcome.launch_ids,
+            )
         if include_nodes and status.is_leader:  # The launchers' polls need none of this.
             encoded = context.live_timeline.encode(context.unix_time)
             status = add_failure_history(status, encoded, self._recorder.log)
@@ -249,6 +264,13 @@ class CoordinatorMachine:
         if include_nodes:
             status = replace(status, profile=get_profile(self.leader))
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
+
+    def _find_final_record(self) -> ControlRecord | None:
+        """Return the record that has ended this launch, if no leader can be elected."""
+        record = None if self.leader else self._committed_outcome.get_final_record()
+        if record and not self.proposer.has_quorum(record, self.registry.get_acceptors()):
+            return record
+        return None
 
     def _has_quorum(self, now: float) -> bool:
         """Whether it leads a quorum that has recently reported. No commit depends on it.

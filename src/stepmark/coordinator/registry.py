@@ -26,6 +26,8 @@ class Registry:
         self.witnesses: dict[int, StorageReport] = {}
         self.excluded: dict[int, StorageReport] = {}
         """By process id: the storage nodes and witnesses that may hold another copy of the job."""
+        self.duplicates: dict[int, StorageReport] = {}
+        """By process id: those whose identity a live node under another name has too."""
         self.named_witnesses: tuple[int, ...] = ()
         """Those of the highest known record. On an old disk image, one may hold no job."""
         self.agents: dict[int, AgentReport] = {}
@@ -89,6 +91,7 @@ class Registry:
         self.repair_agents.pop(process_id, None)
         self.coordinators.pop(process_id, None)
         self.excluded.pop(process_id, None)
+        self.duplicates.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
             del self.storage[report.node_id]
             self.storage_revision += 1
@@ -110,6 +113,11 @@ class Registry:
         """Return the storage nodes and witnesses of this job, or of none, also if excluded."""
         reports = (*self.excluded.values(), *self.witnesses.values(), *self.storage.values())
         return {report.node_id: report for report in reports if report.job_id in (0, self.job_id)}
+
+    def set_node_names(self, names: Mapping[int, str]) -> None:
+        self.node_names = names
+        for report in list(self.duplicates.values()):
+            self._add_storage_report(report)
 
     def set_excluded_nodes(self, node_ids: Collection[int]) -> None:
         admitted = [report for report in self.excluded.values() if report.node_id not in node_ids]
@@ -223,9 +231,19 @@ class Registry:
         self._stage_counts[stage] -= 1
         return not self._stage_counts[stage]
 
+    def _is_duplicate(self, report: StorageReport) -> bool:
+        """Two disks must not vote as one node. The record's name wins, and else the first."""
+        live = self.storage.get(report.node_id) or self.witnesses.get(report.node_id)
+        names = (live.info.name, self.node_names.get(report.node_id)) if live else ()
+        return bool(names) and report.info.name not in names
+
     def _add_storage_report(self, report: StorageReport) -> bool:
         if report.info.process_id in self.excluded:
             self.excluded[report.info.process_id] = report
+            return False
+        self.duplicates.pop(report.info.process_id, None)
+        if self._is_duplicate(report):
+            self.duplicates[report.info.process_id] = report
             return False
         if report.is_witness:
             known, self.witnesses[report.node_id] = self.witnesses.get(report.node_id), report
@@ -258,7 +276,13 @@ def _get_availability(report: StorageReport) -> tuple[object, ...]:
 
 
 def _get_vote(report: StorageReport) -> tuple[object, ...]:
-    return report.promised_generation, report.accepted, report.probe, report.leader_is_silent
+    return (
+        report.promised_generation,
+        report.accepted,
+        report.probe,
+        report.leader_is_silent,
+        report.has_committed_outcome,
+    )
 
 
 def _get_upload_stage(report: AgentReport) -> tuple[object, ...]:

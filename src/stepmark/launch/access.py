@@ -6,8 +6,6 @@ import stat
 import tempfile
 from pathlib import Path
 
-import msgspec
-
 from stepmark.errors import UsageError
 from stepmark.protocol.config import EVENT_LOG_NAME
 from stepmark.protocol.text import join_names
@@ -16,7 +14,7 @@ from stepmark.reader.run_directory import CREATED_NAME, LAUNCH_NAME, TOKEN_NAME,
 
 _FILE_NAMES = "|".join(map(re.escape, (CREATED_NAME, EVENT_LOG_NAME, LAUNCH_NAME, TOKEN_NAME)))
 _RESERVED_NAME = re.compile(
-    rf"(storage|agent|coordinator)(-\d+)?|logs|cache|trace|{LEASE_DIRECTORY_NAME}"
+    rf"(storage|witness|agent|coordinator)(-\d+)?|logs|cache|trace|{LEASE_DIRECTORY_NAME}"
     rf"|({_FILE_NAMES})(\.new)?"
 )
 
@@ -52,7 +50,7 @@ def check_token_file(token_file: Path) -> None:
 def _has_launch_info(run_dir: Path) -> bool:
     try:
         read_launch_info(run_dir)
-    except (UsageError, msgspec.DecodeError):
+    except UsageError:
         return False
     return True
 

@@ -83,13 +83,15 @@ def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
         or status.generation >= previous.generation
     ):
         return status
-    keeps_reported_state = status.state in ("waiting", "failed")
+    keeps_reported_state = status.state in ("waiting", *FINAL_STATES)
     return replace(
         previous,
         state=status.state if keeps_reported_state else "recovering",
         message=status.message if keeps_reported_state else "electing a leader",
         is_leader=False,
         has_quorum=False,
+        superseded_launch_ids=status.superseded_launch_ids,
+        archive=status.archive or previous.archive,
     )
 
 
@@ -182,12 +184,12 @@ def _wait_for_end(
                 "another job with the same --join has ended. To join that one, empty the directory."
             )
         if status is None:
-            if (error := poller.client.authentication_error) and not is_created:
+            error = None if is_created else poller.client.authentication_error
+            if error and poller.client.are_credentials_rejected():
                 raise UsageError(error)
             if time.monotonic() - reply_time > plan.job.failure_timeout:
-                silent = JobStatus(
-                    state="waiting", message=poller.client.job_error or "no coordinator answers"
-                )
+                message = poller.client.job_error or error or "no coordinator answers"
+                silent = JobStatus(state="waiting", message=message)
                 observer.show_status(retain_progress(shown, silent))
             continue
         reply_time = time.monotonic()

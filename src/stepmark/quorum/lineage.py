@@ -8,7 +8,7 @@ from typing import NamedTuple
 from stepmark.quorum.record import ControlRecord
 
 MAX_WRITERS = 6
-"""In a storage node's report."""
+"""In the report of a storage node that has applied a commit since its start."""
 
 
 class Lineage(NamedTuple):

@@ -58,6 +58,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     """An earlier identity of this disk and a key, for each of its fragments that is gone."""
     lineage: Lineage = NO_LINEAGE
     """Of the last commit that the node has applied, or of the record that it started with."""
+    has_committed_outcome: bool = False
+    """The record of `accepted` has an outcome, and the node knows it to be committed."""
 
     @property
     def disk_is_healthy(self) -> bool:

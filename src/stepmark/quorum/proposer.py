@@ -87,7 +87,11 @@ class Proposer:
         holders = [report for report in nodes.values() if report.accepted == highest]
         if self.known and self.known.version == highest:
             lineage = create_lineage(self.known)  # A copy of the job may have the same version.
-            if not any(lineage.diverges_from(report.lineage) for report in holders[:1]):
+            if all(
+                report.job_id in (0, self.known.job_id)
+                and not lineage.diverges_from(report.lineage)
+                for report in holders[:1]
+            ):
                 return self.known
         if highest != NO_VERSION and now - self._read_time >= self._retry_seconds / 4:
             self._read_time = now

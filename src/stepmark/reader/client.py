@@ -55,7 +55,8 @@ class ControlClient:
         self._generation = self._generation_job_id = 0
         self._leader_address: Address | None = None
         self._busy: set[Address] = set()
-        self._is_refusing: dict[Address, bool] = {}
+        self._errors: dict[Address, type[OSError] | None] = {}
+        """Of the last request to each coordinator."""
 
     def get_status(
         self, include_nodes: bool = True, commands: Sequence[Command] = ()
@@ -74,7 +75,7 @@ class ControlClient:
         self._observe_replies(replies)
         return max(
             replies,
-            key=lambda s: (s.is_leader, s.generation, s.state == "failed", len(s.nodes)),
+            key=lambda s: (s.is_leader, s.generation, s.state in FINAL_STATES, len(s.nodes)),
             default=None,
         )
 
@@ -97,7 +98,11 @@ class ControlClient:
     def are_coordinators_refusing(self, excluded: Iterable[Address]) -> bool:
         """Whether others are known, and each refused the connection of its last request."""
         addresses = self._addresses.difference(excluded)
-        return bool(addresses) and all(map(self._is_refusing.get, addresses))
+        return set(map(self._errors.get, addresses)) == {ConnectionRefusedError}
+
+    def are_credentials_rejected(self) -> bool:
+        """Whether every seed rejected the last request. Fewer may be hosts of another job."""
+        return set(map(self._errors.get, self._seeds)) == {AuthenticationError}
 
     def close(self) -> None:
         self._pool.close()
@@ -155,7 +160,8 @@ class ControlClient:
         results: queue.SimpleQueue[ReplyT | None] = queue.SimpleQueue()
 
         def query_coordinator(address: Address) -> None:
-            reply, is_refusing = None, False
+            reply: ReplyT | None = None
+            error_type: type[OSError] | None = None
             try:
                 with self._pool.borrow_connection(address, self._timeout_seconds) as connection:
                     for message in messages:
@@ -165,10 +171,11 @@ class ControlClient:
                     self._leader_address = address
             except AuthenticationError as error:
                 self.authentication_error = f"coordinator {address[0]}:{address[1]}: {error}"
+                error_type = AuthenticationError
             except OSError as error:
-                is_refusing = isinstance(error, ConnectionRefusedError)
+                error_type = type(error)
             finally:
-                self._is_refusing[address] = is_refusing
+                self._errors[address] = error_type
                 self._busy.discard(address)
                 results.put(reply)
 

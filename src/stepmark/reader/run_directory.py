@@ -85,6 +85,10 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
         return msgspec.json.decode((run_dir / LAUNCH_NAME).read_bytes(), type=LaunchInfo)
     except (FileNotFoundError, NotADirectoryError):
         raise UsageError(f"{run_dir} is not a run directory: it has no {LAUNCH_NAME}") from None
+    except msgspec.DecodeError as error:
+        raise UsageError(
+            f"{run_dir / LAUNCH_NAME} is damaged ({error}); the next launch writes it again"
+        ) from None
 
 
 def is_running_on_this_host(run_dir: Path, info: LaunchInfo) -> bool:

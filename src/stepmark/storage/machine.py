@@ -92,10 +92,11 @@ class StorageMachine:
         """For each request whose attempt is unresolved."""
         self._expected: set[FragmentId] = set()
         self._wiped_fragments: tuple[tuple[int, ObjectKey], ...] = ()
-        self._announced_commit = self._applied = NO_VERSION
+        self._announced_commit = self._applied = self._outcome_version = NO_VERSION
         self._lineage = NO_LINEAGE
         if state.encoded_record:
-            self._lineage = create_lineage(decode_envelope(state.encoded_record, ControlRecord))
+            record = decode_envelope(state.encoded_record, ControlRecord)
+            self._lineage = create_lineage(record, max_writers=None)
         self._leader_time = float("-inf")
         self._persisting = False
         self._report_count = 0
@@ -210,12 +211,12 @@ class StorageMachine:
 
     def _handle_directive(self, now: float, directive: StorageDirective) -> list[StorageAction]:
         acceptor = self.acceptor
-        before = (acceptor.confirmed, acceptor.probe)
+        before = (acceptor.confirmed, acceptor.probe, self._outcome_version)
         if not acceptor.handle_directive(directive):
             return []
         self._leader_time = now if directive.active else float("-inf")
         actions = [*self._apply_commit(directive.committed), *self._persist_changes()]
-        if before != (acceptor.confirmed, acceptor.probe):
+        if before != (acceptor.confirmed, acceptor.probe, self._outcome_version):
             actions.append(self._publish_report(now))
         return actions
 
@@ -245,6 +246,7 @@ class StorageMachine:
         self._applied = durable.accepted
         record = decode_envelope(durable.encoded_record, ControlRecord)
         self._lineage = create_lineage(record)
+        self._outcome_version = record.version if record.outcome else NO_VERSION
         live_keys = set(record.archive.source_keys)
         self._expected = set()
         for stored in record.iterate_objects():
@@ -304,5 +306,6 @@ class StorageMachine:
                 refuses_fragments=self.health.is_refusing_fragments(),
                 wiped_fragments=self._wiped_fragments,
                 lineage=self._lineage,
+                has_committed_outcome=durable.accepted == self._outcome_version != NO_VERSION,
             )
         )

@@ -13,6 +13,7 @@ from stepmark.launch.access import check_token_file
 from stepmark.launch.plan import plan_local_cluster
 from stepmark.parts.external_directory import open_external_directory
 from stepmark.protocol.config import JobConfig
+from stepmark.reader.run_directory import read_launch_info
 
 
 def get_mode(path):
@@ -79,3 +80,13 @@ def test_export_is_private_and_follows_no_symbolic_link(tmp_path):
     assert other_file.read_text() == "user data"
     modes = [get_mode(destination / name) for name in (".", "objects", "objects/first", "record")]
     assert modes == [0o700, 0o700, 0o600, 0o600]
+
+
+@pytest.mark.parametrize("name", ["witness", "witness-0"])
+def test_directory_with_a_witness_needs_no_launch_info(tmp_path, name):
+    (tmp_path / name).mkdir()
+    (tmp_path / "launch.json").touch()
+    with pytest.raises(UsageError, match=r"launch\.json is damaged"):
+        read_launch_info(tmp_path)
+    plan_launch(tmp_path)
+    assert read_launch_info(tmp_path).is_local

@@ -16,3 +16,9 @@ def test_standby_does_not_reset_the_progress_line():
 def test_failure_without_a_leader_is_kept():
     status = retain_progress(RUNNING, JobStatus(state="failed", message="data is lost"))
     assert (status.state, status.message, status.committed_step) == ("failed", "data is lost", 40)
+
+
+def test_outcome_from_a_record_of_an_earlier_generation_is_kept():
+    final = JobStatus(state="finished", generation=1, superseded_launch_ids=(7,))
+    status = retain_progress(RUNNING, final)
+    assert (status.state, status.superseded_launch_ids) == ("finished", (7,))

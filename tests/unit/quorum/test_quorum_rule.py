@@ -1,13 +1,16 @@
 """The intersection properties that elections and commits rely on."""
 
 from itertools import combinations, product
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from stepmark.quorum.electorate import Electorate
 from stepmark.quorum.record import ControlRecord, Version, has_quorum
+from stepmark.quorum.shutdown import find_shutdown_quorum
 
 NODE_IDS = st.integers(1, 9)
 VOTER_SETS = st.lists(NODE_IDS, min_size=3, max_size=7, unique=True).map(tuple)
@@ -79,3 +82,24 @@ def test_quorums_with_witnesses_share_a_current_disk(voter_count, witness_count)
             for later in quorums if electorate.has_quorum_after_wipe(earlier, {wiped}) else ():
                 shared = later.keys() & earlier
                 assert len(shared) >= 2 or any(later[node] or wiped in later for node in shared)
+
+
+@pytest.mark.parametrize("voter_count", [3, 4, 5, 6, 7])
+def test_two_restarts_from_one_shutdown_share_a_current_disk(voter_count):
+    """The one old image is a disk that is rolled back to its mark, or returns after a wipe."""
+    voters = tuple(range(1, voter_count + 1))
+    record = replace(create_record(voters), node_names={node: f"host{node}" for node in voters})
+
+    def create_report(node):
+        info = SimpleNamespace(name=f"host{abs(node)}", process_id=node)
+        return SimpleNamespace(info=info, accepted=record.version, shutdown_version=record.version)
+
+    restarts = []
+    for signs in product([1, 0, -1], repeat=voter_count):  # Present, absent or replaced.
+        nodes = {node * sign for node, sign in zip(voters, signs, strict=True) if sign}
+        marked = find_shutdown_quorum(record, {node: create_report(node) for node in nodes})
+        if has_quorum(record, dict.fromkeys(marked, True)):
+            restarts.append((marked, {-node for node in nodes if node < 0}))
+    assert any(len(marked) == voter_count // 2 + 1 for marked, _ in restarts)
+    for (first, first_wiped), (second, _) in product(restarts, repeat=2):
+        assert len(first & second) + len(first_wiped & second) >= 2
