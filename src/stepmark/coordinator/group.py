@@ -56,6 +56,7 @@ class RankGroup:
         self._generation = record.version.generation
         self._start_time = self._event_time = now
         self._preloads: dict[int, int] = {}
+        self._interruption_time: float | None = None
 
     def observe_reports(self, now: float) -> FailureDiagnosis | None:
         agents = self._context.registry.agents
@@ -92,6 +93,20 @@ class RankGroup:
             report.progress.activity == "throttled" and report.stalled_seconds >= minimum_seconds
             for report in self.reports
         )
+
+    def is_waiting_for_commit(self) -> bool:
+        """Whether a rank can run no step, and cannot finish, until a checkpoint commits."""
+        return any(report.progress.activity in ("holding", "throttled") for report in self.reports)
+
+    def should_interrupt_finishing(self, now: float, is_requested: bool) -> bool:
+        """The code after the loop gets one failure timeout to return. A resume runs it again."""
+        activities = {report.progress.activity for report in self.reports}
+        if not (is_requested and self.is_running and "finishing" in activities):
+            self._interruption_time = None
+            return False
+        timeout = self._context.config.failure_timeout
+        self._interruption_time = self._interruption_time or now + timeout
+        return now >= self._interruption_time
 
     def advance_checkpoints(
         self, now: float, record: ControlRecord, can_store: bool, due: bool, hold: bool

@@ -180,6 +180,7 @@ class Leader:
         committed = group.checkpoints.committed
         is_moving = not self.draining.isdisjoint((context.info.process_id, *group.assignments))
         is_held = committed is not None and committed.held and not committed.final
+        is_held |= group.should_interrupt_finishing(now, self._must_stop or is_moving)
         if group.has_returned:
             self._end_job("finished")
         elif step := group.checkpoints.aborted_milestone:

@@ -24,7 +24,8 @@ def add_leader_status(
     """status.message names the missing storage nodes if there is no quorum."""
     group = leader.group
     state, message = _get_state(leader, status.message)
-    if state == "running" and group and group.is_throttled(context.config.failure_timeout):
+    is_active = state in ("running", "waiting") and not leader.record.outcome
+    if is_active and group and group.is_throttled(context.config.failure_timeout):
         message = "; ".join(filter(None, (THROTTLED_MESSAGE, message)))
     status = leader.drains.add_status(status, leader.record)
     intervals = group.checkpoints.get_intervals(leader.record) if group else None
@@ -142,11 +143,16 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
             (report.progress_text for report in group.reports if report.progress_text), ""
         )
         return ("waiting", blocked[0]) if blocked else (preparing, progress_text)
+    plan = leader.drains.plan
+    is_leaving = plan.must_stop or not all(drain.is_complete for drain in plan.drains)
+    is_blocked = group.is_waiting_for_commit()
     if not storage.can_store():
-        return "running", (
+        return "waiting" if is_leaving or is_blocked else "running", (
             f"checkpoints need {storage.parity_count + 1} failure domains, "
             f"and {storage.domain_count} are up; a domain is one host, or one --failure-domain"
         )
+    if (is_leaving or is_blocked) and group.checkpoints.is_failing(is_leaving):
+        return "waiting", group.checkpoints.last_error
     if ranks := group.list_lagging_ranks():
         return "running", f"waiting for rank {join_names(ranks)}"
     message = group.checkpoints.last_error or _describe_repeated_failures(leader)

@@ -31,6 +31,8 @@ from stepmark.quorum.record import ControlRecord
 PROGRESS_TIMEOUTS = 4
 STOP_TIMEOUTS = 4
 """In a stop or a move, the step after the snapshot may be late by this many failure timeouts."""
+PERSISTENT_ABORT_COUNT = 3
+"""After this many aborts in a row, the next attempt is not expected to commit either."""
 
 
 class Checkpoints(Committer):
@@ -57,7 +59,7 @@ class Checkpoints(Committer):
         self._proposed_reports: list[AgentReport] = []
         self._request_interval_seconds: float | None = None
         self._abort_count, context.milestone_abort_count = context.milestone_abort_count, 0
-        self._is_retry_due = False
+        self._is_retry_due = self._was_hold_aborted = False
         self._retry_time = now + self._get_retry_delay() * bool(self._abort_count)
         self._hold_time: float | None = None
 
@@ -91,6 +93,11 @@ class Checkpoints(Committer):
 
     def has_snapshot(self) -> bool:
         return self.attempt is not None and self.attempt.snapshot_time is not None
+
+    def is_failing(self, is_hold_required: bool) -> bool:
+        """Whether the attempts keep aborting. A stop or a drain gets one attempt of its own."""
+        is_tried = self._was_hold_aborted or not is_hold_required
+        return is_tried and self._abort_count >= PERSISTENT_ABORT_COUNT
 
     def is_held(self, reports: list[AgentReport]) -> bool:
         """Whether these ranks have taken the generation's last snapshot, short of the job's end."""
@@ -279,6 +286,7 @@ class Checkpoints(Committer):
         self.last_error = f"the last checkpoint was aborted: {reason}"
         self._retry_time = now + self._get_retry_delay()
         self._abort_count += 1
+        self._was_hold_aborted = bool(self.permit and self.permit.hold)
         snapshot = attempt.first_snapshot
         if snapshot and not snapshot.final and self._context.config.is_milestone(snapshot.step):
             self.aborted_milestone = snapshot.step

@@ -1,0 +1,128 @@
+"""A stop or a drain takes effect in bounded time, or shows as `waiting`, which ends a launcher."""
+
+import pytest
+
+from stepmark.protocol.control import Command
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
+from tests.simulation.scenario_steps import LONG_WAIT_SECONDS, find_agent, start_cluster
+from tests.simulation.worker_model import Session
+
+STEP_SECONDS = 20.0
+
+
+def get_status(cluster):
+    return cluster.find_leader().get_status()
+
+
+def set_disks_full(cluster, is_full):
+    for host in cluster.list_hosts("storage"):
+        host.disk.is_full = is_full
+
+
+def start_long_evaluation(monkeypatch):
+    """Return a cluster whose ranks call collectives after the loop while durations is not empty."""
+    run_collective, durations = Session._run_collective, [0.1]
+
+    def run_evaluation(session, *arguments):
+        if session.worker.read_progress().activity == "finishing":
+            while (yield from run_collective(session, len(durations))):
+                yield from session._wait_until(lambda _: False, 0.1)
+        return (yield from run_collective(session, *arguments))
+
+    monkeypatch.setattr(Session, "_run_collective", run_evaluation)
+    cluster = start_cluster(step_count=6, spares=1)
+    cluster.run_until_step(6)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    return cluster, durations
+
+
+def test_stop_interrupts_the_code_after_the_loop(monkeypatch):
+    cluster, durations = start_long_evaluation(monkeypatch)
+    for _ in range(2):  # The second launch takes no checkpoint of its own.
+        cluster.send_command(Command("stop"))
+        cluster.run_until(lambda: cluster.checker.newest.outcome, 2 * FAILURE_TIMEOUT)
+        assert (cluster.checker.newest.outcome.state, cluster.get_committed_step()) == (
+            "stopped",
+            6,
+        )
+        cluster.relaunch_job()
+        cluster.run_for(LONG_WAIT_SECONDS)
+    durations.clear()
+    cluster.run_to_end()
+
+
+def test_job_that_returns_just_after_a_stop_finishes(monkeypatch):
+    cluster, durations = start_long_evaluation(monkeypatch)
+    cluster.send_command(Command("stop"))
+    cluster.run_for(FAILURE_TIMEOUT / 4)
+    durations.clear()
+    cluster.run_to_end()
+
+
+def test_drain_interrupts_the_code_after_the_loop(monkeypatch):
+    cluster, durations = start_long_evaluation(monkeypatch)
+    machine = find_agent(cluster, 0).host.name
+    cluster.send_command(Command("drain", machine=machine))
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert get_status(cluster).drained == (machine,)
+    durations.clear()
+    cluster.run_to_end()
+    assert not cluster.list_events("failure")
+
+
+@pytest.mark.parametrize("action", ["stop", "drain", None])
+def test_job_shows_as_waiting_while_a_checkpoint_that_it_needs_aborts(action):
+    cluster = start_cluster(step_count=100, spares=1)
+    set_disks_full(cluster, True)
+    cluster.run_until(lambda: len(cluster.list_events("abort")) >= 4)
+    assert get_status(cluster).state == "running"  # The steps go on.
+    if action:
+        cluster.send_command(Command(action, machine=find_agent(cluster, 0).host.name))
+    cluster.run_until(lambda: get_status(cluster).state == "waiting", 15.0 if action else 60.0)
+    for _ in range(50):
+        cluster.run_for(0.5)
+        assert get_status(cluster).state == "waiting"
+    assert "aborted" in get_status(cluster).message
+    set_disks_full(cluster, False)
+    committed_step = cluster.get_committed_step()
+    cluster.run_until_step(committed_step + 1)
+
+
+def test_stop_shows_as_waiting_without_enough_failure_domains():
+    cluster = start_cluster(step_count=1000)
+    for host in cluster.list_hosts("storage")[:2]:
+        cluster.destroy_host(host)
+        cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.send_command(Command("stop"))
+    cluster.run_for(FAILURE_TIMEOUT)
+    assert get_status(cluster).state == "waiting"
+
+
+def test_stop_with_long_steps_and_one_abort_never_shows_as_waiting():
+    options = {"checkpoint_steps": 100, "step_timeout": 1000.0}
+    cluster = Cluster(Settings(step_seconds=STEP_SECONDS, options=options))
+    cluster.run_until(lambda: cluster.list_events("running"))
+    set_disks_full(cluster, True)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.list_events("abort"))
+    set_disks_full(cluster, False)
+    while not cluster.checker.newest.outcome:
+        assert get_status(cluster).state == "running"
+        cluster.run_for(0.5)
+    assert cluster.get_committed_step() > 0
+
+
+def test_stop_takes_two_steps_if_the_collective_comes_first(monkeypatch):
+    run_step = Session._run_step
+
+    def run_step_and_compute(session):
+        yield from run_step(session)
+        yield from session._wait_until(lambda _: False, STEP_SECONDS)
+
+    monkeypatch.setattr(Session, "_run_step", run_step_and_compute)
+    cluster = Cluster(Settings(step_seconds=0.01, options={"checkpoint_steps": 100}))
+    cluster.run_until(lambda: cluster.list_events("running"))
+    cluster.run_for(1.1 * STEP_SECONDS)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome, 2 * STEP_SECONDS)
+    assert cluster.get_committed_step() == 2
