@@ -21,8 +21,9 @@ from msgspec.structs import replace
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.config import NodeConfig, Role, digest_join_list
+from stepmark.protocol.descendants import compute_tag, kill_tagged, tag_descendants
 from stepmark.protocol.limits import describe_limit
-from stepmark.protocol.process import bind_to_parent
+from stepmark.protocol.process import bind_to_parent, call_at_parent_exit
 from stepmark.quorum.messages import NodeInfo
 from stepmark.transport.sockets import receive_message
 
@@ -126,10 +127,14 @@ def main() -> None:
     launcher = socket.socket(fileno=sys.stdin.fileno())
 
     def report_sigterm(*_: object) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The job's children look for this.
         with suppress(OSError):
             launcher.send(SIGTERM_REPORT, socket.MSG_DONTWAIT)
 
     signal.signal(signal.SIGTERM, report_sigterm)
     config = receive_message(launcher, msgspec.msgpack.Decoder(NodeConfig))
     logging.basicConfig(format=f"[{config.name.replace('%', '%%')}] %(message)s")
+    if config.role == "agent":  # As long as the launcher lives, it kills them instead.
+        tag_descendants(tag := compute_tag(config.launch_id, os.getpid()))
+        call_at_parent_exit(lambda: kill_tagged([tag]))
     asyncio.run(_run_node(config, launcher))

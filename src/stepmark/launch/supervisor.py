@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from stepmark.errors import StepmarkError
 from stepmark.launch.node_main import IMPORTED_REPORT, PERMANENT_FAILURE_EXIT_CODE, SIGTERM_REPORT
 from stepmark.protocol.config import AgentMemory, NodeConfig, Role
+from stepmark.protocol.descendants import compute_tag, kill_tagged
 from stepmark.protocol.limits import describe_limit
 from stepmark.protocol.process import PYTHON_COMMAND, is_suspended
 from stepmark.reader.lease import RENEWAL_SECONDS, DirectoryLease
@@ -22,6 +23,8 @@ from stepmark.system_calls import create_memory_file, open_pidfd
 from stepmark.transport.sockets import send_message
 
 EXIT_TIMEOUT_SECONDS = 6.0
+KILL_TIMEOUT_SECONDS = 30.0
+"""SIGKILL does not end a process whose disk hangs. The launcher then leaves it behind."""
 IMPORT_CRASH_LIMIT = 5
 """A node that crashes this often in a row before it has imported its code ends the launch."""
 SIGTERM_GRACE_SECONDS = 1.0
@@ -69,6 +72,23 @@ def _read_reports(slot: _Slot, now: float) -> None:
             slot.sigterm_time = slot.sigterm_time or now
 
 
+def _kill_processes(slots: Sequence[_Slot]) -> None:
+    """A process group's id stays reserved until its leader is waited for."""
+    processes = [(slot.config, slot.process.pid) for slot in slots if slot.process]
+    for _, pid in processes:
+        with suppress(ProcessLookupError):
+            os.killpg(pid, signal.SIGKILL)
+    kill_tagged({compute_tag(c.launch_id, pid) for c, pid in processes if c.role == "agent"})
+
+
+def _wait_for_exits(slots: Sequence[_Slot], timeout_seconds: float) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    for slot in slots:
+        with selectors.DefaultSelector() as selector:
+            selector.register(slot.exit_descriptor, selectors.EVENT_READ)
+            selector.select(max(0.0, deadline - time.monotonic()))
+
+
 class Supervisor:
     """Use it from the main thread: the kernel ends a child when the starting thread ends."""
 
@@ -96,8 +116,9 @@ class Supervisor:
         if now >= self._suspension_check_time:
             self._suspension_check_time = now + SUSPENSION_LIMIT_SECONDS / 20
             self._kill_suspended(now)
-        for key, _ in self._selector.select(timeout_seconds):
-            slot = key.data
+        exited = [key.data for key, _ in self._selector.select(timeout_seconds)]
+        _kill_processes(exited)
+        for slot in exited:
             _read_reports(slot, now)
             exit_code = self._reap_node(slot)
             if exit_code == PERMANENT_FAILURE_EXIT_CODE:
@@ -130,15 +151,14 @@ class Supervisor:
     ) -> None:
         """End the nodes with these roles for good, by force after timeout_seconds."""
         running = [s for s in self._slots if s.config.role in roles and s.process]
-        deadline = time.monotonic() + timeout_seconds
         for slot in running:
             if slot.connection:
                 slot.connection.close()
+        responsive = [s for s in running if s.process and not is_suspended(s.process.pid)]
+        _wait_for_exits(responsive, timeout_seconds)
+        _kill_processes(running)
+        _wait_for_exits(running, KILL_TIMEOUT_SECONDS)
         for slot in running:
-            if slot.process and not is_suspended(slot.process.pid):
-                with selectors.DefaultSelector() as selector:
-                    selector.register(slot.exit_descriptor, selectors.EVENT_READ)
-                    selector.select(max(0.0, deadline - time.monotonic()))
             self._reap_node(slot)
         for slot in self._slots:
             for descriptor in _list_memory_descriptors(slot.config) * (slot.config.role in roles):
@@ -165,12 +185,10 @@ class Supervisor:
         with suppress(ConnectionError):
             send_message(slot.connection, config)
 
-    def _reap_node(self, slot: _Slot) -> int:
-        """Kill the process group, whose id stays reserved until its leader is waited for."""
+    def _reap_node(self, slot: _Slot) -> int | None:
+        """Call it after _kill_processes. Return None if the process has yet to exit."""
         assert slot.process and slot.connection
-        with suppress(ProcessLookupError):
-            os.killpg(slot.process.pid, signal.SIGKILL)
-        exit_code = slot.process.wait()
+        exit_code = slot.process.poll()
         self._selector.unregister(slot.exit_descriptor)
         os.close(slot.exit_descriptor)
         slot.connection.close()

@@ -4,8 +4,10 @@ import ctypes
 import os
 import signal
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import Literal
 
 PYTHON_COMMAND = (sys.executable, "-u", "-P", "-m", "stepmark.protocol.entry_point")
 """Takes the name of a module that has a main(), and its arguments."""
@@ -23,6 +25,31 @@ def bind_to_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+
+
+def call_at_parent_exit(clean_up: Callable[[], None]) -> None:
+    """After bind_to_parent, call clean_up before this process ends with its parent."""
+    parent_pid = os.getppid()
+
+    def end_if_orphaned(*_: object) -> None:
+        if os.getppid() != parent_pid:
+            clean_up()
+            signal.raise_signal(signal.SIGKILL)
+
+    signal.signal(signal.SIGCONT, end_if_orphaned)  # No other signal reaches a stopped process.
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGCONT)
+
+
+def close_in_forked_children(descriptor: int) -> None:
+    """The number stays in use, because an object of the child may close it later."""
+    original = os.fstat(descriptor)
+
+    def replace_descriptor() -> None:
+        with suppress(OSError), open(os.devnull, "rb") as replacement:
+            if os.path.samestat(os.fstat(descriptor), original):
+                os.dup2(replacement.fileno(), descriptor, inheritable=False)
+
+    os.register_at_fork(after_in_child=replace_descriptor)
 
 
 def adopt_orphans() -> None:
@@ -45,6 +72,17 @@ def list_children(pid: int) -> list[int]:
 def read_stat_fields(pid: int) -> list[bytes]:
     """Return the fields of /proc/PID/stat from the state on. The name before it may hold spaces."""
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
+
+
+def get_sigterm_action(pid: int) -> Literal["default", "ignored", "caught"] | None:
+    """Return None if the process is gone."""
+    try:
+        ignored, caught = (
+            int(mask) >> signal.SIGTERM - 1 & 1 for mask in read_stat_fields(pid)[30:32]
+        )
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return "ignored" if ignored else "caught" if caught else "default"
 
 
 def is_suspended(pid: int) -> bool:

@@ -27,11 +27,12 @@ from stepmark.data.rules import select_rules_version
 from stepmark.errors import DataError, StepmarkError
 from stepmark.parts.shared_buffer import SharedBuffer, list_used_buffers, prefault_in_background
 from stepmark.protocol.agent import Failure
-from stepmark.protocol.process import bind_to_parent
+from stepmark.protocol.process import bind_to_parent, close_in_forked_children
 from stepmark.protocol.progress import NOT_WAITING
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
+from stepmark.worker.child_signals import protect_children
 from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.file_lists import LaunchFileLists
 from stepmark.worker.finalization import finalize_globals_at_exit
@@ -57,6 +58,8 @@ def main() -> None:
     setup = receive_message(connection, msgspec.msgpack.Decoder(WorkerSetup))
     for descriptor in (connection.fileno(), *setup.list_descriptors()):
         os.set_inheritable(descriptor, False)
+    close_in_forked_children(setup.config.listener_descriptor)
+    protect_children()
     buffers = [SharedBuffer(descriptor) for descriptor in setup.memory.buffers]
     job, link = setup.config.job, AgentLink(connection)
     file_lists = LaunchFileLists(link, setup.config.machine)

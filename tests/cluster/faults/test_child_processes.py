@@ -1,0 +1,74 @@
+"""The job's child processes survive a SIGTERM to all processes, and nothing else."""
+
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.cluster.harness import has_ended, wait_until
+
+JOB_PATH = Path(__file__).with_name("child_process_job.py")
+OPTIONS = {"workers": 1, "storage_nodes": 3, "checkpoint_seconds": 600}
+
+
+def test_sigterm_to_all_processes_commits_although_the_steps_use_pools(cluster, tmp_path):
+    cluster.start(f"{JOB_PATH}:train_with_pools", tmp_path, **OPTIONS)
+    wait_until((tmp_path / "ready").exists, cluster.read_log)
+    step = cluster.wait_for_status(lambda status: status.state == "running" and status.step).step
+    launcher = psutil.Process(cluster.process.pid)
+    for process in reversed([launcher, *launcher.children(recursive=True)]):
+        with suppress(psutil.NoSuchProcess):
+            process.terminate()
+    committed_step = cluster.wait(75).get_status().committed_step
+    assert committed_step >= step and cluster.read_events("failure") == []
+    assert cluster.read_output().split() == [b"%d" % (4 * s) for s in range(committed_step)]
+
+
+@pytest.fixture
+def wait_for_helpers(cluster, tmp_path):
+    """Return a function that returns the helpers of the next worker that starts some."""
+    path, helpers = tmp_path / "pids", []
+    path.touch()
+
+    def wait_for_next_helpers():
+        pids = wait_until(lambda: path.read_text().split()[len(helpers) :], cluster.read_log)
+        helpers.extend(psutil.Process(int(pid)) for pid in pids)
+        return helpers[-2:]
+
+    cluster.start(f"{JOB_PATH}:train_with_helpers", tmp_path, **OPTIONS)
+    yield wait_for_next_helpers
+    for helper in helpers:
+        with suppress(psutil.NoSuchProcess):
+            helper.kill()
+
+
+def wait_for_exit(helpers):
+    wait_until(lambda: all(map(has_ended, helpers)), lambda: helpers, timeout=30)
+
+
+def test_helpers_end_with_their_agent_and_with_the_job(cluster, wait_for_helpers):
+    helpers = wait_for_helpers()
+    psutil.Process(cluster.find_node(role="agent").pid).kill()
+    wait_for_exit(helpers)
+    helpers = wait_for_helpers()
+    cluster.process.terminate()
+    cluster.wait(75)
+    wait_for_exit(helpers)
+
+
+def test_helpers_end_with_the_launcher_even_if_their_agent_is_stopped(cluster, wait_for_helpers):
+    helpers = wait_for_helpers()
+    node = cluster.find_node(role="agent")
+    wait_until(
+        lambda: all(
+            connection.status != psutil.CONN_LISTEN for connection in helpers[1].net_connections()
+        ),
+        timeout=30,
+    )
+    agent = psutil.Process(node.pid)
+    agent.send_signal(signal.SIGSTOP)
+    wait_until(lambda: agent.status() == psutil.STATUS_STOPPED)
+    cluster.kill()
+    wait_for_exit([agent, *helpers])
