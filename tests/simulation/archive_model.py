@@ -105,10 +105,14 @@ class ArchiveStore:
                 )
                 require(is_equal, "archive", f"step {checkpoint.step} has a wrong state")
         for rank, size in enumerate(self._reference.output_sizes[get_step(record)]):
+            expected = self._reference.outputs[rank][:size]
             output = b"".join(
-                self._read_object(s.stored)[: s.size] for s in record.outputs.get(rank, ())
+                expected[s.offset :][: s.size]
+                if s.is_gap and self._cluster.checker.accepts_lost_output
+                else self._read_object(s.stored)[: s.size]
+                for s in record.outputs.get(rank, ())
             )
-            require(output == self._reference.outputs[rank][:size], "archive", "wrong output")
+            require(output == expected, "archive", "wrong output")
 
     def _read_object(self, stored: StoredObject) -> bytes:
         data = self.files.get(f"objects/{stored.digest.hex()}{stored.archive_suffix}")

@@ -118,29 +118,42 @@ def test_first_commit_of_a_new_launch_replaces_the_archived_outcome():
     assert cluster.archive_store.record.outcome is None
 
 
-def finish_after_accepted_loss(is_archived):
-    cluster = create_cluster({"segment_bytes": 1}, archive_seconds=1000.0)
-    cluster.run_until_step(10)
-    segment = cluster.checker.newest.outputs[0][0 if is_archived else -2]
-    assert (segment.offset == 0) == is_archived and cluster.archive_store.list_steps() == [2]
+def lose_output(cluster, segment):
+    """Relaunch the job once it has failed."""
     for fragment, host in list_holders(cluster, segment.stored):
         cluster.delete_fragments(host.disk, [fragment])
     assert wait_for_final_status(cluster).state == "failed"
     cluster.checker.accepts_lost_output = True
     cluster.relaunch_job(accept_lost_output=True)
+
+
+def wait_for_last_copy(cluster):
     cluster.run_until(lambda: cluster.checker.newest.finished)
-    return cluster, wait_for_final_status(cluster).archive
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_job_is_archived_after_an_accepted_loss_of_output_that_the_archive_lacks():
-    assert not finish_after_accepted_loss(is_archived=False)[1].error
+    return wait_for_final_status(cluster).archive
 
 
 @pytest.mark.parametrize("is_archived", [True, False])
-def test_accepted_loss_of_output_stops_the_copies_only_if_the_archive_lacks_it(is_archived):
-    cluster, archive = finish_after_accepted_loss(is_archived)
-    if is_archived:
-        assert not archive.error and cluster.archive_store.record.finished
-    else:
-        assert archive.is_abandoned and "which the archive lacks" in archive.error
+def test_accepted_loss_of_output_leaves_a_gap_only_if_the_archive_lacks_it(is_archived):
+    cluster = create_cluster({"segment_bytes": 1}, archive_seconds=1000.0)
+    cluster.run_until_step(10)
+    segment = cluster.checker.newest.outputs[0][0 if is_archived else -2]
+    assert (segment.offset == 0) == is_archived and cluster.archive_store.list_steps() == [2]
+    lose_output(cluster, segment)
+    assert not wait_for_last_copy(cluster).error
+    record = cluster.archive_store.record
+    gaps = [(gap.stored.key.rank, gap.offset, gap.size) for gap in record.list_output_gaps()]
+    assert record.finished and gaps == ([] if is_archived else [(0, segment.offset, segment.size)])
+
+
+def test_gap_never_replaces_archived_output_that_follows_a_damaged_file(monkeypatch):
+    monkeypatch.setattr(checkpoint_copy, "OUTPUT_SEGMENT_BYTES", 1)
+    cluster = create_cluster({"segment_bytes": 1}, archive_seconds=0.1)
+    store = cluster.archive_store
+    cluster.run_until(lambda: store.record and len(store.record.outputs.get(0, ())) >= 3)
+    first, second, *_ = store.record.outputs[0]
+    lose_output(
+        cluster, next(s for s in cluster.checker.newest.outputs[0] if s.offset == second.offset)
+    )
+    damage_file(store, get_object_name(first.stored))
+    assert "which the archive lacks" in wait_for_last_copy(cluster).error
+    assert second in store.record.outputs[0]

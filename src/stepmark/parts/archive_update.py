@@ -49,6 +49,7 @@ from stepmark.quorum.record import (
     ArchiveState,
     Checkpoint,
     ControlRecord,
+    OutputSegment,
     StoredObject,
     Version,
     truncate_output,
@@ -101,13 +102,13 @@ class ArchiveUpdate:
                 digest = name.partition(".")[0]
                 with suppress(ValueError):  # Not the name of an object.
                     objects[bytes.fromhex(digest)] = (size, name.removeprefix(digest))
-        outputs = {
-            rank: tuple(
-                takewhile(lambda s: files.get(get_file_name(s.stored)) == s.stored.size, segments)
-            )
-            for rank, segments in base.outputs.items()
-        }
-        return ArchiveInventory(self._id.epoch, outputs, objects)
+
+        def is_present(segment: OutputSegment) -> bool:
+            return segment.is_gap or files.get(get_file_name(segment.stored)) == segment.stored.size
+
+        outputs = {rank: tuple(takewhile(is_present, s)) for rank, s in base.outputs.items()}
+        later_outputs = {rank: s[len(outputs[rank]) :] for rank, s in base.outputs.items()}
+        return ArchiveInventory(self._id.epoch, outputs, objects, later_outputs)
 
     def check_writer_file(self) -> None:
         """Call it before an object is read: it fails quickly if the write would be useless."""

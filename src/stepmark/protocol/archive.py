@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 import xxhash
-from msgspec import Struct, msgpack
+from msgspec import Struct, field, msgpack
 
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.record import (
@@ -62,6 +62,8 @@ class ArchiveInventory(Struct, frozen=True):
     """By rank, the archived segments up to the first whose file is missing or has another size."""
     objects: dict[bytes, tuple[int, str]]
     """By digest, the size and the suffix of each file that the new checkpoint may name."""
+    later_outputs: dict[int, tuple[OutputSegment, ...]] = field(default_factory=dict)
+    """By rank, the archived segments that follow those of outputs."""
 
 
 class ArchiveOrigin(NamedTuple):

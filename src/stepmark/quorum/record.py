@@ -115,6 +115,24 @@ class OutputSegment(Struct, frozen=True, array_like=True):
     size: int
     stored: StoredObject
 
+    @property
+    def is_gap(self) -> bool:
+        """Whether the bytes were lost before they were archived. `stored` then names nothing."""
+        return not self.stored.data_count
+
+
+def create_gap(rank: int, start: int, end: int) -> OutputSegment:
+    stored = StoredObject(ObjectKey(0, -1, rank, "output"), end - start, b"", 0, ())
+    return OutputSegment(start, end - start, stored)
+
+
+def describe_gap(segment: OutputSegment) -> str:
+    rank, end = segment.stored.key.rank, segment.offset + segment.size
+    return (
+        f"the output of rank {rank}, bytes {segment.offset} to {end}, "
+        "was lost before it was archived"
+    )
+
 
 class Checkpoint(Struct, frozen=True, omit_defaults=True):
     """The manifest of the restore point that follows `step` completed steps."""
@@ -350,7 +368,11 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     def iterate_output_objects(self) -> Iterator[StoredObject]:
         for segments in self.outputs.values():
             for segment in segments:
-                yield segment.stored
+                if not segment.is_gap:
+                    yield segment.stored
+
+    def list_output_gaps(self) -> list[OutputSegment]:
+        return [s for segments in self.outputs.values() for s in segments if s.is_gap]
 
     def find_reusable_objects(self) -> set[StoredObject]:
         """Return the objects that the next checkpoint's parts may name without an upload.

@@ -14,7 +14,7 @@ from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.object_check import check_object
 from stepmark.parts.transfer import Transfer
 from stepmark.protocol.agent import Holder
-from stepmark.quorum.record import ControlRecord, StoredObject
+from stepmark.quorum.record import ControlRecord, StoredObject, describe_gap
 from stepmark.quorum.redundancy import compute_voter_redundancy
 from stepmark.reader.job import READ_TIMEOUT_SECONDS, Job, UnreachableError
 from stepmark.reader.run_directory import list_storage_directories, read_launch_info
@@ -59,7 +59,8 @@ def verify_job(job: Job) -> list[ObjectHealth]:
     damaged = [stored for stored, health in results.items() if health.problems]
     if damaged and job.local_dir and job.is_running():
         _request_scrub(job, job.local_dir, view, damaged)
-    return list(results.values())
+    gaps = [ObjectHealth(s.stored, -1, [describe_gap(s)]) for s in view.record.list_output_gaps()]
+    return [*results.values(), *gaps]
 
 
 def check_checkpoint_readable(view: CommittedView, step: int) -> None:

@@ -2,13 +2,13 @@
 
 from dataclasses import dataclass
 
-from stepmark.errors import StepmarkError, UsageError
+from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.archive import Archive, find_checkpoint
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import allocate_buffer, assemble_part, download_object, get_buffer_size
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.transfer import Transfer
-from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
+from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject, describe_gap
 
 
 @dataclass(frozen=True)
@@ -71,6 +71,8 @@ class CommittedView:
         """Return rank's output from offset to the end of the segment that holds it."""
         for segment in self.record.outputs.get(rank, ()):
             if segment.offset <= offset < segment.offset + segment.size:
+                if segment.is_gap:
+                    raise CorruptionError(describe_gap(segment))
                 return self.read_object(segment.stored)[offset - segment.offset : segment.size]
         raise StepmarkError(f"the output of rank {rank} was rolled back below offset {offset}")
 

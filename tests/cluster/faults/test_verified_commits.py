@@ -1,5 +1,7 @@
 """A commit names no object that was damaged before it."""
 
+import shutil
+
 import pytest
 
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
@@ -58,4 +60,31 @@ def test_lost_output_stops_the_job_until_it_is_accepted(scenario):
     assert "the output of rank 1, bytes 0 to" in log
     assert "--accept-lost-output" in log
     assert scenario.read_record().checkpoints[-1].step == step
+    assert scenario.launch_and_commit(accept_lost_output=True).committed_step > step
+
+
+def test_archive_with_a_gap_reports_it_and_resumes(scenario, tmp_path):
+    scenario.configure_job(state_bytes=1 << 14, output_bytes=OUTPUT_SEGMENT_BYTES // 4)
+    scenario.launch_and_commit()
+    scenario.stop_and_check()
+    segment = scenario.read_record().outputs[1][0]
+    for path in scenario.list_fragment_paths(segment.stored):
+        path.unlink()
+    archive = tmp_path / "archive"
+    scenario.launch_and_commit(accept_lost_output=True, archive=archive)
+    run_command("stop", "--dir", scenario.run_dir)
+    scenario.wait(STOPPED_EXIT_CODE)
+    step = scenario.read_record().get_committed_step()
+    expected = scenario.read_output(0)
+
+    problem = f"rank 1, bytes 0 to {segment.size}, was lost before it was archived"
+    for command in (("verify",), ("output", "--rank", 1)):
+        result = run_command(*command, "--archive", archive, check=False)
+        assert result.returncode == 1 and problem.encode() in result.stdout + result.stderr
+    assert run_command("output", "--rank", 0, "--archive", archive).stdout == expected
+
+    shutil.rmtree(scenario.run_dir)
+    assert (
+        problem in scenario.launch(from_archive=archive, accept_lost_output=None).wait(1).read_log()
+    )
     assert scenario.launch_and_commit(accept_lost_output=True).committed_step > step

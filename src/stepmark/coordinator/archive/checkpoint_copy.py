@@ -1,8 +1,9 @@
 """Divides the copy of one checkpoint among the agents. No data passes through the leader."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
@@ -25,7 +26,14 @@ from stepmark.protocol.archive import (
     list_commit_times,
 )
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
-from stepmark.quorum.record import Checkpoint, ControlRecord, ObjectKey, OutputSegment, StoredObject
+from stepmark.quorum.record import (
+    Checkpoint,
+    ControlRecord,
+    ObjectKey,
+    OutputSegment,
+    StoredObject,
+    create_gap,
+)
 
 TASK_FAILURE_LIMIT = 3
 PROGRESS_TIMEOUT_SECONDS = 60.0
@@ -85,7 +93,9 @@ class CheckpointCopy:
         self._addition: ControlRecord | None = None
         """Set once the attempt has written its record."""
         self._kept_segments: dict[int, tuple[OutputSegment, ...]] = {}
-        self._missing_output: dict[int, OutputRange] = {}
+        self._missing_output: dict[int, list[OutputRange]] = {}
+        self._gaps: dict[int, list[OutputSegment]] = {}
+        """By rank, the part of the missing output that is lost."""
         self._damaged_files: list[StoredObject] = []
         self._failure_counts: Counter[Item] = Counter()
         self._task_limit = 0
@@ -94,7 +104,7 @@ class CheckpointCopy:
     def start_attempt(
         self, now: float, generation: int, copy_number: int, verifies_output: bool
     ) -> None:
-        self.verifies_output, self._planned = verifies_output, {}
+        self.verifies_output, self._planned, self._gaps = verifies_output, {}, {}
         self._task_id = ArchiveTaskId(generation, copy_number, 0)
         self.failure = self.inventory = self._addition = None
         self._queue, self._running, self._failure_counts = {"open": now}, {}, Counter()
@@ -105,7 +115,7 @@ class CheckpointCopy:
 
     def list_output_sources(self, record: ControlRecord) -> list[StoredObject]:
         """Return the cluster's objects with the output that the archive is known to lack."""
-        ranges = self._missing_output.values()
+        ranges = chain.from_iterable(self._missing_output.values())
         return [segment.stored for output in ranges for segment in list_segments(record, output)]
 
     def describe_progress(self) -> str:
@@ -216,8 +226,10 @@ class CheckpointCopy:
         elif result.inventory:
             self._plan_files(now, record, storage, result.inventory)
         elif isinstance(item, int):
-            intact = self._kept_segments[item][: result.intact_count]
-            self._plan_output(now, record, storage, item, sum(s.size for s in intact))
+            kept = self._kept_segments[item]
+            damaged = [segment for segment in kept if not segment.is_gap][result.intact_count :]
+            start = damaged[0].offset if damaged else sum(segment.size for segment in kept)
+            self._plan_output(now, record, storage, item, start)
         elif isinstance(work, CopyObject) and (stored := result.stored):
             self._files[item] = self._planned[item] = stored
             if stored != work.existing:
@@ -260,15 +272,37 @@ class CheckpointCopy:
         self, now: float, record: ControlRecord, storage: StorageMap, rank: int, start: int
     ) -> None:
         missing = OutputRange(rank, start, self.checkpoint.parts[rank].output_size)
-        self._missing_output[rank] = missing
-        if not _is_output_readable(record, storage, missing):
+        gaps = self._gaps[rank] = self._list_gaps(record, storage, missing)
+        starts = [start, *(gap.offset + gap.size for gap in gaps)]
+        ends = [*(gap.offset for gap in gaps), missing.end]
+        ranges = [OutputRange(rank, *bounds) for bounds in zip(starts, ends, strict=True)]
+        self._missing_output[rank] = ranges
+        if not all(_is_output_readable(record, storage, output) for output in ranges):
             self.last_error = (
                 f"the storage nodes cannot serve the output of rank {rank} from offset {start} on, "
                 "which the archive lacks"
             )
             self.failure = ArchiveResult(self._task_id, error=self.last_error)
-        for item in _split_range(record, missing):
-            self._plan_file(now, item)
+        for output in ranges:
+            for item in _split_range(record, output):
+                self._plan_file(now, item)
+
+    def _list_gaps(
+        self, record: ControlRecord, storage: StorageMap, missing: OutputRange
+    ) -> list[OutputSegment]:
+        """Return the output whose loss is certain and accepted. No gap replaces archived bytes."""
+        assert self.inventory
+        rank, inventory, gaps = missing.rank, self.inventory, []
+        archived = inventory.outputs.get(rank, ()) + inventory.later_outputs.get(rank, ())
+        for segment in list_segments(record, missing):
+            start = max(missing.start, segment.offset)
+            lost = OutputRange(rank, start, min(missing.end, segment.offset + segment.size))
+            is_accepted = self._context.config.accept_lost_output
+            if (segment.is_gap or (is_accepted and storage.is_lost(segment.stored))) and all(
+                other.is_gap for other in _filter_segments(archived, lost)
+            ):
+                gaps.append(create_gap(*lost))
+        return gaps
 
     def _plan_file(self, now: float, item: bytes | OutputRange) -> None:
         """Queue item, unless an earlier attempt has read back a file that is still there."""
@@ -306,7 +340,7 @@ class CheckpointCopy:
             existing = self._find_existing_file(source)
             return CopyObject(source.key, (source,), (source.size,), existing=existing)
         if isinstance(item, int):
-            return VerifyFiles(tuple(segment.stored for segment in self._kept_segments[item]))
+            return VerifyFiles(tuple(s.stored for s in self._kept_segments[item] if not s.is_gap))
         if isinstance(item, StoredObject):
             return VerifyFiles((item,))
         if isinstance(item, OutputRange):
@@ -327,24 +361,34 @@ class CheckpointCopy:
         files = {o.key: self._files[o.digest] for o in self.checkpoint.list_objects()}
         files = {key: replace(stored, key=key) for key, stored in files.items()}
         outputs: dict[int, tuple[OutputSegment, ...]] = {}
-        for item in sorted(item for item in self._planned if isinstance(item, OutputRange)):
-            segment = OutputSegment(item.start, item.end - item.start, self._files[item])
-            outputs[item.rank] = (*outputs.get(item.rank, ()), segment)
+        segments = [
+            (item.rank, OutputSegment(item.start, item.end - item.start, self._files[item]))
+            for item in self._planned
+            if isinstance(item, OutputRange)
+        ]
+        segments += [(rank, gap) for rank, gaps in self._gaps.items() for gap in gaps]
+        for rank, segment in sorted(segments, key=lambda entry: (entry[0], entry[1].offset)):
+            outputs[rank] = (*outputs.get(rank, ()), segment)
         addition = create_archive_record(record, self.checkpoint, {}).replace_objects(files)
         return replace(addition, outputs=outputs)
 
 
 def list_segments(record: ControlRecord, output: OutputRange) -> list[OutputSegment]:
     """Return the segments that overlap output."""
+    return _filter_segments(record.outputs.get(output.rank, ()), output)
+
+
+def _filter_segments(segments: Iterable[OutputSegment], output: OutputRange) -> list[OutputSegment]:
     return [
         segment
-        for segment in record.outputs.get(output.rank, ())
+        for segment in segments
         if max(output.start, segment.offset) < min(output.end, segment.offset + segment.size)
     ]
 
 
 def _is_output_readable(record: ControlRecord, storage: StorageMap, output: OutputRange) -> bool:
-    return all(storage.may_be_readable(record, s.stored) for s in list_segments(record, output))
+    segments = list_segments(record, output)
+    return all(not s.is_gap and storage.may_be_readable(record, s.stored) for s in segments)
 
 
 def _split_range(record: ControlRecord, output: OutputRange) -> Iterator[OutputRange]:

@@ -21,7 +21,7 @@ def find_segments_to_merge(
     for start in range(len(segments) - MERGE_COUNT):
         window = segments[start : start + MERGE_COUNT]
         total = sum(segment.size for segment in window)
-        is_readable = not any(segment.stored.key in lost_keys for segment in window)
+        is_readable = not any(s.is_gap or s.stored.key in lost_keys for s in window)
         if is_readable and 3 * window[0].size <= total <= MAX_MERGED_BYTES:
             return window
     return ()

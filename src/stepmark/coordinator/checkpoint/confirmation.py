@@ -8,10 +8,11 @@ same rounds is not counted. See journal/verified-commits.md.
 
 from collections.abc import Iterable, Mapping
 
-from stepmark.coordinator.checkpoint.confirmation_round import ConfirmationRound
+from stepmark.coordinator.checkpoint.confirmation_round import LOST_OUTPUT_ADVICE, ConfirmationRound
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.errors import CorruptionError
 from stepmark.quorum.messages import FragmentsConfirmed
-from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject
+from stepmark.quorum.record import ControlRecord, OutputSegment, StoredObject, describe_gap
 
 READ_BACK_AGE_TIMEOUTS = 24
 """For a commit that waits for earlier writes of the record."""
@@ -77,6 +78,8 @@ class HolderConfirmation:
 
     def find_output_problem(self, segment: OutputSegment, names: Mapping[int, str]) -> str | None:
         """Say why segment cannot be read now. Raises CorruptionError if it never can."""
+        if segment.is_gap and self.checks_output:
+            raise CorruptionError(f"{describe_gap(segment)}; {LOST_OUTPUT_ADVICE}")
         problems = [round_.find_output_problem(segment, names) for round_ in self._list_rounds()]
         return next(filter(None, problems), None)
 
