@@ -5,7 +5,6 @@ from typing import Generic, TypeVar
 
 from stepmark.protocol.agent import AgentDirective
 from stepmark.protocol.file_lists import FileListReply, FileListRequest
-from stepmark.quorum.file_lists import ListingTotals
 
 SenderT = TypeVar("SenderT", bound=Hashable)
 
@@ -29,5 +28,5 @@ class FileListRelay(Generic[SenderT]):
                 is_answered = not request.needs_sizes or file_list.packed_sizes is not None
             if is_answered:
                 del self.requests[sender]
-                replies[sender] = FileListReply(file_list, totals or ListingTotals())
+                replies[sender] = FileListReply(file_list, totals or ())
         return replies

@@ -254,7 +254,7 @@ class AgentMachine:
             self._cost_seconds,
             directive.local_attempt,
             directive.permit.attempt if directive.permit else 0,
-            listing_probe=directive.listing_probe,
+            listing_probes=directive.listing_probes,
         )
         return [] if worker.directive == previous else [worker.directive]
 

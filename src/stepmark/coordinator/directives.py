@@ -122,8 +122,8 @@ class Directives:
             )
             if built.assignment and self._listings.results:
                 built = replace(built, spare_totals=self._listings.results)
-            elif self._listings.probe and not built.assignment:
-                built = replace(built, listing_probe=self._listings.probe)
+            if probes := self._listings.select_probes(report.info.machine):
+                built = replace(built, listing_probes=probes)
             directive = previous.get(process_id)
             if directive is None or replace(built, sequence=directive.sequence) != directive:
                 directive = replace(built, sequence=self._sequence)

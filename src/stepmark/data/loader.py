@@ -14,7 +14,7 @@ from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset, 
 from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor
 from stepmark.data.opening import check_packing_options, open_source
 from stepmark.data.order.streams import Position, ReadSettings
-from stepmark.data.shares import compare_shares
+from stepmark.data.shares import compare_listings, compare_shares
 from stepmark.data.source import InputContext
 from stepmark.data.transforms import Transform
 from stepmark.errors import MismatchError, UsageError
@@ -98,13 +98,16 @@ class Loader:
         Every rank gets the same number of batches. The last ones may be short or empty.
         """
         context = _create_local_context(worker.rank, worker.world_size, worker.all_gather)
+        # The replay check's stored digests do not cover these collectives.
+        unverified = getattr(worker, "unverified", nullcontext)
+        with unverified():
+            compare_listings(context, self._dataset)
         schedule = self._create_schedule(context)
         settings = self._describe_settings(schedule) | {
             "seed": str(schedule.settings.seed),  # Without a shuffle, it keys only the transform.
             "step count": str(schedule.count_steps(self._create_first_cursor(schedule))),
         }
-        # The replay check's stored digests do not cover this collective.
-        with getattr(worker, "unverified", nullcontext)():
+        with unverified():
             compare_shares(context, self._dataset, settings)
         return self._iterate_batches(schedule)
 

@@ -6,9 +6,23 @@ from collections.abc import Iterator
 from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
 from stepmark.data.formats.file_dataset import FileDataset
 from stepmark.data.index.gathering import gather_results
-from stepmark.data.rules import apply_rule
+from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError, MismatchError
+
+
+def compare_listings(context: InputContext, dataset: AnyDataset) -> None:
+    """Raise DataError on every rank unless all list the same files. This is a collective.
+
+    Each rank then opens the dataset alone, and the first to finish fixes the files for all.
+    """
+    file_datasets = list(_list_file_datasets(dataset)) if get_rules_version() > 1 else []
+    flags = context.all_gather(bytes(inner.has_fixed_files() for inner in file_datasets))
+    if len(set(map(len, flags))) > 1:
+        return  # compare_shares reports it.
+    for index, file_dataset in enumerate(file_datasets):
+        if not any(is_fixed[index] for is_fixed in flags):
+            file_dataset.compare_listings(context)
 
 
 def compare_shares(context: InputContext, dataset: AnyDataset, settings: dict[str, str]) -> None:

@@ -23,8 +23,8 @@ class FileListStore(Protocol):
     def add_list(self, key: str, file_list: FileList) -> FileList:
         """Return the list that is committed for key, which is file_list unless it had one."""
 
-    def list_spares(self, probe: ListingProbe, rank_count: int) -> ListingTotals:
-        """Return the largest totals of any spare, if all rank_count ranks open the dataset."""
+    def list_spares(self, probe: ListingProbe, rank_count: int) -> tuple[ListingTotals, ...]:
+        """Return the largest totals of the other machines. rank_count ranks open the dataset."""
 
 
 @dataclass(frozen=True)

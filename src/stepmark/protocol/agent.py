@@ -187,9 +187,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     """None until the launch has fixed them."""
     file_lists: dict[str, FileList] = {}
     """Of the launch. Only those whose sizes the agent has requested have them."""
-    listing_probe: ListingProbe | None = None
-    """For a spare."""
-    spare_totals: dict[str, ListingTotals] = {}
+    listing_probes: tuple[ListingProbe, ...] = ()
+    spare_totals: dict[str, tuple[ListingTotals, ...]] = {}
     """The result of each finished probe of this generation."""
 
     def is_permitted(self, snapshot: "Snapshot") -> bool:

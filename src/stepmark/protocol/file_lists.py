@@ -13,20 +13,19 @@ class FileListRequest(Struct, frozen=True, tag=True):
     generation: int = 0
     """In which the proposal was made. Before its assignment, a worker can only compare one."""
     probe: ListingProbe | None = None
-    """Requests the largest totals of any spare instead."""
+    """Requests the largest totals of the other machines instead."""
 
 
 class FileListReply(Struct, frozen=True, tag=True):
     file_list: FileList | None
-    spare_totals: ListingTotals = ListingTotals()
+    spare_totals: tuple[ListingTotals, ...] = ()
 
 
 class SpareListing(Struct, frozen=True, tag=True):
-    """A spare's answer to the probe with this key."""
+    """A worker's answers to the probes of a directive, by their keys."""
 
     generation: int
-    key: str
-    totals: ListingTotals
+    totals: dict[str, ListingTotals]
 
 
 class FirstInput(Struct, frozen=True, tag=True):

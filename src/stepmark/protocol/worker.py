@@ -52,7 +52,7 @@ class WorkerDirective(Struct, frozen=True, tag=True):
     local_attempt: int = 0
     open_attempt: int = 0
     """The attempt that may upload. If it precedes the permit's, its snapshot has been taken."""
-    listing_probe: ListingProbe | None = None
+    listing_probes: tuple[ListingProbe, ...] = ()
 
 
 class WorkerLoaded(Struct, frozen=True, tag=True):

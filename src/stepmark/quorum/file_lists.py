@@ -20,15 +20,18 @@ class FileList(Struct, frozen=True, array_like=True):
 
 
 class ListingProbe(Struct, frozen=True, array_like=True):
-    """Asks the spares to list their local copies of a dataset, before the launch fixes its list."""
+    """Asks other machines to list their copies of a dataset, before the launch fixes its list."""
 
     key: str
     patterns: tuple[str, ...]
     """Relative to the working directory, if they are below it."""
     directory_matcher: str
+    includes_ranks: bool = False
+    """Not all ranks open the dataset together, so their machines list it like the spares."""
 
 
 class ListingTotals(Struct, frozen=True, array_like=True, order=True):
     file_count: int = 0
     total_bytes: int = 0
     machine: str = ""
+    names_digest: bytes = b""

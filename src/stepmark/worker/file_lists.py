@@ -3,6 +3,8 @@
 import os
 import threading
 
+from msgspec.structs import replace
+
 from stepmark.data.index.spare_copies import list_probed_files
 from stepmark.errors import Rollback
 from stepmark.protocol.file_lists import FileListRequest, SpareListing
@@ -20,7 +22,7 @@ class LaunchFileLists:
         self.probed_world_size = 0
         """The job's, if its spares can have other files. A local cluster's cannot."""
         self._machine = machine
-        self._answered_probe: tuple[int, ListingProbe] | None = None
+        self._answered_probe: tuple[int, tuple[ListingProbe, ...]] | None = None
         self._link = link
         self._process_id = os.getpid()
         self._replies: dict[str, FileList] = {}
@@ -34,21 +36,22 @@ class LaunchFileLists:
             raise Rollback
         return recorded or file_list
 
-    def list_spares(self, probe: ListingProbe, rank_count: int) -> ListingTotals:
-        if rank_count != self.probed_world_size or os.getpid() != self._process_id:
-            return ListingTotals()
+    def list_spares(self, probe: ListingProbe, rank_count: int) -> tuple[ListingTotals, ...]:
+        if not self.probed_world_size or os.getpid() != self._process_id:
+            return ()
+        probe = replace(probe, includes_ranks=rank_count < self.probed_world_size)
         return self._link.request_file_list(FileListRequest(probe.key, probe=probe)).spare_totals
 
     def answer_probe(self, directive: WorkerDirective) -> None:
         """List the files in a thread, so that a hung file system delays no assignment."""
-        generation, probe = directive.generation, directive.listing_probe
-        if probe is None or self._answered_probe == (generation, probe):
+        generation, probes = directive.generation, directive.listing_probes
+        if not probes or self._answered_probe == (generation, probes):
             return
-        self._answered_probe = generation, probe
+        self._answered_probe = generation, probes
 
         def send_listing() -> None:
-            totals = list_probed_files(probe, self._machine)
-            self._link.send(SpareListing(generation, probe.key, totals))
+            totals = {probe.key: list_probed_files(probe, self._machine) for probe in probes}
+            self._link.send(SpareListing(generation, totals))
 
         threading.Thread(target=send_listing, daemon=True).start()
 

@@ -30,7 +30,6 @@ from stepmark.data import (
 )
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.index import indexing
-from stepmark.quorum.file_lists import ListingTotals
 
 
 def create_context(cache_directory, rank=0, world_size=1):
@@ -57,7 +56,7 @@ class MemoryFileLists:
         return self.lists.setdefault(key, file_list)
 
     def list_spares(self, probe, rank_count):
-        return ListingTotals()
+        return ()
 
 
 class ThreadGroup:

@@ -91,6 +91,14 @@ def test_iterate_share_names_a_missing_shard(tmp_path, copies, is_mixed):
     assert list_failed_ranks(errors, "002.jsonl' is missing on rank 1") == [1]
 
 
+def test_iterate_share_compares_the_listings_before_a_rank_fixes_the_files(tmp_path, copies):
+    (copies[1] / "002.jsonl").unlink()
+    loaders = [Loader(JsonlDataset(copy / "*.jsonl"), 2) for copy in copies]
+    with mock.patch.object(JsonlDataset, "open", side_effect=AssertionError):
+        errors = iterate_shares(tmp_path, loaders)
+    assert list_failed_ranks(errors, "002.jsonl' is missing on rank 1") == [1]
+
+
 def test_iterate_share_refuses_a_copy_with_other_content(tmp_path, copies):
     path = copies[2] / "000.jsonl"
     path.write_text(path.read_text().replace("3", "4"))

@@ -1,6 +1,8 @@
 """A launch keeps the files that it found when it first opened a dataset."""
 
+import math
 import os
+import shutil
 import time
 from dataclasses import replace
 
@@ -10,10 +12,11 @@ import pytest
 from stepmark.data import JsonlDataset
 from stepmark.data.index import indexing, spare_copies
 from stepmark.errors import DataError
-from stepmark.quorum.file_lists import ListingTotals
+from stepmark.quorum.file_lists import ListingProbe, ListingTotals
 from tests.unit.data.support import (
     MemoryFileLists,
     ThreadGroup,
+    create_context,
     simulate_process_restart,
     write_jsonl_shards,
 )
@@ -121,13 +124,13 @@ def test_file_that_a_spare_lists_is_refused_unless_it_is_new(tmp_path, monkeypat
         totals = spare_copies.list_probed_files(probe, "other")
         if not is_shared:
             path.unlink()
-        return totals
+        return (totals,)
 
     launch.file_lists.list_spares = list_spares
     if is_shared:  # The listing of a second rank would race with the new file.
         assert launch.open_dataset("a")[1] == SIZES
     else:
-        with pytest.raises(DataError, match=r"has 3 files .* but 4 with \d+ on the spare other"):
+        with pytest.raises(DataError, match=r"has 3 files .* but 4 with \d+ on the machine other"):
             launch.open_dataset("a")
 
 
@@ -137,5 +140,47 @@ def test_files_that_the_process_has_written_are_not_compared_with_a_spare(tmp_pa
     for path in (tmp_path / "data").iterdir():
         os.utime(path, (0, 0))  # As after the extraction of an archive.
     launch = Launch(tmp_path)
-    launch.file_lists.list_spares = lambda *_: ListingTotals(4, 1000, "other")
+    launch.file_lists.list_spares = lambda *_: (ListingTotals(4, 1000, "other"),)
     assert launch.open_dataset("a", "b")[1] == SIZES
+
+
+def create_launch_with_spare(tmp_path, edit_spare):
+    """The spare's copy is that of the ranks after edit_spare(directory)."""
+    write_jsonl_shards(tmp_path / "data", SIZES)
+    edit_spare(shutil.copytree(tmp_path / "data", tmp_path / "spare"))
+    probe = ListingProbe("", (f"{tmp_path}/spare/*.jsonl",), "")
+    launch = Launch(tmp_path)
+    launch.file_lists.list_spares = lambda *_: (spare_copies.list_probed_files(probe, "other"),)
+    return launch
+
+
+def test_spare_with_as_many_files_of_other_names_is_reported(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", math.inf)
+    launch = create_launch_with_spare(tmp_path, lambda d: (d / "001.jsonl").rename(d / "5.jsonl"))
+    with pytest.raises(DataError, match="but files of other names on the machine other"):
+        launch.open_dataset("a")
+
+
+@pytest.mark.parametrize("name", ["002.jsonl", "003.jsonl"])
+def test_job_that_rewrites_one_shard_is_compared_by_its_file_count(tmp_path, monkeypatch, name):
+    launch = create_launch_with_spare(tmp_path, lambda d: (d / name).write_text("1\n" * 99))
+    start_time = max(path.stat().st_ctime for path in (tmp_path / "data").iterdir())
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", start_time)
+    while (path := tmp_path / "data/002.jsonl").stat().st_ctime <= start_time:
+        path.write_text("1\n")
+    if name == "002.jsonl":
+        assert launch.open_dataset("a")[1] == [3, 4, 1]
+    else:
+        with pytest.raises(DataError, match=r"has 3 files .* but 4 with"):
+            launch.open_dataset("a")
+
+
+@pytest.mark.xfail(reason="a known issue: a spare has no credentials for a URL")
+def test_file_that_only_the_store_of_a_spare_has_is_reported(tmp_path):
+    write_jsonl_shards(tmp_path / "data", SIZES)
+    archive = shutil.make_archive(tmp_path / "data", "zip", tmp_path / "data")
+    file_lists = MemoryFileLists()
+    file_lists.list_spares = lambda *_: (ListingTotals(4, 1000, "other"),)
+    dataset = JsonlDataset("zip://*.jsonl", storage_options={"fo": archive})
+    with pytest.raises(DataError):
+        dataset.open(replace(create_context(tmp_path / "cache"), file_lists=file_lists))

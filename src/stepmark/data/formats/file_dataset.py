@@ -12,7 +12,12 @@ from stepmark.data.files.file_reader import FileReader, LoadedBlock
 from stepmark.data.files.file_systems import create_shard_files
 from stepmark.data.files.shard_files import DirectoryMatcher, Paths, Ranges
 from stepmark.data.formats.block_readers import RandomAccessReader, WindowReader
-from stepmark.data.index.contexts import is_importing_job, open_outside_steps, wrapper_scope
+from stepmark.data.index.contexts import (
+    has_launch_list,
+    is_importing_job,
+    open_outside_steps,
+    wrapper_scope,
+)
 from stepmark.data.index.file_lists import compare_file_lists
 from stepmark.data.index.indexing import Indexer
 from stepmark.data.index.shard_index import BLOCK_DTYPE, BlockRule, Shard
@@ -79,6 +84,13 @@ class FileDataset(ABC, Generic[WindowT]):
         """Raise DataError if the ranks have indexed different files. This is a collective."""
         files = [shard.file for shard in self._open_once()[1].index.data.shards]
         compare_file_lists(context, lambda: files, self._files.get_path, None)
+
+    def has_fixed_files(self) -> bool:
+        return self._opened is not None or has_launch_list(self._format_name, self._files)
+
+    def compare_listings(self, context: InputContext) -> None:
+        """Like compare_files, for a dataset whose files are not fixed yet."""
+        compare_file_lists(context, self._files.list_files, self._files.get_path, None)
 
     def start_window(self, block_count: int) -> None:
         """See RandomAccessReader.start_window."""

@@ -7,10 +7,12 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
+from types import NoneType
 
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.generated import Dataset
 from stepmark.data.index.file_lists import compare_file_lists
+from stepmark.data.index.gathering import gather_results
 from stepmark.data.index.index_exchange import IndexExchange, OpenDataset
 from stepmark.data.index.indexing import active_indexes, get_cache_name, get_list_key
 from stepmark.data.index.launch_lists import (
@@ -21,6 +23,7 @@ from stepmark.data.index.launch_lists import (
     record_index,
 )
 from stepmark.data.index.shard_index import ShardIndex
+from stepmark.data.index.spare_copies import check_spare_copies
 from stepmark.data.layout import DatasetLayout
 from stepmark.data.source import FileListStore, InputContext
 
@@ -61,6 +64,11 @@ def is_importing_job() -> bool:
     return _job_import is not None and _index_exchange is None
 
 
+def has_launch_list(format_name: str, files: ShardFiles) -> bool:
+    key = get_list_key(format_name, files)
+    return bool(_index_exchange and find_launch_list(_index_exchange.context, key))
+
+
 def open_outside_steps(format_name: str, files: ShardFiles, open_dataset: OpenDataset) -> None:
     """Like IndexExchange.open_dataset, but it also works in a process that has no rank."""
     cache_name, key = get_cache_name(format_name, files), get_list_key(format_name, files)
@@ -93,6 +101,12 @@ def confirm_imported_indexes(exchange: IndexExchange) -> None:
 def _record_import(key: str, files: ShardFiles, index: ShardIndex, context: InputContext) -> None:
     listed = [shard.file for shard in index.data.shards]
     compare_file_lists(context, lambda: listed, files.get_path, None)
+    is_first = context.rank == 0
+    gather_results(
+        context,
+        lambda: check_spare_copies(context, key, files, listed) if is_first else None,
+        NoneType,
+    )
     digests = context.all_gather(digest := describe_index(index).content_digest)
     if not record_index(context, key, index, is_proposer=digests.index(digest) == context.rank):
         raise create_change_error(files)

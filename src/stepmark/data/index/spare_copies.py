@@ -1,7 +1,9 @@
-"""Compares the ranks' copy of a local dataset with those of the spares."""
+"""Compares the ranks' copy of a local dataset with those of the other machines."""
 
 import os
 import time
+
+import xxhash
 
 from stepmark.data.files.directories import match_parquet_directory, match_saved_directory
 from stepmark.data.files.file_systems import create_shard_files
@@ -19,7 +21,7 @@ _MATCHERS = {each.__name__: each for each in (match_parquet_directory, match_sav
 def check_spare_copies(
     context: InputContext, key: str, files: ShardFiles, listed: list[ShardFile]
 ) -> None:
-    """Raise DataError if a spare has more files or bytes than this machine.
+    """Raise DataError if another machine has a file or bytes that this one lacks.
 
     A spare does not know a stored job's earlier rules, and has no credentials for a URL.
     """
@@ -27,22 +29,35 @@ def check_spare_copies(
         return
     patterns = ((files.root + each).removeprefix(INITIAL_DIRECTORY) for each in files.patterns)
     probe = ListingProbe(key, tuple(patterns), files.matcher_name)
-    spare = context.file_lists.list_spares(probe, context.world_size)
-    if spare <= _compute_totals(listed, spare.machine):
+    own = _compute_totals(listed, "")
+    others = context.file_lists.list_spares(probe, context.world_size)
+    if not (others := tuple(other for other in others if _has_more_data(other, own))):
         return
-    if _are_files_new(files, listed):  # The job writes them, and a spare has not run it yet.
+    # The job writes the new files, and a spare may still have those of an earlier launch.
+    if (new_count := _count_new_files(files, listed)) == len(listed):
         return
-    # On a shared file system, the spare may have seen a file that was added meanwhile.
-    if spare > (own := _compute_totals(files.list_files(), spare.machine)):
-        raise DataError(
-            f"{files.get_path(files.patterns[0])!r} has {own.file_count} files with "
-            f"{own.total_bytes} bytes here, but {spare.file_count} with {spare.total_bytes} on the "
-            f"spare {spare.machine}. Give every machine the same files."
-        )
+    # On a shared file system, the other machine may have seen a file that was added meanwhile.
+    own = _compute_totals(files.list_files(), "")
+    for other in others:
+        if other.file_count > own.file_count if new_count else _has_more_data(other, own):
+            difference = f"{other.file_count} with {other.total_bytes}"
+            if other.file_count == own.file_count and other.names_digest != own.names_digest:
+                difference = "files of other names"
+            raise DataError(
+                f"{files.get_path(files.patterns[0])!r} has {own.file_count} files with "
+                f"{own.total_bytes} bytes here, but {difference} on the machine {other.machine}. "
+                "Give every machine the same files."
+            )
+
+
+def _has_more_data(other: ListingTotals, own: ListingTotals) -> bool:
+    if other.file_count != own.file_count:
+        return other.file_count > own.file_count
+    return other.names_digest != own.names_digest or other.total_bytes > own.total_bytes
 
 
 def list_probed_files(probe: ListingProbe, machine: str) -> ListingTotals:
-    """A spare that lacks the dataset has no totals. It is refused if it ever opens it."""
+    """A machine that lacks the dataset has no totals. It is refused if it ever opens it."""
     patterns = [os.path.join(INITIAL_DIRECTORY, pattern) for pattern in probe.patterns]
     try:
         files = create_shard_files(patterns, None, _MATCHERS.get(probe.directory_matcher))
@@ -51,10 +66,11 @@ def list_probed_files(probe: ListingProbe, machine: str) -> ListingTotals:
         return ListingTotals()
 
 
-def _are_files_new(files: ShardFiles, listed: list[ShardFile]) -> bool:
+def _count_new_files(files: ShardFiles, listed: list[ShardFile]) -> int:
     """Use st_ctime, because an extracted or copied file may keep its source's st_mtime."""
-    return all(os.lstat(files.root + file.name).st_ctime > _PROCESS_START_TIME for file in listed)
+    return sum(os.lstat(files.root + file.name).st_ctime > _PROCESS_START_TIME for file in listed)
 
 
 def _compute_totals(files: list[ShardFile], machine: str) -> ListingTotals:
-    return ListingTotals(len(files), sum(file.size for file in files), machine)
+    names_digest = xxhash.xxh3_64_digest(b"\0".join(file.encoded_name for file in files))
+    return ListingTotals(len(files), sum(file.size for file in files), machine, names_digest)
