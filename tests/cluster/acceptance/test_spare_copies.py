@@ -5,6 +5,12 @@ import pytest
 from tests.cluster.acceptance.machines import Machines
 from tests.cluster.harness import read_command_output, start_command, wait_until
 
+WAIT_FOR_AGENTS = """
+import os, time
+
+while not os.path.exists("../registered"):
+    time.sleep(0.05)
+"""
 JOB = """
 from pathlib import Path
 import stepmark
@@ -56,7 +62,7 @@ def machines(tmp_path):
 
 def start_job(machines, source, worker_count=1):
     root = machines.root
-    (root / "job.py").write_text(source)
+    (root / "job.py").write_text(WAIT_FOR_AGENTS + source)
     command = ["node", root / "job.py:train", "--workers", worker_count, "--create", "--dir", "run"]
     command += ["--archive", root / "archive", "--failure-timeout", 30]
     for index, host in enumerate(machines.hosts):
@@ -65,6 +71,13 @@ def start_job(machines, source, worker_count=1):
             root / f"machine-{index}.log",
             command_prefix=["env", "--chdir", str(root / host)],
         )
+    # The leader cannot ask a spare that it does not know yet.
+    machines.wait_for_status(
+        lambda status: (
+            status["is_leader"] and sum(n["role"] == "agent" for n in status["nodes"]) == 3
+        )
+    )
+    (root / "registered").touch()
 
 
 def wait_for_error(machines, text):
