@@ -1,6 +1,3 @@
-Status: open in part. If the machine that lacks the shard records the launch's file list first, the others adopt that list,
-and the shard is left out with exit code 0. The script then fails: 2 of 4 runs. No record is repeated.
-
 # `iterate_share` skipped and repeated records if the ranks' input differed
 
 - **Found by** the data tester, a model.
@@ -12,3 +9,14 @@ and the shard is left out with exit code 0. The script then fails: 2 of 4 runs. 
 - **Test.** `tests/unit/data/test_file_lists.py::test_iterate_share_*`. The script passes. It first showed that nothing
   named the file while the job waited for a spare, so a rank now logs its own `DataError`.
 - **Cost.** One `all_gather` for each call. The dataset is opened by the call instead of the first `next`.
+
+## The second cause
+
+With the launch's file lists, the script still failed in 2 of 4 runs. Each rank opened the dataset alone, and the first
+to finish fixed the list for all, also if it lacked a shard.
+
+- **Fix.** Unless the list is fixed already, the call first compares the ranks' listings. Any other opening by only some
+  ranks asks the other ranks' machines, [like the spares](spares_files_not_compared.md).
+- **Test.** `test_iterate_share_compares_the_listings_before_a_rank_fixes_the_files`, and
+  `test_files_that_one_rank_lists_alone_are_compared_with_the_other_ranks` in `tests/cluster/acceptance/test_spare_copies.py`.
+- **Cost.** A second `all_gather` for each call, and one more listing for each rank in a launch. Not measured.

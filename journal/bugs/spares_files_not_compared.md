@@ -4,13 +4,17 @@
 
 **Cause.** Only the ranks listed the files.
 
-**Fix.** Before a launch fixes a local dataset's list, the leader has the spares list theirs
-(`scheduling/spare_listings.py`). If one has more files or bytes, the rank lists again, since a shared file system may
-have grown, and then raises `DataError`, which moves it to a spare. Not compared: URLs, for which a spare has no
-credentials; datasets that module-level code or only some ranks open; jobs with 0.3.0's input rules; and spares that
-join later or take over two failure timeouts.
+**Fix.** Before a launch fixes a local dataset's list, the leader has the other machines list theirs
+(`scheduling/spare_listings.py`). If one has more files or bytes, or as many files of other names, the rank lists again,
+since a shared file system may have grown, and then raises `DataError`, which moves it to a spare. That includes datasets
+that module-level code or only some ranks open. Probes run in batches, so a dataset for each rank needs few rounds.
 
-**Test.** `tests/cluster/acceptance/test_spare_copies.py`, and
-`test_file_that_a_spare_lists_is_refused_unless_it_is_new`. The script holds.
+**Remaining cases.** URLs, since the credentials and endpoint may exist only inside the job's function; jobs with
+0.3.0's input rules; machines that join later or take over two failure timeouts; and a machine with fewer files, of
+which the rank lacks one. That would need the names in each report.
 
-**Cost.** The first opening waits for the spares' import and listing, for at most two failure timeouts. Not measured.
+**Test.** `tests/cluster/acceptance/test_spare_copies.py`, `tests/unit/coordinator/test_spare_listings.py` and
+`tests/unit/data/test_launch_lists.py`, which has the expected failure for URLs. The script holds, also at module level.
+
+**Cost.** The first opening waits for the other machines' import and listing, for at most two failure timeouts. A silent
+machine delays only one dataset of a generation. Not measured.
