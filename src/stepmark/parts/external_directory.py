@@ -128,6 +128,7 @@ class _LocalDirectory:
 class _RemoteDirectory:
     def __init__(self, url: str, max_retries: float) -> None:
         import fsspec  # Imported here because it doubles the start-up time of a node.
+        from fsspec.implementations.cached import CachingFileSystem
 
         self.url = url.rstrip("/")
         self._max_retries = max_retries
@@ -136,6 +137,10 @@ class _RemoteDirectory:
         except (ImportError, ValueError) as error:
             raise UsageError(f"cannot open {url!r}: {error}") from error
         self._root = root.rstrip("/")
+        # A cache may stage a write, but a read must show what the store holds.
+        self._writer = self._filesystem
+        while isinstance(self._filesystem, CachingFileSystem):
+            self._filesystem = self._filesystem.fs
 
     def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
         """`ls` is the only listing call of fsspec that reports every error."""
@@ -167,7 +172,7 @@ class _RemoteDirectory:
         return offset
 
     def write(self, name: str, data: Chunk) -> None:
-        self._replace_file(name, lambda path: self._filesystem.pipe_file(path, bytes(data)))
+        self._replace_file(name, lambda path: self._writer.pipe_file(path, bytes(data)))
 
     def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
         from fsspec.spec import AbstractBufferedFile
@@ -175,7 +180,7 @@ class _RemoteDirectory:
         block_size = max(_MINIMUM_UPLOAD_PART_BYTES, size // _UPLOAD_PART_COUNT) if size else None
 
         def write_file(path: str) -> None:
-            with self._filesystem.open(path, "wb", block_size) as file:
+            with self._writer.open(path, "wb", block_size) as file:
                 try:
                     for chunk in iterate_chunks():
                         file.write(chunk)
@@ -210,13 +215,22 @@ class _RemoteDirectory:
                 return
             try:
                 write_file(path + PARTIAL_SUFFIX)
-                self._filesystem.mv(path + PARTIAL_SUFFIX, path)
+                self._rename_file(path + PARTIAL_SUFFIX, path)
             except BaseException:
                 with suppress(Exception):
                     self._filesystem.rm_file(path + PARTIAL_SUFFIX)
                 raise
 
         self._call_store("write", name, write_and_rename)
+
+    def _rename_file(self, source: str, target: str) -> None:
+        from fsspec.spec import AbstractFileSystem
+
+        if type(self._filesystem).mv is AbstractFileSystem.mv:  # It expands glob characters.
+            self._filesystem.cp_file(source, target)
+            self._filesystem.rm_file(source)
+        else:
+            self._filesystem.mv(source, target)
 
     def _call_store(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
         description = f"cannot {verb} {self.url}/{name}"

@@ -71,3 +71,20 @@ def test_destination_that_a_store_may_normalize_is_refused(path, protocol, monke
     monkeypatch.setattr("stepmark.export.destination.open_external_directory", pytest.fail)
     with pytest.raises(UsageError, match=f"use {protocol}://bucket/run$"):
         open_destination(f"{protocol}://{path}", overwrite=False)
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_read_back_comes_from_the_store_and_not_from_a_cache(tmp_path, cache):
+    directory = open_external_directory(f"{cache}::memory://{tmp_path.name}", max_retries=0)
+    directory.write("file", b"good")
+    directory.read_into("file", memoryview(buffer := bytearray(4)))
+    fsspec.filesystem("memory").pipe_file(f"/{tmp_path.name}/file", b"torn")
+    directory.read_into("file", memoryview(buffer))
+    assert buffer == b"torn"
+
+
+@pytest.mark.parametrize("name", ["run[1]", "run*"])
+def test_glob_characters_in_the_url_are_literal(tmp_path, name):
+    open_external_directory(f"memory://{tmp_path.name}/{name}", max_retries=0).write("file", b"x")
+    paths = fsspec.filesystem("memory").find(f"/{tmp_path.name}")
+    assert paths == [f"/{tmp_path.name}/{name}/file"]
