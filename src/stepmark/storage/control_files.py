@@ -65,13 +65,18 @@ def fence_earlier_writers(data_dir: Path) -> Path:
 
     One of them may be paused on another host. It cannot rename a file out of a deleted directory.
     """
+    _delete_staging_directories(data_dir)  # A full disk may have no other block.
     staging_dir = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=data_dir))
+    _delete_staging_directories(data_dir, staging_dir.name)
+    return staging_dir
+
+
+def _delete_staging_directories(data_dir: Path, kept_name: str = "") -> None:
     for path in data_dir.glob(f"{_STAGING_PREFIX}*"):
-        if path.name != staging_dir.name:
+        if path.name != kept_name:
             # On NFS, a directory with an open file cannot be removed, but it can be renamed.
             fenced_dir = path.rename(data_dir / f"{_STAGING_PREFIX}{secrets.token_hex(8)}")
             shutil.rmtree(fenced_dir, ignore_errors=True)
-    return staging_dir
 
 
 def write_state(data_dir: Path, state: AcceptorState, staging_dir: Path | None = None) -> None:

@@ -90,6 +90,7 @@ class FragmentStore:
         sync_directory(self._fragments_dir)  # The previous process may have died after a rename.
         self._lock = threading.Lock()
         self._free_files: list[tuple[int, Path]] = []
+        self._undeleted: list[FragmentId] = []
         self._largest_deletion_count = 0
         self._refused_size: int | None = None
 
@@ -187,16 +188,25 @@ class FragmentStore:
             return False
 
     def delete(self, fragments: Iterable[FragmentId]) -> None:
-        freed = []
-        for fragment in fragments:
+        """Raises OSError if a fragment stays. The next call tries it again."""
+        with self._lock:
+            pending, self._undeleted = [*self._undeleted, *fragments], []
+        freed, errors = [], dict[FragmentId, OSError]()
+        for fragment in pending:
             path = get_fragment_path(self.data_dir, fragment)
-            path.with_name(path.name + _DAMAGED_SUFFIX).unlink(missing_ok=True)
-            with suppress(FileNotFoundError):
+            try:
+                path.with_name(path.name + _DAMAGED_SUFFIX).unlink(missing_ok=True)
                 size = path.stat().st_size
                 if size < IO_BYTES:
                     path.unlink()
                 else:
                     freed.append((size, path.rename(self._create_incoming_path())))
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                errors[fragment] = error
+        with self._lock:
+            self._undeleted += errors
         if freed:
             try:
                 sync_directory(self._fragments_dir)
@@ -207,6 +217,8 @@ class FragmentStore:
         with self._lock:
             self._largest_deletion_count = max(self._largest_deletion_count, len(freed))
         self._add_free_files(freed)
+        if errors:
+            raise next(iter(errors.values()))
 
     def release_free_files(self, keep_count: int = 0) -> None:
         with self._lock:

@@ -11,7 +11,13 @@ from stepmark.quorum import envelope
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import ControlRecord, Version
-from stepmark.storage.control_files import STATE_FILE, load_or_create_state, read_state, write_state
+from stepmark.storage.control_files import (
+    STATE_FILE,
+    fence_earlier_writers,
+    load_or_create_state,
+    read_state,
+    write_state,
+)
 from stepmark.storage.warning_log import WarningLog
 from tests.unit.transport.mutations import iterate_mutations
 
@@ -83,3 +89,17 @@ def test_repeated_warning_is_logged_once(caplog):
         warnings.log_warning("first %d", number)
         warnings.log_warning("second %d", number)
     assert caplog.messages == ["first 0", "second 0"]
+
+
+def test_restart_on_a_full_disk_reuses_the_space_of_the_last_staging_directory(
+    tmp_path, monkeypatch
+):
+    def create_only_directory(path, *arguments):
+        if any(tmp_path.iterdir()):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        create_directory(path, *arguments)
+
+    create_directory = os.mkdir
+    monkeypatch.setattr(os, "mkdir", create_only_directory)
+    first, second = fence_earlier_writers(tmp_path), fence_earlier_writers(tmp_path)
+    assert first != second and list(tmp_path.iterdir()) == [second]

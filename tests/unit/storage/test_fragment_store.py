@@ -208,3 +208,17 @@ def test_disk_is_full_until_the_refused_fragment_would_fit(store, monkeypatch):
     assert store.is_full()
     usage = usage._replace(free=RESERVED_BYTES + 100)
     assert not store.is_full()
+
+
+def test_failed_delete_keeps_no_other_fragment_and_is_retried(store, tmp_path):
+    paths = [get_fragment_path(tmp_path, create_id(attempt)) for attempt in (1, 2)]
+    for path in paths:
+        path.write_bytes(b"retired")
+    obstacle = paths[0].with_name(paths[0].name + ".damaged")
+    obstacle.mkdir()
+    with pytest.raises(IsADirectoryError):
+        store.delete([create_id(1), create_id(2)])
+    assert store.list_fragments() == [create_id(1)]
+    obstacle.rmdir()
+    store.delete([])
+    assert not store.list_fragments()
