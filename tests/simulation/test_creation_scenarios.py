@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tests.simulation.cluster import Cluster, Settings
+from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     heal_network,
@@ -102,3 +102,9 @@ def test_empty_machines_with_every_coordinator_wait_for_the_workers():
     assert "3 agents are up for 5 workers" in status.message
     cluster.start(*late)
     cluster.run_to_end()
+
+
+def test_creation_waits_for_a_slow_sync():
+    cluster = Cluster(Settings(step_count=4))
+    cluster.list_nodes("storage")[0].sync_delay_seconds = 3 * FAILURE_TIMEOUT
+    cluster.run_until_step(2)

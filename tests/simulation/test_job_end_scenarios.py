@@ -7,7 +7,12 @@ from stepmark.protocol.control import FINAL_STATES
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import ControlRecord
 from tests.simulation.cluster import FAILURE_TIMEOUT
-from tests.simulation.scenario_steps import LONG_WAIT_SECONDS, drop_writes_to, start_cluster
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    drop_writes_to,
+    heal_network,
+    start_cluster,
+)
 
 
 def restart_leader_without_quorum(cluster, remaining_host):
@@ -71,3 +76,23 @@ def test_next_launch_without_a_quorum_does_not_report_the_last_outcome():
     cluster.start(*cluster.list_hosts("coordinator"))
     cluster.run_for(LONG_WAIT_SECONDS)
     assert {status.state for status in cluster.list_statuses()} == {"waiting"}
+
+
+def test_coordinator_that_the_last_leader_never_heard_does_not_reopen_the_job():
+    cluster = start_cluster(coordinators=1, step_count=40)
+    (first,) = cluster.list_hosts("coordinator")
+    cluster.launch_id += 1
+    (second,) = cluster.add_hosts([("coordinator",)])
+    cluster.run_until(lambda: cluster.launch_id in cluster.checker.newest.launch_ids)
+    cluster.launch_id -= 1
+    cluster.partition_network([second])
+    cluster.crash_node(cluster.find_leader())
+    cluster.start(first)
+    cluster.run_to_end()
+    generation = cluster.checker.newest.launch_generation
+    heal_network(cluster)
+    cluster.run_for(FAILURE_TIMEOUT)
+    cluster.cut_power(first)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader().host is second
+    assert cluster.checker.newest.launch_generation == generation

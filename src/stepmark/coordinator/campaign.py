@@ -277,8 +277,12 @@ class Campaign:
         is_superseded = any(
             nodes[node].accepted.generation >= generation + (not is_electing) for node in lost
         )
-        is_creating = proposer.known is not None and proposer.known.version == NO_VERSION
-        is_contested = bool(lost) or (is_creating and is_electing)
+        known = proposer.known
+        founders = {n: r for n, r in nodes.items() if r.disk_is_healthy and not r.job_id}
+        lacks_founder = (
+            known and known.version == NO_VERSION and not proposer.has_quorum(known, founders)
+        )
+        is_contested = bool(lost or (lacks_founder and is_electing))
         self._contested_time = (self._contested_time or now) if is_contested else None
         timeout = (
             self._config.retry_seconds if is_electing and lost else self._config.failure_timeout

@@ -268,6 +268,8 @@ class Leader:
         blocking: bool = False,
     ) -> None:
         launch_ids = list_launcher_ids(self._context)
+        if is_launch_recorded(self._context, self.record):  # Some may be cut off from this leader.
+            launch_ids = tuple(sorted({*launch_ids, *self.record.launch_ids}))
         self._outcome = self._outcome or Outcome(state, message, blocking, launch_ids)
 
     def _list_spares(self) -> list[int]:
