@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -107,14 +108,27 @@ class WorkerProcess:
         return exit_code
 
     def _copy_log(self) -> None:
-        log_directory = Path(self._setup.config.run_dir) / "logs"
+        """Open the log once for all lines that are waiting, because its disk may be slow."""
         assert self.process.stdout
         with self.process.stdout as pipe:
-            while line := pipe.readline(MAX_LINE_BYTES):
-                name = self._log_name
-                os.write(sys.stdout.fileno(), b"[%s] %s\n" % (name.encode(), line.rstrip(b"\n")))
-                try:
-                    with (log_directory / f"{name}.log").open("ab") as log:
-                        log.write(line)
-                except OSError as error:  # A full disk must not block the worker's prints.
-                    print(f"cannot write the log of {name}: {error}", file=sys.stderr)
+            rest = b""
+            while chunk := os.read(pipe.fileno(), MAX_LINE_BYTES):
+                data = rest + chunk
+                end = data.rfind(b"\n") + 1 or len(data) * (len(data) >= MAX_LINE_BYTES)
+                self._write_lines(data[:end])
+                rest = data[end:]
+            self._write_lines(rest)
+
+    def _write_lines(self, data: bytes) -> None:
+        """No error may end the copy, or the worker's next print would fail."""
+        if not data:
+            return
+        name, lines = self._log_name, data.removesuffix(b"\n").split(b"\n")
+        try:
+            with Path(self._setup.config.run_dir, "logs", f"{name}.log").open("ab") as log:
+                log.write(data)
+        except OSError as error:
+            lines.append(os.fsencode(f"cannot write the log of {name}: {error}"))
+        with suppress(OSError):
+            for line in lines:  # Other nodes share the pipe, and only a short write is atomic.
+                os.write(sys.stdout.fileno(), b"[%s] %s\n" % (os.fsencode(name), line))

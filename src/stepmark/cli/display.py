@@ -1,13 +1,17 @@
 """Shows a job's progress: live on a terminal, as plain lines otherwise."""
 
 import datetime
+import io
 import os
+import queue
 import re
+import select
 import sys
+import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
-from typing import TextIO
+from typing import TextIO, cast
 
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
@@ -33,11 +37,31 @@ def format_duration(seconds: float) -> str:
 
 
 def write_line(stream: TextIO, text: str) -> None:
-    """Bypass the stream's buffer, so that a closed reader changes neither job nor exit code."""
-    data = f"{text}\n".encode(stream.encoding, errors="backslashreplace")
-    with suppress(OSError):
-        while data:
-            data = data[os.write(stream.fileno(), data) :]
+    _UnfailingStream(stream).write(f"{text}\n")
+
+
+class _UnfailingStream(io.TextIOBase):
+    """Bypasses a stream's buffer, so that a closed reader changes neither job nor exit code."""
+
+    def __init__(self, stream: TextIO) -> None:
+        self._stream = stream
+
+    @property
+    def encoding(self) -> str:  # type: ignore[override]
+        return self._stream.encoding
+
+    def isatty(self) -> bool:
+        return self._stream.isatty()
+
+    def write(self, text: str) -> int:
+        data = text.encode(self.encoding, errors="backslashreplace")
+        with suppress(OSError):
+            while data:
+                try:
+                    data = data[os.write(self._stream.fileno(), data) :]
+                except BlockingIOError:  # Another process has set O_NONBLOCK.
+                    select.select([], [self._stream], [])
+        return len(text)
 
 
 def format_status_line(status: JobStatus) -> str:
@@ -152,7 +176,8 @@ class ProgressDisplay:
     """Progress goes to standard error, and what the job prints to standard output."""
 
     def __init__(self) -> None:
-        console = Console(stderr=True, markup=False, highlight=False, emoji=False)
+        stream = cast(TextIO, _UnfailingStream(sys.stderr))
+        console = Console(file=stream, markup=False, highlight=False, emoji=False)
         self._progress = Progress(
             BarColumn(bar_width=20),
             TextColumn("{task.description}", markup=False),
@@ -168,13 +193,19 @@ class ProgressDisplay:
         self._shown_variables: set[str] = set()
         self._shown_losses: set[str] = set()
         self._shown_warnings: set[str] = set()
+        self._status_lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        """A thread prints them: a paused reader must not block the supervision of the nodes."""
+        self._printer = threading.Thread(target=self._print_status_lines, daemon=True)
 
     def __enter__(self) -> "ProgressDisplay":
+        self._printer.start()
         if not self._progress.disable:
             self._progress.start()
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._status_lines.put(None)
+        self._printer.join()
         if not self._progress.disable:
             self._progress.stop()
 
@@ -195,7 +226,7 @@ class ProgressDisplay:
             self._progress.update(self._task, description=line, completed=done, total=total)
         if is_new:
             self._shown, self._line_time = status, time.monotonic()
-            self._print_line(sys.stderr, line)
+            self._status_lines.put(line)
         if status.state == "running":  # An earlier status may be that of the last launch's code.
             self.show_variables(status)
         if status.state == "running" or (status.state == "waiting" and status.foreign_machines):
@@ -205,21 +236,25 @@ class ProgressDisplay:
         for line in format_launch_warnings(status):
             if line not in self._shown_warnings:
                 self._shown_warnings.add(line)
-                self._print_line(sys.stderr, line)
+                self._status_lines.put(line)
 
     def show_variables(self, status: JobStatus) -> None:
         """Warn once of each variable that no checkpoint holds, or that is recorded as lost."""
         if not self._shown_variables.issuperset(status.unsaved_variables):
             self._shown_variables.update(status.unsaved_variables)
-            self._print_line(sys.stderr, format_unsaved_variables(status))
+            self._status_lines.put(format_unsaved_variables(status))
         lost = [variable for variable in status.lost_variables if not variable.is_declared]
         if not self._shown_losses.issuperset(names := [variable.name for variable in lost]):
             self._shown_losses.update(names)
-            self._print_line(sys.stderr, format_lost_variables(lost))
+            self._status_lines.put(format_lost_variables(lost))
 
     def show_log_line(self, line: bytes) -> None:
         text = escape_controls(line.decode(errors="replace").rstrip("\r\n").rpartition("\r")[2])
         self._print_line(sys.stdout, text)
+
+    def _print_status_lines(self) -> None:
+        for line in iter(self._status_lines.get, None):
+            self._print_line(sys.stderr, line)
 
     def _print_line(self, stream: TextIO, text: str) -> None:
         if stream.isatty() and not self._progress.disable:

@@ -22,6 +22,7 @@ from stepmark.cli.display import (
     warn_of_lost_variables,
 )
 from stepmark.cli.options import open_job_or_archive, use_options
+from stepmark.errors import StepmarkError
 from stepmark.protocol.control import ArchiveStatus
 from stepmark.protocol.text import describe_disk_errors, format_count, join_names
 from stepmark.reader.archive import ArchiveJob
@@ -112,6 +113,8 @@ def write_output(
     ] = False,
 ) -> None:
     """Write the committed output, in rank order and then step order."""
+    if sys.__stdout__ is None:
+        raise StepmarkError("standard output is closed")
     views = follow_views(job) if follow else [job.get_view()]
     written = history = None
     with keep_readable(job):

@@ -2,6 +2,7 @@
 
 import gc
 import io
+import os
 import sys
 from contextlib import suppress
 from typing import Annotated
@@ -67,9 +68,16 @@ def parse_global_options(
     pass
 
 
+def _open_missing_streams() -> None:
+    """The next file that is opened would otherwise get the number of a closed standard stream."""
+    for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
+        if getattr(sys, name) is None:
+            setattr(sys, name, open(os.devnull, mode, errors="backslashreplace"))  # noqa: SIM115
+
+
 def _buffer_standard_output() -> None:
     """With PYTHONUNBUFFERED, sys.stdout discards whatever a short write leaves over."""
-    if (stream := sys.stdout) and isinstance(stream.buffer, io.RawIOBase):
+    if isinstance((stream := sys.stdout).buffer, io.RawIOBase):
         buffer = io.BufferedWriter(io.FileIO(stream.fileno(), "wb", closefd=False))
         sys.stdout = io.TextIOWrapper(buffer, stream.encoding, stream.errors, line_buffering=True)
 
@@ -84,6 +92,7 @@ def _discard_unwritable_output() -> None:
 
 
 def main() -> None:
+    _open_missing_streams()
     _buffer_standard_output()
     gc.freeze()  # The collections at interpreter exit need not visit imported modules.
     try:

@@ -200,9 +200,7 @@ class CoordinatorMachine:
             job_id=self.registry.job_id,
             join_digest=self.context.info.join_digest,
             foreign_machines=self.other_jobs.list_machines(),
-            superseded_launch_ids=self._superseded_launch_ids
-            if self.leader and self.leader.get_outcome()
-            else status.superseded_launch_ids,
+            superseded_launch_ids=self._list_superseded_launch_ids(status),
         )
         if (warning := self._campaign.describe_copied_disks()) and status.state not in FINAL_STATES:
             return replace(status, message="; ".join(filter(None, (status.message, warning))))
@@ -264,6 +262,16 @@ class CoordinatorMachine:
         if include_nodes:
             status = replace(status, profile=get_profile(self.leader))
         return add_leader_status(replace(status, message=missing_quorum), now, context, self.leader)
+
+    def _list_superseded_launch_ids(self, status: JobStatus) -> tuple[int, ...]:
+        """A leader whose launcher got SIGTERM is about to exit, so new launchers wait for that."""
+        if not (outcome := self.leader and self.leader.get_outcome()):
+            return status.superseded_launch_ids
+        info, drains = self.context.info, self._operations.list_drains()
+        is_exiting = info.launch_id in outcome.launch_ids and any(
+            drain.is_forced and drain.launcher == (info.machine, info.launch_id) for drain in drains
+        )
+        return outcome.launch_ids if is_exiting else self._superseded_launch_ids
 
     def _find_final_record(self) -> ControlRecord | None:
         """Return the record that has ended this launch, if no leader can be elected."""

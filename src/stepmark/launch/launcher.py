@@ -1,6 +1,5 @@
 """Runs the nodes of this machine until the job has ended."""
 
-import os
 import signal
 import threading
 import time
@@ -11,6 +10,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from stepmark.errors import UsageError
+from stepmark.launch.log_forwarding import LogForwarder
 from stepmark.launch.pause_monitor import PauseMonitor
 from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.serving import (
@@ -108,22 +108,27 @@ def run_launch(
     """
     is_terminating = threading.Event()
     with (
-        _forward_logs(observer) as log_descriptor,
-        closing(_StatusPoller(plan)) as poller,
         _handle_sigterm(is_terminating.set),
+        LogForwarder(observer.show_log_line, is_terminating) as logs,
+        closing(_StatusPoller(plan)) as poller,
     ):
-        supervisor = Supervisor(plan.nodes, log_descriptor, plan.lease)
+        supervisor = Supervisor(plan.nodes, logs.descriptor, plan.lease)
         exit_timeout = 0.0
         try:
             status = _wait_for_end(plan, supervisor, poller, observer, is_terminating)
             poller.commands = ()
+            logs.remove_limit()
             if plan.job.target:
                 supervisor.stop_nodes(["agent"])
             if has_missed_job(plan, status):
                 remove_coordinator_target(plan, supervisor)
             if serve:
                 serve()
-            if keep_serving:
+            if keep_serving and is_terminating.is_set() and status.superseded_launch_ids:
+                # A machine that missed the outcome would stop the next launch with its drain.
+                supervisor.stop_nodes(["storage"])
+                _wait_for_other_machines(plan, supervisor, poller, status, {"agent"})
+            elif keep_serving:
                 start_repair_agent(plan, supervisor)
                 observer.show_status(status)
             while keep_serving and not is_terminating.is_set():
@@ -134,9 +139,7 @@ def run_launch(
                     time.sleep(max(MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS, plan.job.failure_timeout))
                 _wait_for_readers(supervisor, poller, is_terminating)
                 supervisor.stop_nodes(["storage"])
-                # A new launch waits for the exit of a superseded leader.
-                if not (status.superseded_launch_ids and status.is_leader):
-                    _wait_for_other_machines(plan, supervisor, poller, status)
+                _wait_for_other_machines(plan, supervisor, poller, status, {"agent", "storage"})
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
             supervisor.stop_nodes(["agent", "coordinator", "storage"], exit_timeout)
@@ -246,16 +249,24 @@ def _wait_for_readers(
 
 
 def _wait_for_other_machines(
-    plan: LaunchPlan, supervisor: Supervisor, poller: _StatusPoller, final: JobStatus
+    plan: LaunchPlan,
+    supervisor: Supervisor,
+    poller: _StatusPoller,
+    final: JobStatus,
+    roles: set[str],
 ) -> None:
-    """A machine ends its agents and storage node once it has seen the final state."""
+    """A machine ends its nodes with these roles once it has seen the final state.
+
+    The machines of a new launch do not count: they wait for this coordinator's exit.
+    """
     poller.include_nodes = True
     deadline = time.monotonic() + LINGER_SECONDS
     # `stepmark stop` must see the result, and one of its polls may be waiting for a silent leader.
     earliest_exit = time.monotonic() + (TIMEOUT_SECONDS + 1 if final.state == "stopped" else 0)
     while any(node.role == "coordinator" for node in plan.nodes) and time.monotonic() < deadline:
-        roles = {node.role for node in poller.status.nodes} if poller.status else set()
-        if roles == {"coordinator"} and time.monotonic() >= earliest_exit:
+        nodes, ended_ids = poller.status.nodes if poller.status else (), final.superseded_launch_ids
+        remaining = {node.role for node in nodes if not ended_ids or node.launch_id in ended_ids}
+        if nodes and roles.isdisjoint(remaining) and time.monotonic() >= earliest_exit:
             return
         supervisor.poll_nodes(POLL_SECONDS, is_terminating=True)
 
@@ -267,22 +278,3 @@ def _handle_sigterm(handle: Callable[[], None]) -> Iterator[None]:
         yield
     finally:
         signal.signal(signal.SIGTERM, previous)
-
-
-@contextmanager
-def _forward_logs(observer: Observer) -> Iterator[int]:
-    """Yield the descriptor that all nodes print to."""
-    read_descriptor, write_descriptor = os.pipe()
-
-    def forward_lines() -> None:
-        with open(read_descriptor, "rb") as pipe:
-            for line in pipe:
-                observer.show_log_line(line)
-
-    thread = threading.Thread(target=forward_lines, daemon=True)
-    thread.start()
-    try:
-        yield write_descriptor
-    finally:
-        os.close(write_descriptor)
-        thread.join(1.0)

@@ -1,0 +1,32 @@
+"""SIGTERM to all machines with --keep-serving, each of which then starts again, as a pod does."""
+
+import psutil
+
+from tests.cluster.acceptance.machines import Machines
+from tests.cluster.harness import wait_until
+
+OPTIONS = ("--keep-serving", "--coordinators", 1, "--failure-timeout", 30)
+
+
+def test_job_resumes_although_one_machine_restarts_before_another_has_seen_the_stop(tmp_path):
+    machines = Machines(tmp_path, host_count=3)
+    try:
+        machines.configure(epochs=10**5)
+        machines.hold_at("step-6")
+        machines.start(range(3), "--create", *OPTIONS)
+        machines.wait_for_arrivals(describe=machines.read_logs)
+        late_launcher = psutil.Process(machines.processes[2].pid)
+        late_launcher.suspend()
+        machines.terminate()
+        machines.hold_at(None)
+        machines.wait(75, [1])
+        machines.start([1], *OPTIONS)
+        log_path = tmp_path / "machine-1.log"
+        wait_until(lambda: "of the ended launch" in log_path.read_text(), machines.read_logs, 25)
+        late_launcher.resume()
+        machines.wait(75, [0, 2])
+        assert "no checkpoint could be committed" not in machines.read_logs()
+        machines.start([0, 2], *OPTIONS)
+        machines.wait_for_status(lambda status: status["state"] == "running")
+    finally:
+        machines.kill()
