@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import json
 import math
+import re
 import sys
 from typing import Any
 
@@ -29,6 +30,10 @@ _SAFETENSORS_DTYPES = {
 }
 # The safetensors header uses this key for the metadata.
 _RESERVED_NAME = "__metadata__"
+MAX_HEADER_BYTES = 100_000_000
+"""safetensors neither writes nor reads a larger header."""
+VALUES_NAME = "<metadata>"
+"""The tensor that holds the metadata if the header cannot. No key path has this form."""
 
 
 @dataclasses.dataclass
@@ -84,10 +89,10 @@ def encode_safetensors(tree: object, extra_metadata: dict[str, str] | None = Non
     """Encode arrays and tensors by key path, and every other leaf as JSON in the metadata.
 
     An array whose dtype safetensors lacks is stored as bytes, with its dtype and shape in the
-    metadata under the same key path.
+    metadata under the same key path. If the header would exceed MAX_HEADER_BYTES, the metadata of
+    the leaves is one JSON object in the tensor VALUES_NAME.
     """
-    specifications = {}
-    metadata = dict(extra_metadata or {})
+    specifications, metadata = {}, {}
     buffers = []
     for path, leaf in flatten_state(tree).items():
         name = f"[{path!r}]" if path == _RESERVED_NAME else path
@@ -100,10 +105,37 @@ def encode_safetensors(tree: object, extra_metadata: dict[str, str] | None = Non
             metadata[name] = json.dumps({"type": "array", "dtype": dtype, "shape": shape})
             dtype, shape = "uint8", [data.size]
         buffers.append(data)
-        specifications[name] = safetensors.TensorSpec(
-            dtype=dtype, shape=shape, data_ptr=data.ctypes.data, data_len=data.size
-        )
-    return _sort_header(safetensors.serialize(specifications, metadata=metadata or None))
+        specifications[name] = _describe_tensor(dtype, shape, data)
+    extra_metadata = extra_metadata or {}
+    if encoded := _serialize_tensors(specifications, extra_metadata | metadata):
+        return encoded
+    data = np.frombuffer(msgspec.json.encode(metadata), np.uint8)
+    specifications[VALUES_NAME] = _describe_tensor("uint8", [data.size], data)
+    if encoded := _serialize_tensors(specifications, extra_metadata):
+        return encoded
+    keys = collections.Counter(re.split(r"(?<=.)[/\[]", name)[0] for name in specifications)
+    [(key, count)] = keys.most_common(1)
+    raise UsageError(
+        f"cannot export key {key!r}: with its {count} arrays, the header of safetensors exceeds "
+        f"{MAX_HEADER_BYTES} bytes; read the state with stepmark.load_state"
+    )
+
+
+def _describe_tensor(dtype: str, shape: list[int], data: Any) -> Any:
+    """The caller must keep `data` alive."""
+    return safetensors.TensorSpec(
+        dtype=dtype, shape=shape, data_ptr=data.ctypes.data, data_len=data.size
+    )
+
+
+def _serialize_tensors(specifications: dict[str, Any], metadata: dict[str, str]) -> bytes | None:
+    """Return None if the header is too large."""
+    try:
+        return _sort_header(safetensors.serialize(specifications, metadata=metadata or None))
+    except safetensors.SafetensorError as error:
+        if "header too large" not in str(error):
+            raise
+        return None
 
 
 def _sort_header(encoded: bytes) -> bytes:

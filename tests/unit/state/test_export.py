@@ -1,5 +1,6 @@
 """Key paths, safetensors export and digests."""
 
+import base64
 import json
 import random
 
@@ -87,3 +88,23 @@ def test_digests_of_large_arrays_depend_on_neither_threads_nor_memory_order():
 def test_excluded_path_excludes_only_itself_and_all_below_it():
     state = {"time": {"start": 1.0}, "times": 2.0, "log": [1, [2]]}
     assert list(compute_state_digests(state, 1, ["time", "log[1]"])) == ["times", "log[0]"]
+
+
+def test_values_that_exceed_the_header_are_one_tensor(tmp_path):
+    data = np.random.default_rng(0).bytes(80_000_000)
+    state = {"buffer": data, "weights": np.arange(3), "step": 7, "<metadata>": 1}
+    (path := tmp_path / "state.safetensors").write_bytes(encode_safetensors(state, {"a": "b"}))
+    with safe_open(path, "np") as file:
+        assert file.metadata() == {"a": "b"}
+        assert file.get_tensor("weights").tolist() == [0, 1, 2]
+        metadata = json.loads(file.get_tensor("<metadata>").tobytes())
+    path.unlink()
+    values = {name: json.loads(text) for name, text in metadata.items()}
+    assert (base64.b64decode(values.pop("buffer")["value"]) == data) is True
+    assert values == {"step": 7, "['<metadata>']": 1}
+
+
+def test_key_whose_arrays_exceed_the_header_is_named():
+    state = {"rows": {f"{index:0>1000000}": np.zeros(1) for index in range(101)}, "w": np.zeros(1)}
+    with pytest.raises(UsageError, match="key 'rows': with its 101 arrays"):
+        encode_safetensors(state)
