@@ -5,10 +5,13 @@ equal.
 
 **Cause.** The order of a set's members, which depended on addresses, decides which edge closes a cycle.
 
-**Fix.** A digest visits the members in the order of their immutable fields. Members whose immutable fields are all equal can
-still be visited in either order.
+**Fix.** A digest visits the members in the order of their immutable fields. Members whose immutable fields are all equal
+have the order in which the state reaches them without sets, as through a list.
 
-**Test.** `test_digest_of_sets_in_cycles_is_independent_of_addresses` in `tests/unit/state/test_exact_values.py`. The
+**Left.** Equal members that only sets reach can still be visited in either order. The replay check then fails, and
+`--allow-change replay` or `unverified_keys` lets the job resume.
+
+**Test.** The two `test_digest_of_..._in_cycles_...` tests in `tests/unit/state/test_exact_values.py`. The
 tester's script holds.
 
-**Cost.** None.
+**Cost.** A digest of a state with a cycle and equal members describes it three times; not measured.

@@ -1,5 +1,6 @@
 """Digests of a live state by key path, for comparing two runs."""
 
+import contextlib
 import ctypes
 import functools
 import math
@@ -11,6 +12,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from stepmark.errors import UsageError
 from stepmark.state.codec.containers import MAPPINGS, SET_KINDS
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import (
@@ -100,10 +102,10 @@ def _list_leaves(
 
     The plain contents of a large container are one leaf, unless some of them are excluded.
     """
-    graph = Graph("digest", may_pack=may_pack, is_released=version == 1)
+    graph, root = _describe_state(state, version, may_pack)
     prefixes = tuple(path + separator for path in excluded_paths for separator in "/[<")
     leaves, subtrees, types = {}, set(), {}
-    pending = [("", graph.add_root("state", state), 0 if version > 1 else None)]
+    pending = [("", root, 0 if version > 1 else None)]
     path_counts = _count_paths(graph) if version > 1 else {}
     while pending:
         path, value, type_digest = pending.pop()
@@ -128,6 +130,20 @@ def _list_leaves(
             children = list(list_children(graph.nodes, node, path))
             pending += [(*child, type_digest) for child in reversed(children)]
     return graph, leaves, subtrees, types
+
+
+def _describe_state(state: object, version: int, may_pack: bool) -> tuple[Graph, Value]:
+    """In a cycle, a set's members with equal fields have the order of their paths outside sets."""
+    create_graph = functools.partial(Graph, "digest", may_pack=may_pack, is_released=version == 1)
+    root = (graph := create_graph()).add_root("state", state)
+    if graph.has_tied_members and any(node.kind == "cycle" for node in graph.nodes):
+        ordered, graph = create_graph(), create_graph()
+        ordered.omits_members = True
+        with contextlib.suppress(UsageError):  # A cycle may now close at a tuple.
+            ordered.add_root("state", state)
+        graph.member_indexes = ordered.references
+        root = graph.add_root("state", state)
+    return graph, root
 
 
 def _add_type(digest: int | None, graph: Graph, node: Node) -> int | None:

@@ -197,6 +197,68 @@ def test_digest_of_sets_in_cycles_is_independent_of_addresses():
     assert compute_digests() == compute_digests() == compute_digests()
 
 
+class Particle(Person):
+    def __repr__(self):
+        return "Particle"
+
+
+@pytest.mark.parametrize("cls", [Person, Particle])
+def test_digest_of_equal_members_in_cycles_is_independent_of_addresses(cls):
+    def compute_digests(seed):
+        people = [cls(0) for _ in range(8)]
+        random.Random(seed).shuffle(people)
+        for index, person in enumerate(people):
+            person.history = [index]
+            person.neighbors = {people[(index + offset) % 8] for offset in (1, 3, 4)}
+        return compute_state_digests({"people": people})
+
+    expected = compute_digests(0)
+    assert all(compute_digests(seed) == expected for seed in range(1, 6))
+
+
+STRING_VIEWS = {
+    "row": lambda array: array[1],
+    "column": lambda array: array[:, 2, 1],
+    "steps": lambda array: array[::2, ::-3, 1:],
+    "transpose": lambda array: array.transpose(2, 0, 1)[:, None, 1:],
+    "flat": lambda array: array.reshape(-1)[7::13],
+    "element": lambda array: array[2, 1, 0, ...],
+    "whole": lambda array: array[...],
+}
+
+
+@pytest.mark.parametrize("is_initial", [False, True])
+@pytest.mark.parametrize("view", STRING_VIEWS)
+def test_slice_of_strings_remains_a_view(view, is_initial):
+    def run_job(worker):
+        labels = np.arange(60).astype(np.dtypes.StringDType()).reshape(5, 4, 3)
+        initial = STRING_VIEWS[view](labels) if is_initial else None
+        for step in worker.steps(state := {"view": initial, "labels": labels}):
+            if state["view"] is None:
+                state["view"] = STRING_VIEWS[view](labels)
+            state["view"] += str(step) * 9
+            labels += "."
+        return labels.tolist(), state["view"].tolist(), state["view"] is initial
+
+    check_job(run_job, step_count=3)
+
+
+def test_random_views_of_strings_share_the_same_elements():
+    generator = random.Random(0)
+    for _ in range(200):
+        shape = [generator.randint(1, 7) for _ in range(3)]
+        view = array = np.arange(math.prod(shape)).reshape(shape).astype(np.dtypes.StringDType())
+        steps = (generator.choice([-3, -1, 1, 2, 3]) for _ in shape)
+        view = view[tuple(map(slice, map(generator.randrange, shape), [None] * 3, steps))]
+        view = view.transpose(generator.sample(range(3), 3))
+        view = generator.choice([view, view[0], np.broadcast_to(view, (2, *view.shape))])
+        restored_array, restored_view = read_state(take_snapshot([array, view]))
+        array += "!"
+        restored_array += "!"
+        assert restored_view.tolist() == view.tolist()
+        assert restored_view.flags.writeable == view.flags.writeable
+
+
 def test_function_keeps_its_match_if_an_argument_in_its_closure_changes():
     def run_job(worker, step_count):
         functions, state = [lambda x: x / step_count, lambda x: -x], {}

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stepmark.state.codec import jax_values
+from stepmark.state.codec import jax_values, string_views
 from stepmark.state.codec.containers import CONTAINERS, is_bound_method
 from stepmark.state.codec.generators import GENERATORS, build_generator, split_generator
 from stepmark.state.codec.instances import get_class_name
@@ -109,6 +109,7 @@ CODECS = {
     **{kind: Codec(_build_memory_file, f"io:{kind}") for kind in ("BytesIO", "StringIO")},
     "method": Codec(_build_method, read=lambda *_: None),
     "strings": Codec(_build_array, "numpy:ndarray"),
+    "string view": Codec(string_views.build_view, "numpy:ndarray"),
     "objects": Codec(_build_array, "numpy:ndarray"),
     "jax.Array": Codec(
         lambda _, parts, __: jax_values.build_array(*parts), read=lambda _, parts, __: parts[0]

@@ -9,6 +9,7 @@ import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.state.codec.generators import get_global_states
+from stepmark.state.codec.string_views import find_viewed_arrays
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import (
     LARGE_COPY_BYTES,
@@ -190,9 +191,13 @@ def describe_state(state: object, cursor: object, origins: Origins) -> tuple[Gra
     """Validate `state`, `cursor` and the global generators, and convert them to nodes."""
     graph = origins.create_graph("snapshot")
     root = graph.add_root("state", state)
-    if owner_ids := graph.row_owner_ids & graph.copied_row_owner_ids:  # A row precedes its array.
+    owner_ids = graph.row_owner_ids & graph.copied_row_owner_ids  # A row precedes its array.
+    string_arrays = graph.string_arrays  # It keeps the ids of temporary views unique.
+    viewed_arrays = find_viewed_arrays(string_arrays, graph.is_initial)
+    if owner_ids or viewed_arrays:
         graph = origins.create_graph("snapshot")
-        graph.row_owner_ids = owner_ids
+        graph.row_owner_ids, graph.viewed_arrays = owner_ids, viewed_arrays
+        graph.string_arrays = string_arrays
         root = graph.add_root("state", state)
     saved_cursor = graph.add_root("cursor", cursor)
     generators = graph.add_root("global generators", get_global_states())

@@ -1,9 +1,10 @@
 """Converts live objects to the node table of the snapshot format."""
 
+import itertools
 import sys
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from stepmark.state.codec.dtypes import UnsupportedValueError
 from stepmark.state.codec.library_objects import PureDataFinder
 from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.codec.scalars import NAN_NAMES, encode_scalar
+from stepmark.state.codec.string_views import split_view
 from stepmark.state.memory.ranges import (
     BUFFER_TYPES,
     describe_ndarray,
@@ -94,6 +96,13 @@ class Graph:
         # The owners of the memory of structured arrays, and of rows that were saved by value.
         self.row_owner_ids: set[int] = set()
         self.copied_row_owner_ids: set[int] = set()
+        # The arrays of strings that may share memory, and by id, the array that each one views.
+        self.string_arrays: list[Any] = []
+        self.viewed_arrays: dict[int, Any] = {}
+        # In a digest: whether two members of a set have one sort key, and by id, what then orders
+        # them. With `omits_members`, sets count as empty.
+        self.has_tied_members = self.omits_members = False
+        self.member_indexes: dict[int, tuple[int]] = {}
         self._tensors: Any = None
         self._modules: Any = None
         self._attributes: Any = None
@@ -350,7 +359,13 @@ class Graph:
     def _describe_array(self, array: Any) -> Node:
         dtype = array.dtype
         may_hold_objects = dtype.kind == "O" and (self._owner_ids or self._is_reducing)
-        if may_hold_objects or (dtype.kind == "T" and dtype == np.dtypes.StringDType()):
+        if may_hold_objects:
+            return self._describe_object(array)
+        if dtype.kind == "T" and dtype == np.dtypes.StringDType():
+            if (parent := self.viewed_arrays.get(id(array))) is not None:
+                return self._describe_parts("string view", split_view(array, parent))
+            if not self._is_reducing:
+                self.string_arrays.append(array)
             return self._describe_object(array)
         if array.base is not None and (buffer := find_viewed_buffer(array)) is not None:
             self._viewed_buffer_ids.add(id(buffer))
@@ -370,7 +385,7 @@ class Graph:
         if kind := containers.CONTAINERS.get(value_type):
             keys, items, detail = containers.split_container(kind, value)
             if kind in containers.SET_KINDS and self._mode == "digest" and not self._is_released:
-                items.sort(key=instances.compute_content_key)  # It decides where a cycle closes.
+                items = self._sort_members(items)
             if self._is_in_object and detail == containers.CUSTOM_FACTORY:
                 detail = value.default_factory
             packed = self._may_pack and packing.pack_entries(kind, keys, items, self._mode)
@@ -423,6 +438,21 @@ class Graph:
             f"type {value_type.__module__}.{value_type.__qualname__} is not supported; convert "
             "the value to a supported type, or give its class state_dict and load_state_dict"
         )
+
+    def _sort_members(self, members: list[Any]) -> list[Any]:
+        """Their order decides where a cycle closes, so it must not depend on addresses."""
+        keys = [
+            instances.compute_content_key(member)
+            or (repr(member) if cast(Any, type(member)).__hash__ is object.__hash__ else "")
+            for member in members
+        ]
+        if not any(keys):
+            return members
+        if self.omits_members:
+            return []
+        self.has_tied_members |= len(set(keys)) < len(keys)
+        indexes = (self.member_indexes.get(id(member), ()) for member in members)
+        return [members[i] for *_, i in sorted(zip(keys, indexes, itertools.count()))]
 
     def _is_row_of_state(self, row: Any) -> bool:
         """A row of a structured array is a view. That of any other array is saved by value."""
