@@ -1,15 +1,19 @@
-Status: open, not attempted.
+Status: open for a busy connection, and before DuckDB 2.
 
-# Rows in a DuckDB TEMP table or an open transaction are lost without a warning
+# Rows in a DuckDB TEMP table or an open transaction were lost without a warning
 
-**Trigger:** steps insert into a `CREATE TEMP TABLE` of an in-memory connection outside `state`, or into an ordinary table after `connection.begin()` (`--transaction`). One worker is killed.
+**Found by** the tester of the later fixes, a model. After a recovery the count was 12 instead of 22, with exit code 0.
 
-**Expected:** the warning and the refusal that an ordinary table gets.
+**Cause.** The check read through a second connection, which sees neither.
 
-**Observed:** no warning, exit code 0, and the count is 12 instead of 22.
+**Fix.** It also reads through the job's own connection, and the resume is refused by name.
 
-**Cause:** `_read_duckdb_connection` reads through `connection.cursor()`, a second connection, which sees neither the first one's temporary tables nor its uncommitted rows.
+**Left.** DuckDB 2 refuses a query while a result is unfinished, as after `fetchone`. The last reading then counts, because
+naming the connection would refuse jobs that only read. With a concurrent reader, 99% of a second thread's calls failed
+(measured), so the connection is not used while a background thread runs the job's code. Earlier versions of DuckDB are
+not read this way, since a query may end their pending result.
 
-**Repeated:** at least 2 runs, all failed. **Control:** an ordinary table is reported, and the resume is refused.
+**Test.** The last two DuckDB tests in `tests/unit/state/test_hidden_progress.py`. The script holds, also with
+`--transaction`. `test_known_issues.py` shows the unfinished result.
 
-**Found by** the tester of the later fixes, a model. **Test:** `duckdb_temporary_table_lost.py` below `tests/known_bugs`, which is expected to fail.
+**Cost.** Each snapshot scans an unchanged table in memory twice until its connection is listed; not measured.

@@ -9,9 +9,12 @@ their initial values.
 resume sets them at its first request for a batch. Reporting them instead would refuse a loop that sets one in every
 step.
 
-**Left.** `os.environ`, which libraries change on import, `jax.config` and other globals are not covered.
+A changed entry of `os.environ` may be a secret, so it is named and not saved. Libraries change others on import, and jobs
+set `PYTHONHASHSEED` in each epoch, so it counts only if the job's code has its name other than in an assignment.
 
-**Test.** The two `test_change_of_a_..._setting_is_restored` tests in `tests/unit/state/test_hidden_progress.py`.
+**Left.** Environment variables with computed names or that only a library reads, `jax.config` and other globals.
+
+**Test.** The two `test_change_of_a_..._setting_is_restored` tests and `test_environment_variable_...` in `tests/unit/state/test_hidden_progress.py`.
 The program `torch_default_dtype_set_once_late` needs no correction now. The script holds.
 
-**Cost.** Nine reads at each snapshot.
+**Cost.** Nine reads and a copy of the environment at each snapshot.

@@ -5,10 +5,11 @@ progress.
 
 **Cause.** They expose no data to pickle or the garbage collector.
 
-**Fix.** A table of readers covers hash objects, `zlib` compressors and DuckDB's tables in memory.
+**Fix.** A table of readers covers hash objects, compressors and DuckDB's tables in memory. The streams of `bz2` and `lzma` cannot be
+copied, so the bytes of their C structure count, which include their positions.
 At first every compressor counted as changed, which refused a job that had read a `tarfile` stream before its loop. Naming every opaque object would refuse ordinary programs.
 
-**Left.** Other extension types, such as the compressors of `bz2` and `lzma`, and DuckDB's temporary tables, are not seen.
+**Left.** Other extension types are not seen, and [temporary tables](duckdb_temporary_table_lost.md) not always.
 
 **Test.** The tests of hash objects, compressors and DuckDB in `tests/unit/state/test_hidden_progress.py`, and the programs
 `variable_running_hash` and `variable_duckdb_table_after_loop`. The script holds once its harness takes the

@@ -25,6 +25,7 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.variables.check import VariableCheck
+from stepmark.state.variables.code_names import import_submodules
 from stepmark.state.variables.declarations import Declarations, format_declaration
 from stepmark.state.variables.positions import check_positions, find_variable_origins
 from stepmark.state.variables.state_objects import StateObjects
@@ -223,6 +224,7 @@ class LoopState:
 
     def _match_variables(self, structure: Structure) -> None:
         origins = self._origins
+        import_submodules(structure.nodes, self._check.job_code.values())
         is_order_valid = self._is_state_confirmed or structure.program == origins.program
         if not is_order_valid:
             check_positions(structure, self._variable_origins, origins)

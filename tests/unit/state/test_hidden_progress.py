@@ -1,11 +1,14 @@
 """Progress is named also where a library, a name or an earlier restore hides it."""
 
+import bz2
 import decimal
 import hashlib
 import hmac
 import io
 import logging
+import lzma
 import multiprocessing
+import os
 import tarfile
 import tempfile
 import threading
@@ -15,6 +18,7 @@ import zlib
 import numpy as np
 import pytest
 
+from stepmark.state.variables import library_values
 from stepmark.state.variables.scopes import find_calling_module
 from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, list_lost_names
 
@@ -71,9 +75,29 @@ def test_hash_object_is_named_only_if_it_changes(create_hasher):
     assert names == ["value"]
 
 
-def test_compressor_is_named():
-    names = list_lost_names(train_with_value, zlib.compressobj, lambda c, _: c.compress(b"a"))
+@pytest.mark.parametrize(
+    "create_compressor", [zlib.compressobj, bz2.BZ2Compressor, lzma.LZMACompressor]
+)
+def test_compressor_is_named_only_if_it_changes(create_compressor):
+    check_job(train_with_value, create_compressor, lambda *_: None, step_count=2)
+    names = list_lost_names(train_with_value, create_compressor, lambda c, _: c.compress(b"a"))
     assert names == ["value"]
+
+
+def test_environment_variable_is_named_only_if_the_job_reads_it(monkeypatch):
+    def train(worker, names):
+        os.environ["STEPMARK_TEST_PHASE"] = "warm-up"
+        for step in worker.steps({}, process_local=names):
+            os.environ["STEPMARK_TEST_CHILD_SEED"] = str(step)
+            exec("os.environ.update(STEPMARK_TEST_LIBRARY=str(step))", {"os": os, "step": step})
+            if step == 1:
+                os.environ["STEPMARK_TEST_PHASE"] = "main"
+        return os.environ["STEPMARK_TEST_PHASE"]
+
+    for name in ("PHASE", "CHILD_SEED", "LIBRARY"):
+        monkeypatch.setenv(f"STEPMARK_TEST_{name}", "")
+    assert list_lost_names(train, []) == ["os.environ.STEPMARK_TEST_PHASE"]
+    assert LocalWorker(6, [5]).run_job(train, ["os.environ"]) == "warm-up"
 
 
 @pytest.mark.parametrize("compression", ["gz", "bz2", "xz"])
@@ -115,6 +139,37 @@ def test_duckdb_table_is_named_only_if_it_changes():
     worker = LocalWorker(4, [2])
     assert worker.run_job(train_with_value, create_duckdb_table, read_row) == [0, 1, 0, 1]
     assert list_lost_names(train_with_value, create_duckdb_table, update_row) == ["value"]
+
+
+@pytest.mark.parametrize(
+    "statement", ["CREATE TEMP TABLE seen (x INT)", "CREATE TABLE seen (x INT); BEGIN"]
+)
+def test_private_table_of_a_duckdb_connection_is_named_only_if_it_changes(statement):
+    def create_connection():
+        return create_duckdb_table().execute(f"{statement}; INSERT INTO seen VALUES (7)")
+
+    def read_row(connection, step):
+        result = connection.execute("SELECT x FROM seen")
+        return result.fetchone() if step % 2 else result.fetchall()  # The first leaves it busy.
+
+    def insert_row(connection, step):
+        connection.execute("INSERT INTO seen VALUES (?)", [step])
+
+    check_job(train_with_value, create_connection, read_row, step_count=3)
+    assert list_lost_names(train_with_value, create_connection, insert_row) == ["value"]
+
+
+def test_duckdb_connection_of_a_background_thread_is_not_used(monkeypatch):
+    connection, connections, barrier = create_duckdb_table(), [], threading.Barrier(2)
+    monkeypatch.setattr(library_values, "_read_duckdb_tables", connections.append)
+    (thread := threading.Thread(target=lambda: (barrier.wait(), barrier.wait()))).start()
+    try:
+        barrier.wait()
+        library_values.find_content_reader(type(connection), __name__.__eq__)(connection)
+    finally:
+        barrier.wait()
+        thread.join()
+    assert [each is connection for each in connections] == [False]
 
 
 def test_proxy_of_a_manager_is_named_only_if_its_referent_changes():

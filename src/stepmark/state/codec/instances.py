@@ -20,10 +20,8 @@ import decimal
 import enum
 import fractions
 import functools
-import importlib
 import io
 import pathlib
-import sys
 import types
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Collection, Iterator
@@ -139,18 +137,7 @@ def allocate_instance(name: str, classes: dict[str, Any]) -> Any:
 
 
 def _resolve_class(name: str, classes: dict[str, Any]) -> Any:
-    """A library may import a submodule on first use, as NumPy does with `numpy.polynomial`.
-
-    No other module is imported, so a checkpoint cannot run a package that the job does not use.
-    """
-    if cls := classes.get(name) or find_class(name):
-        return cls
-    module_name = name.partition(":")[0]
-    package = module_name.partition(".")[0]
-    if package in sys.modules and is_installed_module(package) and "__main__" not in module_name:
-        with contextlib.suppress(ImportError):
-            importlib.import_module(module_name)
-    return find_class(name)
+    return classes.get(name) or find_class(name)
 
 
 @functools.lru_cache(maxsize=1024)

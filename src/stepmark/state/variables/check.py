@@ -13,6 +13,7 @@ from stepmark.state.snapshot.graph import Graph
 from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
+from stepmark.state.variables.code_names import EnvironmentCheck
 from stepmark.state.variables.declarations import LOADER_SUFFIX
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_clock_reading
@@ -108,6 +109,7 @@ class VariableCheck:
         """Call at the request for the first of `batches`. Return the names that lost a file."""
         wrappers = [] if self._declarations.covers_all else find_wrappers(batches)
         self._wrapper_ids = set(map(id, wrappers))
+        self._environment = EnvironmentCheck()
         names = [*list_names(wrappers), *self._list_loader_names(graph)]
         self.changed_names.update(filterfalse(self._declarations.covers_name, names))
         if not self._is_released:
@@ -159,6 +161,9 @@ class VariableCheck:
                 elif (seconds := time.thread_time() - start_time) > EXPENSIVE_SECONDS:
                     self.expensive_seconds[name] = seconds
         self.changed_names |= self._origins.attributes.credential_names
+        job_code, variables = self.job_code.values(), self.scopes.list_variables()
+        names = self._environment.list_new_changes(job_code, variables)
+        self.changed_names.update(filterfalse(self._declarations.covers_name, names))
         costs = self._origins.attributes.unchanged_seconds | self.mapped_files.compare_files()
         self.expensive_seconds |= {n: cost for n, cost in costs.items() if cost > EXPENSIVE_SECONDS}
         deleted_names = (

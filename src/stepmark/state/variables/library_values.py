@@ -1,7 +1,12 @@
 """Reads the libraries' objects whose pickle or references omit their contents."""
 
 import contextlib
+import ctypes
+import functools
 import sys
+import threading
+import traceback
+import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -10,6 +15,7 @@ import xxhash
 from stepmark.encoding import is_library_instance
 
 _HASH_MODULES = ("_hashlib", "_blake2", "_md5", "_sha1", "_sha2", "_sha3", "xxhash")
+_STREAM_NAMES = ("BZ2Compressor", "BZ2Decompressor", "LZMACompressor", "LZMADecompressor")
 _PROXY_NAMES = ("DictProxy", "ListProxy", "ArrayProxy", "ValueProxy", "NamespaceProxy")
 _DUCKDB_TABLES = """
     SELECT format('"{}"."{}"."{}"', replace(database_name, '"', '""'),
@@ -17,6 +23,8 @@ _DUCKDB_TABLES = """
     FROM duckdb_tables() JOIN duckdb_databases() AS d USING (database_name)
     WHERE d.path IS NULL AND d.type = 'duckdb' ORDER BY 1
 """
+_duckdb_readings: weakref.WeakKeyDictionary[Any, list[object]] = weakref.WeakKeyDictionary()
+"""By connection, the first and the latest reading through that connection."""
 
 
 def is_tokenizer_backend(value: object) -> bool:
@@ -24,24 +32,34 @@ def is_tokenizer_backend(value: object) -> bool:
     return is_library_instance(value, "tokenizers", "Tokenizer")
 
 
-def find_content_reader(cls: type) -> Callable[[Any], object] | None:
+def find_content_reader(
+    cls: type, is_job_module: Callable[[str], bool]
+) -> Callable[[Any], object] | None:
     """The function returns the contents of an instance. It raises if that is closed."""
     module_name = str(cls.__module__)
     if module_name in _HASH_MODULES and hasattr(cls, "hexdigest"):
         return _read_hash
     if (module_name, cls.__name__) == ("zlib", "Compress"):
         return lambda compressor: compressor.copy().flush()
+    if module_name in ("_bz2", "_lzma") and cls.__name__ in _STREAM_NAMES:
+        return _read_stream_fields
     if module_name == "multiprocessing.managers" and cls.__name__ in _PROXY_NAMES:
         return lambda proxy: proxy._getvalue()
     if getattr(sys.modules.get("sqlite3"), "Connection", None) in cls.__mro__:
         return _read_sqlite_connection
     if getattr(sys.modules.get("duckdb"), "DuckDBPyConnection", None) is cls:
-        return _read_duckdb_connection
+        return functools.partial(_read_duckdb_connection, is_job_module)
     return None
 
 
 def _read_hash(hasher: Any) -> object:
     return hasher.digest() if hasher.digest_size else hasher.digest(32)
+
+
+def _read_stream_fields(stream: object) -> bytes:
+    """It cannot be copied, but its C structure contains the counts of bytes read and written."""
+    start = object.__basicsize__
+    return ctypes.string_at(id(stream) + start, type(stream).__basicsize__ - start)
 
 
 def _read_sqlite_connection(connection: Any) -> object:
@@ -54,13 +72,34 @@ def _read_sqlite_connection(connection: Any) -> object:
     return connection.total_changes, checksum, connection.row_factory, connection.text_factory
 
 
-def _read_duckdb_connection(connection: Any) -> object:
-    """Read the tables in memory. A second connection leaves a pending result intact."""
+def _read_duckdb_connection(is_job_module: Callable[[str], bool], connection: Any) -> object:
+    """Only the connection itself sees its temporary tables and its open transaction.
+
+    If it is busy, its last reading counts. Before DuckDB 2, a query would end a pending result.
+    """
     with connection.cursor() as cursor:
-        return [
-            (
-                name,
-                cursor.execute(f"SELECT count(*), sum(hash(*COLUMNS(*))) FROM {name}").fetchall(),
-            )
-            for (name,) in cursor.execute(_DUCKDB_TABLES).fetchall()
-        ]
+        tables = _read_duckdb_tables(cursor)
+    duckdb, readings = sys.modules["duckdb"], _duckdb_readings.setdefault(connection, [])
+    if int(duckdb.__version__.partition(".")[0]) >= 2 and not _has_job_thread(is_job_module):
+        with contextlib.suppress(duckdb.Error):
+            readings[1:] = [_read_duckdb_tables(connection)]
+    return tables, readings[1:] if readings[1:] != readings[:1] else []
+
+
+def _read_duckdb_tables(connection: Any) -> object:
+    """Read the tables in memory. Unlike `execute`, `sql` keeps the connection's last result."""
+    return [
+        (name, connection.sql(f"SELECT count(*), sum(hash(*COLUMNS(*))) FROM {name}").fetchall())
+        for (name,) in connection.sql(_DUCKDB_TABLES).fetchall()
+    ]
+
+
+def _has_job_thread(is_job_module: Callable[[str], bool]) -> bool:
+    """Whether a background thread runs the job's code. Its call on a busy connection would fail."""
+    own_ids = threading.get_ident(), threading.main_thread().ident
+    return any(
+        is_job_module(str(frame.f_globals.get("__name__")))
+        for thread_id, innermost in sys._current_frames().items()
+        if thread_id not in own_ids
+        for frame, _ in traceback.walk_stack(innermost)
+    )

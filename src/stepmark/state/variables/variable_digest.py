@@ -54,7 +54,7 @@ class VariableDigester(Digester):
             return self._split_cell
         if is_array_class(cls) and get_package(cls) == "jaxlib":
             return _split_jax_array
-        if read_contents := find_content_reader(cls):
+        if read_contents := find_content_reader(cls, self._is_job_module):
             return functools.partial(_split_contents, read_contents)
         library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
         if is_exempt_class(cls) and cls not in library_bases:

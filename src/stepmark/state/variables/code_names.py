@@ -1,0 +1,78 @@
+"""The names that the job's own code mentions. They tell its doing from that of a library."""
+
+import contextlib
+import dis
+import importlib
+import itertools
+import os
+import sys
+from collections.abc import Iterable, Iterator
+from types import CodeType, FunctionType
+from typing import Any
+
+from stepmark.state.snapshot.format import Composite, Node
+from stepmark.state.sources import is_installed_module
+from stepmark.state.variables.scopes import Variable
+
+_NAMED_KINDS = ("instance", "enum", "global", "constant")
+
+
+def _list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
+    codes = [function.__code__ for function in job_code if type(function) is FunctionType]
+    for code in codes:
+        codes += (constant for constant in code.co_consts if type(constant) is CodeType)
+    return codes
+
+
+def _list_read_strings(job_code: Iterable[Any]) -> Iterator[str]:
+    """Yield the string constants, except the `key` of an assignment to `mapping[key]`."""
+    for code in _list_code_objects(job_code):
+        for load, following in itertools.pairwise(dis.get_instructions(code)):
+            if load.opcode in dis.hasconst and following.opname != "STORE_SUBSCR":
+                values = load.argval if type(load.argval) is tuple else [load.argval]
+                yield from (value for value in values if type(value) is str)
+
+
+class EnvironmentCheck:
+    """Finds the changed entries of `os.environ` that the job may read.
+
+    Libraries set others when they are imported, and a job sets some only for its child processes.
+    """
+
+    def __init__(self) -> None:
+        self._initial = dict(os.environ)
+        self._examined_keys: set[str] = set()
+
+    def list_new_changes(self, job_code: Iterable[Any], variables: Iterable[Variable]) -> list[str]:
+        keys = {key for key, _ in os.environ.copy().items() ^ self._initial.items()}
+        if not (keys := keys - self._examined_keys):
+            return []
+        self._examined_keys |= keys
+        strings = {value for _, _, value in variables if type(value) is str}
+        return [f"os.environ.{key}" for key in keys & strings.union(_list_read_strings(job_code))]
+
+
+def import_submodules(nodes: list[Node], job_code: Iterable[Any]) -> None:
+    """Import the libraries' submodules that `nodes` need, and that the loop had imported.
+
+    A checkpoint cannot choose a module. Either the job's code has its name, or its package loads
+    it on first use, as NumPy does with `numpy.polynomial`.
+    """
+    details = {n.detail for n in nodes if type(n) is Composite and n.kind in _NAMED_KINDS}
+    module_names = {detail.partition(":")[0] for detail in details if type(detail) is str}
+    if not (module_names := module_names - sys.modules.keys()):
+        return
+    codes = _list_code_objects(job_code)
+    strings = (s for code in codes for s in (*code.co_names, *code.co_consts) if type(s) is str)
+    job_names = {part for string in strings for part in string.split(".")} - {"__main__"}
+    for module_name in sorted(module_names):
+        parent_name, *parts = module_name.split(".")
+        for part in parts if is_installed_module(parent_name) else ():
+            if parent_name not in sys.modules:
+                break
+            with contextlib.suppress(ImportError):
+                if part in job_names:
+                    importlib.import_module(f"{parent_name}.{part}")
+                else:
+                    getattr(sys.modules[parent_name], part, None)
+            parent_name += f".{part}"
