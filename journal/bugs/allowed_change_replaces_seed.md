@@ -1,4 +1,4 @@
-Status: open
+Status: open for a drawn value that is not named `seed`.
 
 # Extending a job replaces a seed that it drew into the state
 
@@ -9,10 +9,13 @@ Status: open
 **Attempt.** A drawn seed and `hash(arguments)` give the same observations: a value in the old process, and another
 in the new one. No rule on those is right for both. Remembering the keys that differed between two processes of the
 unchanged program was considered and not built: it misses a job that has never resumed, and would silently ignore a
-later change of a setting that once came from the environment. The resume now prints each key that it replaces,
-which is no fix.
+later change of a setting that once came from the environment. A job that has resumed, as in the trial
+restore, is refused anyway, because its saved value differs from that process's initial one.
 
-**Test.** `test_setting_that_a_changed_program_replaces_is_named` in `tests/unit/state/test_unsaved_values.py`
-covers the message. The script still fails.
+**Fix, in part.** The resume prints each key that it replaces. If the key path has `seed` in it, the resume is refused until
+the job sets the saved value or `--allow-change state` confirms the new one. A drawn value under another name is still replaced.
 
-**Cost.** None.
+**Test.** `test_replacement_of_a_seed_needs_a_confirmation` in `tests/unit/state/test_shared_instances.py`. The script holds.
+`test_known_issues.py` shows the rest.
+
+**Cost.** An intended change of a seed in `state` needs one more option.

@@ -117,12 +117,12 @@ def test_credential_with_an_ordinary_name_is_not_stored():
 
 
 def test_setting_that_a_changed_program_replaces_is_named(capsys):
-    def train(worker, seed):
-        for _ in worker.steps(state := {"seed": seed, "rate": 0.5}):
+    def train(worker, decay):
+        for _ in worker.steps(state := {"decay": decay, "rate": 0.5}):
             pass
         return state
 
     (first := LocalWorker(2, [9], program="before")).run_job(train, 1)
     (second := LocalWorker(4, program="after")).snapshot = first.snapshot
-    assert second.run_job(train, 2)["seed"] == 2
-    assert "replace the saved value of 'seed'." in capsys.readouterr().err
+    assert second.run_job(train, 2)["decay"] == 2
+    assert "replace the saved value of 'decay'." in capsys.readouterr().err

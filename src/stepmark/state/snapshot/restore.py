@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import struct
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -51,6 +52,7 @@ from stepmark.state.torch.schedulers import resolve_conflicts
 
 STATE_CHANGE = "state"
 """The argument of --allow-change that accepts a match of the state that cannot be verified."""
+_SEED_PATH = re.compile(r"seeds?(?![a-z])", re.IGNORECASE)
 
 
 class StateRestore:
@@ -95,6 +97,8 @@ class StateRestore:
             owners = origins.target.graph.owners
             initial = {id(owner.root): (type(owner), owner.read_attributes()) for owner in owners}
             conflicts = self._merge_settings() if origins.program != structure.program else []
+            if not is_state_confirmed:
+                _check_replaced_seeds(self.replaced_keys)
             self._build_nodes(state)
             self._load_attributes(state, initial)
             saved_variables.apply_changes(builder.get_object)
@@ -271,6 +275,16 @@ class StateRestore:
         if loaded:
             graph = Target(state, has_attributes=False).graph
             self.lost_names += tracker.finish_restore(graph, loaded)
+
+
+def _check_replaced_seeds(paths: list[str]) -> None:
+    """A seed that each start draws anew looks like a setting that the program has changed."""
+    if seeds := [path for path in paths if _SEED_PATH.search(path)]:
+        raise MismatchError(
+            f"the changed arguments or code start state key {seeds[0]!r} at another value. If each "
+            "start draws it anew, set it to the saved value, which stepmark.load_state returns. "
+            f"To replace the saved value, resume with --allow-change {STATE_CHANGE}"
+        )
 
 
 @suspend_garbage_collection()
