@@ -29,7 +29,6 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
   copy behind an index that one rank built alone, and stores that differ only in credentials.
 - `worker.broadcast(model.state_dict())` is refused, a transform's `rng.spawn()` fails, and tar members in hidden directories are records.
 - A `drain` ends a job that has an undeclared variable.
-- A resume fills instances of library classes that a checkpoint names (`snapshot_calls_named_code.md`).
 
 ## Tests
 

@@ -1,7 +1,6 @@
 """Faults that remain after partial fixes. The README's known issues describe them."""
 
-import bz2
-import os
+import uuid
 from contextlib import suppress
 
 import numpy as np
@@ -45,25 +44,56 @@ def test_constant_is_not_named(use):
         raise AssertionError(f"{error.args} never change") from error
 
 
-def test_progress_in_a_compressor_is_not_lost():
+def resume_changed_job(job, before, after):
+    (first := LocalWorker(3, kill_steps=[-1], program="old")).run_job(job, before)
+    second = LocalWorker(6, program="new")
+    second.snapshot = first.snapshot
+    return second.run_job(job, after)
+
+
+def test_resume_calls_no_method_of_a_class_that_the_checkpoint_names(monkeypatch):
     def run_job(worker):
-        compressor = bz2.BZ2Compressor()
-        for step in worker.steps({}):
-            compressor.compress(bytes([step]))
-        return bz2.decompress(compressor.flush())
+        for _ in worker.steps(state := {}):
+            state[uuid.UUID(int=1)] = 1
+
+    (worker := LocalWorker(1, kill_steps=[-1])).run_job(run_job)
+    calls = []
+    monkeypatch.setattr(uuid.UUID, "__hash__", lambda _: calls.append(1) or 1)
+    worker.run_job(run_job)
+    assert not calls
+
+
+def test_drawn_value_is_not_replaced():
+    def run_job(worker, drawn_value):
+        for _ in worker.steps(state := {"offset": drawn_value}):
+            pass
+        return state["offset"]
+
+    with suppress(MismatchError):
+        assert resume_changed_job(run_job, 1804289383, 846930886) == 1804289383
+
+
+def test_slices_of_strings_share_their_elements_without_their_array():
+    def run_job(worker):
+        labels = np.full(3, "", np.dtypes.StringDType())
+        for step in worker.steps(state := [], process_local=["labels"]):
+            state += [] if step else [labels[:2], labels[1:]]
+            state[0] += "x"
+        return state[1].tolist()
 
     check_exact_or_refused(run_job)
 
 
-def test_progress_in_the_environment_is_not_lost(monkeypatch):
-    def run_job(worker):
-        os.environ["STEPMARK_TEST_PHASE"] = "warm-up"
-        for step in worker.steps({}):
-            if step == 1:
-                os.environ["STEPMARK_TEST_PHASE"] = "main"
-        return os.environ["STEPMARK_TEST_PHASE"]
+def test_temporary_table_of_a_busy_connection_is_not_lost():
+    duckdb = pytest.importorskip("duckdb")
 
-    monkeypatch.setenv("STEPMARK_TEST_PHASE", "")
+    def run_job(worker):
+        connection = duckdb.connect(config={"threads": 1}).execute("CREATE TEMP TABLE seen (x INT)")
+        for _ in worker.steps(state := []):
+            connection.execute("INSERT INTO seen VALUES (1)")
+            state += connection.execute("SELECT count(*) FROM seen").fetchone()
+        return state
+
     check_exact_or_refused(run_job)
 
 
@@ -90,11 +120,8 @@ def test_reordered_list_keeps_its_values():
             state["totals"][names.index("gains")] += 1
         return state["totals"][names.index("gains")].item()
 
-    (first := LocalWorker(3, kill_steps=[-1], program="old")).run_job(run_job, ["gains", "losses"])
-    second = LocalWorker(6, program="new")
-    second.snapshot = first.snapshot
     with suppress(MismatchError):
-        assert second.run_job(run_job, ["losses", "gains"]) == 6
+        assert resume_changed_job(run_job, ["gains", "losses"], ["losses", "gains"]) == 6
 
 
 def test_refreshed_secret_with_an_unusual_name_is_not_saved():
