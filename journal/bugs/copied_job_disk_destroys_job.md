@@ -19,3 +19,10 @@ the right directory.
 adopted unless the others are a quorum, or a majority that shut down in order or directly before the copy's launch. So it can
 still win while other voters stay missing for 3 T. Refusing would give up the tolerance of one old image. A copy that has
 most of the disks is adopted too.
+
+No fix is possible for these. If the original never ran after the copy was taken, the copy's disks are, byte for byte, what the original's would be
+had it gone on while the other machines were away. Host names prove nothing, because schedulers move directories. If the original did run, the
+histories have diverged, and the disks of the minority are ignored and keep their data.
+
+One avoidable case showed in the simulator: after a crash, the disk of a copy with more than five leaders won, because a report named only the last six.
+A node now reports all of them until its first commit (`test_copy_that_was_launched_many_times_is_ignored_after_a_crash`).

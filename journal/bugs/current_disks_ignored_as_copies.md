@@ -13,5 +13,5 @@ successor. The message now says to keep the directory.
 **Test.** `test_later_launch_on_fewer_voters_is_not_taken_for_a_copy` in `tests/simulation/test_copied_disk_scenarios.py`.
 The script holds.
 
-**Cost.** A copy is no longer recognized by its launch if more than five leaders have followed. The proof can still be wrong
+**Cost.** The proof can still be wrong
 if the leader died at that very record, its successor was a new launcher, and the old image is as old.

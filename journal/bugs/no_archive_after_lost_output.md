@@ -4,13 +4,13 @@
 
 **Cause.** A copy required all output to be readable in the cluster.
 
-**Fix.** It requires only what the archive lacks, and keeps a short last segment that the cluster cannot serve. Not fixed: if
-both lack the bytes, the copy and `stepmark archive` still fail, because an archive cannot describe a gap.
+**Fix.** It requires only what the archive lacks, and keeps a short last segment that the cluster cannot serve. If both lack the bytes, the
+archive gets a segment that marks the gap. `output` and `verify` report it, and a job from that archive needs `--accept-lost-output` too.
 
-**Test.** `tests/simulation/test_archive_integrity.py`:
-`test_accepted_loss_of_output_stops_the_copies_only_if_the_archive_lacks_it`. The script holds.
+A copy rewrites all output after a damaged file, so a gap could replace intact archived bytes. It is therefore written only where the archive's
+record has no bytes, and only for a certain loss. In the other cases the copy still fails, and `stepmark archive` refuses lost output.
+
+**Test.** The last two tests of `tests/simulation/test_archive_integrity.py`, and `test_archive_with_a_gap_reports_it_and_resumes` in
+`tests/cluster/faults/test_verified_commits.py`. The script held after the first part of the fix.
 
 **Cost.** None.
-
-**Considered.** A segment that marks a gap, with a placeholder file. A copy rewrites all output after a damaged segment, so it
-could then replace intact archived bytes with a gap. That needs a merge of single segments first. It was designed, not built.
