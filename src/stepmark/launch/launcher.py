@@ -30,6 +30,8 @@ TOTAL_POLLS_PER_SECOND = 200
 MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS = 3.0
 LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
+SERVING_TIMEOUT_SECONDS = 10.0
+"""If a quorum outlasts the job by this long, other machines serve it."""
 MAX_READER_WAIT_SECONDS = 300.0
 
 
@@ -140,6 +142,8 @@ def run_launch(
                 _wait_for_readers(supervisor, poller, is_terminating)
                 supervisor.stop_nodes(["storage"])
                 _wait_for_other_machines(plan, supervisor, poller, status, {"agent", "storage"})
+                supervisor.stop_nodes(["agent", "coordinator"])
+                _wait_for_coordinators(poller, is_terminating)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
             supervisor.stop_nodes(["agent", "coordinator", "storage"], exit_timeout)
@@ -269,6 +273,16 @@ def _wait_for_other_machines(
         if nodes and roles.isdisjoint(remaining) and time.monotonic() >= earliest_exit:
             return
         supervisor.poll_nodes(POLL_SECONDS, is_terminating=True)
+
+
+def _wait_for_coordinators(poller: _StatusPoller, is_terminating: threading.Event) -> None:
+    """They would report this launch's outcome to the machine's next command, and admit its disk."""
+    poller.include_nodes, start_time = False, time.monotonic()
+    while (status := poller.status) and status.state in FINAL_STATES:
+        timeout = SERVING_TIMEOUT_SECONDS if status.has_quorum else LINGER_SECONDS
+        if time.monotonic() - start_time > timeout or is_terminating.is_set():
+            return
+        time.sleep(POLL_SECONDS)
 
 
 @contextmanager

@@ -134,3 +134,33 @@ def test_machine_that_missed_the_end_does_not_end_the_next_launch(machines):
     machines.start(range(1, 5), *OPTIONS, workers=1)
     machines.wait(0, range(1, 5))
     assert max(machines.list_executed_steps()) == 59
+
+
+def test_next_command_of_a_machine_does_not_get_the_outcome_of_the_last_launch(machines):
+    """Each machine starts its next command as soon as the last one has exited."""
+
+    def start_machine(index):
+        role = ("--no-storage",) if index == 3 else ("--agents", 0)
+        machines.start([index], *OPTIONS, *role, workers=1)
+
+    def restart_exited_machines():
+        for index, process in list(first.items()):
+            if process.poll() is not None:
+                assert first.pop(index).returncode == 75, machines.read_logs()
+                shutil.rmtree(get_directory(machines, index))
+                start_machine(index)
+        return not first
+
+    machines.configure(epochs=1000)
+    machines.set_flag("slow")
+    for index in range(4):
+        start_machine(index)
+    machines.wait_for_status(lambda status: status["committed_step"])
+    first = dict(machines.processes)
+    machines.call("stop")
+    machines.configure(epochs=1)
+    machines.clear_flag("slow")
+    (machines.directory / "executed").unlink()
+    wait_until(restart_exited_machines, machines.read_logs)
+    machines.wait(0)
+    assert set(machines.list_executed_steps()) >= set(range(10))
