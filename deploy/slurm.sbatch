@@ -9,7 +9,8 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
-#SBATCH --signal=TERM@120
+# Slurm sends it to every process, and the job's own programs ignore SIGURG.
+#SBATCH --signal=URG@120
 set -eu
 
 # The job inherits the environment, so these variables are prefixed and not exported.
@@ -17,19 +18,20 @@ stepmark_run_directory="runs/$SLURM_JOB_NAME"
 export STEPMARK_TOKEN_FILE="$stepmark_run_directory/token"
 stepmark_result_file="$stepmark_run_directory/exit-code-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}"
 stepmark_hosts=$(scontrol show hostnames)
+stepmark_batch_host=${SLURMD_NODENAME-}
 mkdir -p "$stepmark_run_directory"
 if [ ! -e "$STEPMARK_TOKEN_FILE" ]; then
     (umask 077 && head -c 32 /dev/urandom | base64 >"$STEPMARK_TOKEN_FILE")
 fi
 # A requeue repeats the arguments, but must not create the job again if its storage is gone,
-# and must not accept a further change.
+# and must not accept a further change or an unconfirmed majority.
 if [ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]; then
     export STEPMARK_CREATE_DEADLINE=0
     options=()
     while [ $# -gt 0 ] && [ "$1" != -- ]; do
         case "$1" in
         --allow-change) shift ;;
-        --allow-change=*) ;;
+        --allow-change=* | --accept-bare-majority) ;;
         *) options+=("$1") ;;
         esac
         shift
@@ -37,30 +39,69 @@ if [ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]; then
     set -- "${options[@]}" "$@"
 fi
 
+get_job_field() {
+    scontrol show job "$SLURM_JOB_ID" | grep -o "\<$1=[^ ]*" | head -n 1 | cut -d = -f 2
+}
+
+# Each task calls it too: this script's node may have failed, and srun waits for a failed node.
+requeue_job() {
+    case "$(get_job_field JobState) $(get_job_field Reason)" in
+    RUNNING* | SIGNALING* | *TimeLimit) ;;
+    *) return 0 ;; # It was cancelled, or has been requeued.
+    esac
+    if mkdir "$stepmark_result_file.requeued" 2>/dev/null; then
+        scontrol requeue "$SLURM_JOB_ID" || rmdir "$stepmark_result_file.requeued"
+    fi
+}
+
 # srun returns the highest code of all tasks, also of one that was killed or drained long ago.
 # The job's result is that of the last task to exit by itself.
 run_task() {
-    trap : TERM # Slurm signals every process of the task.
     # Directories are named by node index, because a requeued job may get other hosts.
-    stepmark node --join "$stepmark_hosts" --host "$SLURMD_NODENAME" \
-        --dir "$stepmark_run_directory/node-$SLURM_NODEID" "$@"
-    local exit_code=$?
-    if [ "$exit_code" -lt 128 ]; then
-        echo "$exit_code" >"$stepmark_result_file.$SLURM_NODEID"
-        mv "$stepmark_result_file.$SLURM_NODEID" "$stepmark_result_file"
+    local directory="$stepmark_run_directory/node-$SLURM_NODEID" exit_code
+    trap 'kill -TERM $! 2>/dev/null' URG
+    # If the stop has outlasted the time limit, SIGKILL follows.
+    trap '[ "$(get_job_field Reason)" != TimeLimit ] || requeue_job' TERM
+    (
+        trap - INT QUIT # bash ignores them in a background command.
+        exec stepmark node --join "$stepmark_hosts" --host "$SLURMD_NODENAME" --dir "$directory" "$@"
+    ) &
+    while kill -0 $! 2>/dev/null; do wait $!; done # A trap interrupts wait.
+    wait $!
+    exit_code=$?
+    if [ "$exit_code" -ge 128 ]; then
+        return "$exit_code"
+    fi
+    echo "$exit_code" >"$stepmark_result_file.$SLURM_NODEID"
+    mv "$stepmark_result_file.$SLURM_NODEID" "$stepmark_result_file"
+    if [ "$exit_code" -eq 75 ]; then
+        case "$(stepmark status --dir "$directory" 2>/dev/null)" in
+        starting* | waiting* | recovering* | running* | finished*) ;; # Only this machine has left.
+        *) requeue_job ;;
+        esac
+    elif [ "$exit_code" -eq 0 ] && has_lost_batch_host; then
+        scancel "$SLURM_JOB_ID" # Slurm would keep the nodes until the time limit.
     fi
     return "$exit_code"
 }
+
+has_lost_batch_host() {
+    local hosts
+    hosts=$(scontrol show hostnames "$(get_job_field NodeList)")
+    grep -Fqx "$SLURMD_NODENAME" <<<"$hosts" && ! grep -Fqx "$stepmark_batch_host" <<<"$hosts"
+}
+
 exit_code=0
-srun --no-kill --kill-on-bad-exit=0 --wait=0 \
-    bash -c "$(declare -p "${!stepmark_@}"; declare -f run_task); run_task \"\$@\"" \
-    stepmark "$@" || exit_code=$?
+srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c "$(
+    declare -p "${!stepmark_@}"
+    declare -f get_job_field requeue_job has_lost_batch_host run_task
+); run_task \"\$@\"" stepmark "$@" || exit_code=$?
 if [ -e "$stepmark_result_file" ]; then
     exit_code=$(cat "$stepmark_result_file" && rm "$stepmark_result_file")
 fi
 
 # 75: the job has stopped at a checkpoint and has steps left.
 if [ "$exit_code" -eq 75 ]; then
-    scontrol requeue "$SLURM_JOB_ID"
+    requeue_job
 fi
 exit "$exit_code"

@@ -12,8 +12,16 @@ from tests.cluster.acceptance.machines import Machines
 
 SCRIPT = Path(__file__).parents[3] / "deploy" / "slurm.sbatch"
 PROGRAMS = {
-    "scontrol": 'if [ "$1" = requeue ]; then touch requeued; else echo a b c; fi',
-    "stepmark": 'echo "${STEPMARK_CREATE_DEADLINE-none}" "${@@Q}"; exit $TASK_EXIT_CODE',
+    "scontrol": """case "$1 $2" in
+        requeue*) echo >>requeued ;;
+        "show job") echo "   ${JOB_FIELDS-JobState=RUNNING Reason=None}" NodeList=now ;;
+        *) printf '%s\\n' ${3:+${NODES-a b c}} ${3-a b c} ;;
+        esac""",
+    "scancel": "touch cancelled",
+    # The job runs until its last task has exited.
+    "stepmark": """if [ "$1" = status ]; then
+            codes=($EXIT_CODES); [ $((SLURM_NODEID + 1)) -lt ${#codes[@]} ] && echo running; exit
+        fi; echo "${STEPMARK_CREATE_DEADLINE-none}" "${@@Q}"; exit $TASK_EXIT_CODE""",
     "srun": """while [ "$1" != bash ]; do shift; done; index=0 highest=0
         for code in $EXIT_CODES; do
             env SLURM_NODEID=$((index++)) SLURMD_NODENAME=a TASK_EXIT_CODE=$code "$@"
@@ -48,7 +56,6 @@ def test_result_is_that_of_the_job_and_not_of_an_earlier_task(tmp_path, exit_cod
     assert (tmp_path / "requeued").exists() == (expected == 75)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 @pytest.mark.parametrize(
     "srun",
     [
@@ -62,6 +69,30 @@ def test_stopped_job_is_requeued_after_a_node_failure(tmp_path, monkeypatch, sru
     monkeypatch.setitem(PROGRAMS, "srun", srun)
     run_script(tmp_path, "75 75")
     assert (tmp_path / "requeued").exists()
+
+
+def test_cancelled_job_is_not_requeued(tmp_path):
+    run_script(tmp_path, "75 75", JOB_FIELDS="JobState=COMPLETING Reason=None")
+    assert not (tmp_path / "requeued").exists()
+
+
+def test_stop_that_outlasts_the_time_limit_is_requeued_once(tmp_path, monkeypatch):
+    program = "kill -TERM $PPID; until [ -e requeued ] || ((SECONDS > 30)); do sleep 0.02; done"
+    monkeypatch.setitem(PROGRAMS, "stepmark", f"{program}; exit 137")
+    run_script(tmp_path, "137 137", JOB_FIELDS="JobState=COMPLETING Reason=TimeLimit")
+    assert (tmp_path / "requeued").read_text() == "\n"
+
+
+def test_warning_reaches_only_the_command_as_sigterm(tmp_path, monkeypatch):
+    program = "trap 'exit 75' TERM; kill -URG $PPID; while ((SECONDS < 30)); do sleep 0.02; done"
+    monkeypatch.setitem(PROGRAMS, "stepmark", f'[ "$1" = node ] || exit 1; {program}')
+    assert run_script(tmp_path, "0").returncode == 75
+
+
+@pytest.mark.parametrize(("nodes", "expected"), [("a b c", False), ("a c", True)])
+def test_finished_job_releases_its_nodes_without_the_batch_host(tmp_path, nodes, expected):
+    run_script(tmp_path, "0", SLURMD_NODENAME="b", NODES=nodes)
+    assert (tmp_path / "cancelled").exists() == expected
 
 
 def test_job_keeps_its_own_environment_variables(tmp_path, monkeypatch):
@@ -79,7 +110,8 @@ def test_requeue_forbids_creation(tmp_path):
 
 def test_requeue_accepts_no_further_change(tmp_path):
     kept = ["--create", "--", "--allow-change", "a b"]
-    arguments = ["a.py:train", "--allow-change", "code", "--allow-change=dataset", *kept]
+    arguments = ["a.py:train", "--allow-change", "code", "--allow-change=dataset"]
+    arguments += ["--accept-bare-majority", *kept]
     for restart_count, expected in (("0", arguments), ("1", ["a.py:train", *kept])):
         output = run_script(tmp_path, "0", *arguments, SLURM_RESTART_COUNT=restart_count).stdout
         assert shlex.split(output)[-len(expected) :] == expected
