@@ -11,7 +11,7 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 - On a full disk, a restarted storage process crashes in `mkdtemp`. One failed delete leaks retired fragments until a restart.
 - A witness whose directory fails at its start is not retried. A partial first write during `--create` may exclude a node.
 - Unreadable marks are lost at a node's restart, until the next read or scrub. An unserved job exits with its repairs pending.
-- Creation never completes if a sync takes three failure timeouts. `_reap_node` waits for a process without a limit.
+- Creation never completes if a sync takes three failure timeouts.
 - Broken links count toward no limit of failures. A rank whose uploads always fail is named, but not moved.
 - A coordinator that restarts without a leader can reopen a served job. A second job may take the status of a lingering one.
 

@@ -21,6 +21,13 @@ def train_with_pools(worker):
             time.sleep(0.02)
 
 
+def train_with_program(worker):
+    script = 'touch "$0/ready"; while [ ! -e "$0/go" ]; do sleep 0.05; done'
+    for _ in worker.steps({}, range(10**6)):
+        with Path(sys.argv[1], "exit-codes").open("a") as file:
+            print(subprocess.call(["sh", "-c", script, sys.argv[1]]), file=file)
+
+
 def train_with_helpers(worker):
     """One helper has its own session and an empty environment, and one is forked."""
     pids = [subprocess.Popen(["/bin/sleep", "600"], start_new_session=True, env={}).pid]

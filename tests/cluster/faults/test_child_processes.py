@@ -13,14 +13,27 @@ JOB_PATH = Path(__file__).with_name("child_process_job.py")
 OPTIONS = {"workers": 1, "storage_nodes": 3, "checkpoint_seconds": 600}
 
 
+def terminate_all(cluster):
+    launcher = psutil.Process(cluster.process.pid)
+    for process in [launcher, *launcher.children(recursive=True)]:
+        with suppress(psutil.NoSuchProcess):
+            process.terminate()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_program_of_a_step_survives_sigterm_to_all_processes(cluster, tmp_path):
+    cluster.start(f"{JOB_PATH}:train_with_program", tmp_path, **OPTIONS)
+    wait_until((tmp_path / "ready").exists, cluster.read_log)
+    terminate_all(cluster)
+    (tmp_path / "go").touch()
+    assert wait_until((tmp_path / "exit-codes").read_text).split()[0] == "0"
+
+
 def test_sigterm_to_all_processes_commits_although_the_steps_use_pools(cluster, tmp_path):
     cluster.start(f"{JOB_PATH}:train_with_pools", tmp_path, **OPTIONS)
     wait_until((tmp_path / "ready").exists, cluster.read_log)
     step = cluster.wait_for_status(lambda status: status.state == "running" and status.step).step
-    launcher = psutil.Process(cluster.process.pid)
-    for process in reversed([launcher, *launcher.children(recursive=True)]):
-        with suppress(psutil.NoSuchProcess):
-            process.terminate()
+    terminate_all(cluster)
     committed_step = cluster.wait(75).get_status().committed_step
     assert committed_step >= step and cluster.read_events("failure") == []
     assert cluster.read_output().split() == [b"%d" % (4 * s) for s in range(committed_step)]

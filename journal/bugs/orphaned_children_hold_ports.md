@@ -1,0 +1,15 @@
+# After SIGKILL to the launcher, the job's children kept the machine's port
+
+**Found by** the operations tester, a model, with a forked pool.
+
+**Cause.** The kernel killed agents and workers with the launcher, so nothing was left to kill their children.
+
+**Fix.** An agent's parent-death signal is SIGCONT, which also wakes a stopped process. Its handler kills all
+[descendants](session_child_survives_agent_kill.md), and then the agent. A forked child also closes the agent's listening socket.
+
+**Remaining case.** If the launcher and the agent are killed together and the children are not, these survive with the
+snapshot buffers, but without the port. `MADV_DONTFORK` is unsafe, since a child's `mmap` object may later unmap a reused address.
+
+**Test.** `tests/cluster/faults/test_child_processes.py`. The script holds, also with `--sighup`.
+
+**Cost.** An agent outlives its launcher by one scan of `/proc`.
