@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 
-from stepmark.data.generator_setters import setter_observer
+from stepmark.data.generator_setters import setter_observer, trace_torch_methods
 from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.errors import UsageError
 from stepmark.state.codec.generators import GLOBAL_GENERATOR_MODULES, get_global_state
@@ -136,6 +136,7 @@ def call_user_code(
     if monitor is None or (monitor.is_synchronous and not is_tokenizer):
         return function(*arguments)
     token = setter_observer.set(partial(monitor.check_setter, is_tokenizer))
+    function = partial(trace_torch_methods, function, monitor.step == 0)
     try:
         if not monitor.names:
             return function(*arguments)

@@ -6,6 +6,7 @@ the tree's leaves in depth-first order. Equal values have equal encodings, whate
 
 import math
 import struct
+from collections import OrderedDict
 from collections.abc import Iterator
 from typing import Any, Protocol
 
@@ -80,6 +81,10 @@ def decode_value(encoded: memoryview) -> Any:
                 return tuple(build_value(child) for child in content)
             case "dict":
                 return {build_value(key): build_value(child) for key, child in content}
+            case "OrderedDict":
+                ordered = OrderedDict(build_value(content[0]))
+                vars(ordered).update(build_value(content[1]))
+                return ordered
         array_type = ArrayType(tag, content[0], tuple(content[1]))
         dtype = array_type.get_storage_dtype()
         data = read_bytes(math.prod(array_type.shape) * dtype.itemsize)
@@ -119,6 +124,9 @@ def _describe_value(value: Any, leaves: list[Leaf], depth: int) -> Node:
         return "dict", [
             [_describe_value(child, leaves, depth + 1) for child in item] for item in value.items()
         ]
+    if value_type is OrderedDict:  # A module's state_dict has its metadata in an attribute.
+        parts = dict(value), vars(value)
+        return "OrderedDict", [_describe_value(part, leaves, depth + 1) for part in parts]
     leaf = view_as_array(value)
     if leaf is None:
         raise UsageError(

@@ -9,12 +9,13 @@ import xxhash
 
 from stepmark.arguments import format_arguments
 from stepmark.data.digests import compute_batch_digest, compute_released_batch_digest
-from stepmark.errors import ReplayError
+from stepmark.errors import MismatchError, ReplayError
 from stepmark.protocol.fingerprint import ARITHMETIC_SETTING
 from stepmark.protocol.text import join_names
 from stepmark.protocol.worker import ReferenceDigests
 from stepmark.state.digests import DIGEST_VERSION
 from stepmark.state.loop_state import LoopState
+from stepmark.state.snapshot.restore import STATE_CHANGE
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.digests import (
     MANIFEST_KEY_GROUPS,
@@ -101,6 +102,7 @@ class ReplayCheck:
         self.reference_steps = {entry.step: entry for entry in reference.steps if applies}
         self._log = DigestLog(session.digest_descriptor, session.generation)
         self._log_start_step: int | None = None
+        self._restored_digests: dict[str, int] | None = None
 
     def has_input(self, fingerprint: dict[str, str]) -> bool:
         """Whether the checkpoint was taken with this input."""
@@ -110,6 +112,26 @@ class ReplayCheck:
         own, assignment = self._next_reference, self._session.assignment
         own.input = _hash_settings(input_fingerprint)
         self._log.open([assignment.rank, own.program, own.input], self._snapshot_generation)
+
+    def record_restored_state(self) -> None:
+        """Prepare `check_restored_state`, unless a repeated step will compare the state."""
+        session = self._session
+        is_compared = any(entry.state for entry in self.reference_steps.values())
+        is_waived = STATE_CHANGE in session.accepted_changes or not session.config.job.replay_check
+        if session.step and not is_waived and (self._is_program_changed or not is_compared):
+            self._restored_digests = self._digest_state()
+
+    def check_restored_state(self) -> None:
+        """Call it at the first request of a batch. The checkpoint has that code's effect."""
+        if (restored := self._restored_digests) is None:
+            return
+        current, self._restored_digests = self._digest_state(), None
+        if keys := [key for key in restored | current if restored.get(key) != current.get(key)]:
+            raise MismatchError(
+                "the code between worker.steps() and the first batch has changed the restored "
+                f"state key {keys[0]!r}, which a run without this resume would not do. Move that "
+                "code before worker.steps(), or pass --allow-change state if it should run again"
+            )
 
     def begin_step(self, batch: object) -> None:
         self._send_reference = None

@@ -34,6 +34,7 @@ from stepmark.worker.machine import (
 from stepmark.worker.replay import ReplayCheck
 from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
+from stepmark.worker.torch_settings import disable_persistent_workers
 
 BatchT = TypeVar("BatchT")
 
@@ -88,6 +89,7 @@ class StepLoop(Generic[BatchT]):
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
         if restored and assignment.rank == 0:
             self._explain_resume(is_unverified=bool(control & UNVERIFIED))
+        replay.record_restored_state()
         session.set_activity("stepping")
         session.link.send(ProgressMessage())
 
@@ -96,6 +98,8 @@ class StepLoop(Generic[BatchT]):
         if self._restored_generators:  # The code since worker.steps had run before the snapshot.
             set_global_states(self._restored_generators)
         check_lost_variables(session, self._state)
+        self._replay.check_restored_state()
+        session.cleanup.enter_context(disable_persistent_workers())
         machine.start_stepping(len(self._replay.reference_steps))
         start_time, overlaps_checkpoint = time.perf_counter(), False
         while not machine.is_at_end():

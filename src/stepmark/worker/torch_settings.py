@@ -1,6 +1,8 @@
 """What a job's tensors need to give the results of plain PyTorch, in every process."""
 
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from stepmark.data.rules import apply_rule, get_rules_version
@@ -11,6 +13,29 @@ def disable_script_optimizer() -> None:
     """TorchScript optimizes a graph after its first call in each process, which changes bits."""
     if (torch := sys.modules.get("torch")) and get_rules_version() >= 2:
         torch._C._jit_set_profiling_mode(False)  # Unlike the optimizer's flag, for all threads.
+
+
+@contextmanager
+def disable_persistent_workers() -> Iterator[None]:
+    """A DataLoader that is created in the block starts its processes for each pass.
+
+    Only the first pass of a persistent loader draws a seed, and a resumed job would create the
+    loader again. Nothing shows whether the interrupted one would have kept it.
+    """
+    module = sys.modules.get("torch.utils.data")
+    if module is None or get_rules_version() < 2:
+        yield
+        return
+    original = module.DataLoader.__setattr__
+
+    def set_attribute(loader: object, name: str, value: object) -> None:
+        original(loader, name, False if name == "persistent_workers" else value)
+
+    module.DataLoader.__setattr__ = set_attribute
+    try:
+        yield
+    finally:
+        module.DataLoader.__setattr__ = original
 
 
 def copy_layout(result: Any, argument: Any) -> Any:

@@ -28,3 +28,11 @@ def seed_before_first_batch(worker):
     random.seed(5)
     for _ in steps:
         worker.emit(f"{random.random()}\n".encode())
+
+
+def reset_state_before_first_batch(worker):
+    steps = worker.steps(state := {"total": 0}, range(SETTINGS["end"]))
+    state["total"] = 10
+    for _ in steps:
+        state["total"] += 1
+        worker.emit(f"{state['total']}\n".encode())

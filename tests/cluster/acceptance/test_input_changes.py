@@ -67,3 +67,13 @@ def test_seed_between_steps_and_the_first_batch_applies_once(job):
         job.run(target="changed_input_jobs.py:seed_before_first_batch", workers=1)
     generator = random.Random(5)
     assert read_lines(job) == [generator.random() for _ in range(4)]
+
+
+def test_unverified_resume_refuses_a_change_of_the_state_before_the_first_batch(job):
+    options = {"target": "changed_input_jobs.py:reset_state_before_first_batch", "workers": 1}
+    job.configure(end=2)
+    job.run(**options)
+    job.configure(end=4)
+    assert "has changed the restored state key 'total'" in job.run(exit_code=1, **options)
+    job.run(allow_change="state", **options)
+    assert read_lines(job) == [11, 12, 11, 12]

@@ -191,9 +191,44 @@ def seed_torch(seed):
     pytest.importorskip("torch").manual_seed(seed)
 
 
+def seed_torch_module(seed):
+    """`from torch import manual_seed` binds this function."""
+    pytest.importorskip("torch").random.manual_seed(seed)
+
+
+def seed_torch_generator(seed):
+    pytest.importorskip("torch").default_generator.manual_seed(seed)
+
+
+@pytest.mark.parametrize("first_id", [0, 90])
+def test_seeding_through_a_method_of_the_generator_is_refused(tmp_path, first_id):
+    def augment_document(record):
+        if record["id"] >= first_id:
+            seed_torch_generator(1)
+        return [1]
+
+    seed_torch(0)
+    packed = PackedDataset(JsonlDataset(write_jsonl_shards(tmp_path, [99])), 4, augment_document)
+    with pytest.raises(UsageError, match=r"tokenize .*drew from the global generator of torch"):
+        list(Loader(packed, 10, epochs=None, max_steps=5, shuffle=False))
+
+
+def test_steps_may_seed_through_a_method_of_the_generator(tmp_path):
+    seeds = iter(range(STEP_COUNT))
+    loader = open_loader(tmp_path, transform=lambda record, _rng: record)
+    results, _ = run_steps(loader, 0, None, lambda: seed_torch_generator(next(seeds)))
+    assert [records for records, _ in results] == [[step] for step in range(STEP_COUNT)]
+    assert "is_synchronous" not in loader.get_cursor()
+
+
 @pytest.mark.parametrize(
     "seed_generator",
-    [lambda seed: random.seed(seed), lambda seed: np.random.seed(seed), seed_torch],
+    [
+        lambda seed: random.seed(seed),
+        lambda seed: np.random.seed(seed),
+        seed_torch,
+        seed_torch_module,
+    ],
 )
 def test_tokenizer_that_seeds_a_global_generator_is_refused(tmp_path, seed_generator):
     def augment_document(record):
@@ -227,7 +262,29 @@ def draw_and_restore_torch():
         return draw_from_torch()
 
 
-@pytest.fixture(params=[draw_and_restore_random, draw_and_restore_numpy, draw_and_restore_torch])
+def draw_and_restore_torch_module():
+    module = pytest.importorskip("torch").random
+    state, number = module.get_rng_state(), draw_from_torch()
+    module.set_rng_state(state)
+    return number
+
+
+def draw_and_restore_torch_generator():
+    generator = pytest.importorskip("torch").default_generator
+    state, number = generator.get_state(), draw_from_torch()
+    generator.set_state(state)
+    return number
+
+
+@pytest.fixture(
+    params=[
+        draw_and_restore_random,
+        draw_and_restore_numpy,
+        draw_and_restore_torch,
+        draw_and_restore_torch_module,
+        draw_and_restore_torch_generator,
+    ]
+)
 def draw_and_restore(request):
     request.param()
     return request.param
@@ -246,7 +303,10 @@ def test_transform_that_restores_a_generator_runs_between_steps(tmp_path, draw_a
     assert all(records == [next_number] for records, next_number in results)
 
 
-def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_restore):
+def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_restore, request):
+    if draw_and_restore is draw_and_restore_torch_generator:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="restored_draws_not_detected"))
+
     def add_noise(record, _rng):
         return draw_and_restore() if record == 4 else 0
 
@@ -271,3 +331,12 @@ def test_setters_that_the_job_has_bound_can_be_pickled(tmp_path):
     setters = [random.seed, np.random.seed, pytest.importorskip("torch").random.set_rng_state]
     run_steps(open_loader(tmp_path), 0, None, int)
     assert pickle.loads(pickle.dumps(setters)) == setters
+
+
+def test_transform_may_spawn_generators_from_its_own(tmp_path):
+    def draw_numbers(_record, rng):
+        return [child.random() for child in (*rng.spawn(2), *rng.spawn(1), rng)]
+
+    results, _ = run_steps(open_loader(tmp_path, transform=draw_numbers), 0, None, int)
+    assert len({number for [numbers], _ in results for number in numbers}) == 4 * STEP_COUNT
+    assert run_steps(open_loader(tmp_path, transform=draw_numbers), 0, None, int)[0] == results

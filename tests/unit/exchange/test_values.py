@@ -121,7 +121,7 @@ def test_invalid_arguments_are_refused(ranks):
     group = ranks.groups[0]
     for value, message in (
         ({1}, "type set"),
-        ([collections.OrderedDict()], "type OrderedDict"),
+        ([collections.Counter()], "type Counter"),
         (cyclic_list, "cyclic"),
         ([np.broadcast_to(0.0, 2**40)], "exceeds the limit"),
     ):
@@ -157,3 +157,12 @@ def test_digest_does_not_copy_contiguous_data():
     hasher = RecordingHasher()
     update_digest(hasher, {"matrix": MATRIX})
     assert np.shares_memory(np.asarray(hasher[-1]), MATRIX)
+
+
+def test_state_dict_of_a_module_is_broadcast_with_its_metadata(ranks):
+    torch = pytest.importorskip("torch")
+    expected = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.BatchNorm1d(2)).state_dict()
+    for received in ranks.run_all(lambda group: group.broadcast(expected, 0, 0, 0)[0]):
+        assert (type(received), list(received)) == (collections.OrderedDict, list(expected))
+        assert received._metadata == expected._metadata
+        torch.testing.assert_close(received, expected, rtol=0, atol=0)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from stepmark.worker.torch_settings import disable_persistent_workers
 from tests.unit.state.helpers import LocalWorker
 
 torch = pytest.importorskip("torch")
@@ -28,6 +29,15 @@ def create_prepared_loader():
     prepare = pytest.importorskip("accelerate.data_loader").prepare_data_loader
     options = {"num_processes": 1, "process_index": 0, "dispatch_batches": False}
     return prepare(torch.utils.data.DataLoader(RECORDS, 2), use_stateful_dataloader=True, **options)
+
+
+def create_loaded_loader(**options):
+    """Only its first pass begins in the middle."""
+    earlier, loader = (StatefulDataLoader(RECORDS, 2, **options) for _ in range(2))
+    next(iter(earlier))
+    loader.load_state_dict(earlier.state_dict())
+    stop_processes(earlier)
+    return loader
 
 
 def create_plain_loader():
@@ -61,6 +71,7 @@ def train(worker, create_loader, options):
         create_inspected_loader,
         create_prepared_loader,
         create_plain_loader,
+        create_loaded_loader,
     ],
 )
 def test_resume_has_the_draws_of_an_uninterrupted_run(create_loader, options):
@@ -98,17 +109,40 @@ class EpochSampler:
 
 
 @pytest.mark.parametrize("batch_size", [None, 4])
-@pytest.mark.parametrize("loader_class", [torch.utils.data.DataLoader, StatefulDataLoader])
-def test_resume_does_not_iterate_over_the_sampler(loader_class, batch_size):
+@pytest.mark.parametrize(
+    ("loader_class", "is_loaded"),
+    [(torch.utils.data.DataLoader, False), (StatefulDataLoader, False), (StatefulDataLoader, True)],
+)
+def test_resume_does_not_iterate_over_the_sampler(loader_class, is_loaded, batch_size):
     def validate(worker):
         state = {"rng": np.random.default_rng(0), "epoch": 0, "orders": []}
         options = {"sampler": EpochSampler(state), "num_workers": 1, "persistent_workers": True}
         loader = loader_class(range(8), batch_size, **options)
+        if is_loaded:
+            saved = loader.state_dict()
+            stop_processes(loader)
+            loader.load_state_dict(saved)
         try:
-            for _ in worker.steps(state, process_local=["loader", "options"]):
+            for _ in worker.steps(state, process_local=["loader", "options", "saved"]):
                 state["orders"].append([np.asarray(batch).tolist() for batch in loader])
         finally:
             stop_processes(loader)
         return state["orders"], state["epoch"], torch.rand(()).item()
 
     assert LocalWorker(3, [1]).run_job(validate) == LocalWorker(3).run_job(validate)
+
+
+@pytest.mark.parametrize("is_kept", [True, False])
+@pytest.mark.parametrize("loader_class", [torch.utils.data.DataLoader, StatefulDataLoader])
+def test_persistent_loader_that_a_step_creates_draws_alike_in_each_pass(loader_class, is_kept):
+    def validate(worker):
+        state, loader = {"values": []}, None
+        with disable_persistent_workers():
+            for _ in worker.steps(state, process_local=["loader"]):
+                if loader is None or not is_kept:
+                    loader = loader_class(RECORDS, 2, num_workers=1, persistent_workers=True)
+                state["values"] += [int(sum(map(sum, loader))), torch.rand(()).item()]
+        return state["values"]
+
+    assert LocalWorker(3, [1]).run_job(validate) == LocalWorker(3).run_job(validate)
+    assert create_persistent_loader().persistent_workers

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
-from numpy.random.bit_generator import ISeedSequence
+from numpy.random.bit_generator import ISpawnableSeedSequence
 from numpy.typing import NDArray
 
 _PCG64_SEED_WORDS = 4
@@ -44,14 +44,19 @@ def compute_permutation(size: int, key: int) -> NDArray[np.int64]:
     return sort_keys.view(np.int64)
 
 
-class _PrecomputedSeed(ISeedSequence):
+class _PrecomputedSeed(ISpawnableSeedSequence):
     """Seeds PCG64 with words that are already hashed, which avoids the cost of SeedSequence."""
 
     def __init__(self, words: NDArray[np.uint64]) -> None:
         self._words = words
+        self._parent: np.random.SeedSequence | None = None
 
     def generate_state(self, n_words: int, dtype: Any = np.uint32) -> NDArray[Any]:
         return self._words
+
+    def spawn(self, n_children: int) -> list[Any]:
+        self._parent = self._parent or np.random.SeedSequence(self._words.tolist())
+        return self._parent.spawn(n_children)
 
 
 def create_record_generators(

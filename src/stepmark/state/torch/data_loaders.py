@@ -2,11 +2,13 @@
 
 A DataLoader draws a seed from PyTorch's global generator when it creates an iterator. With
 `persistent_workers` only its first pass does. A StatefulDataLoader whose state_dict was called, as
-Accelerate does, has created the iterator of its first pass already.
+Accelerate does, has created the iterator of its first pass already. After load_state_dict, its
+first pass begins at the loaded position.
 """
 
 import gc
 import sys
+import weakref
 from collections import deque
 from collections.abc import Collection, Iterable
 from functools import partial
@@ -18,6 +20,8 @@ from stepmark.state.variables.exemptions import is_exempt_class
 
 _MAX_MIXED_ITEMS = 256
 """A larger container holds records, unless its first item is a loader."""
+_resumed_loaders: weakref.WeakSet[Any] = weakref.WeakSet()
+"""Their first pass ran in an earlier process."""
 
 
 def find_loaders(roots: Iterable[tuple[str, object]], excluded: Iterable[object]) -> dict[str, Any]:
@@ -65,13 +69,17 @@ def list_started_loaders(loaders: dict[str, Any]) -> list[str]:
 def start_loaders(loaders: dict[str, Any], paths: Collection[str]) -> None:
     """Begin the first pass of the loaders at `paths`, without a draw from the job's generators."""
     for path, loader in loaders.items():
-        is_first_pass_special = loader.persistent_workers or loader._iterator is not None
-        if path in paths and is_first_pass_special and not _has_started(loader):
+        if path not in paths or _has_started(loader):
+            continue
+        _resumed_loaders.add(loader)
+        if hasattr(loader, "next_iter_state"):
+            loader.next_iter_state = None
+        if loader.persistent_workers or loader._iterator is not None:
             states = get_global_states()
             own_states = [(other, other.get_state()) for other in _list_generators(loader)]
-            if loader._iterator is None and getattr(loader, "next_iter_state", None) is None:
+            if loader._iterator is None:
                 _create_idle_iterator(loader)
-            else:  # A StatefulDataLoader has its iterator, or needs the sampler to load a state.
+            else:  # A StatefulDataLoader has its iterator.
                 iter(loader)
             set_global_states(states)
             for generator, state in own_states:
@@ -100,4 +108,4 @@ def _list_generators(loader: Any) -> list[Any]:
 
 def _has_started(loader: Any) -> bool:
     is_unused = getattr(loader, "_initial_iter_for_state_dict", False)
-    return loader._iterator is not None and not is_unused
+    return loader in _resumed_loaders or (loader._iterator is not None and not is_unused)
