@@ -24,10 +24,9 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 ## Input and state
 
 - `launch_file_lists` grows with each new dataset path. `out/*/*` may read Spark's `_temporary/0`.
-- Seeding through `torch.random.manual_seed`, `from torch import ...` or a generator's method is not detected in a transform.
-- Not covered: a persistent validation loader that the loop creates, a change of `state` before the first batch, a damaged
+- Not covered: a damaged
   copy behind an index that one rank built alone, and stores that differ only in credentials.
-- `worker.broadcast(model.state_dict())` is refused, a transform's `rng.spawn()` fails, and tar members in hidden directories are records.
+- Tar members in hidden directories are records.
 - A `drain` ends a job that has an undeclared variable.
 
 ## Tests

@@ -6,8 +6,8 @@
   time.
 - **Fix.** The worker wraps the seeding and restoring functions of `random`, `numpy.random` and `torch`. The wrapper
   knows its thread, so a call from the loader's user code counts as a draw, and is refused before it has an effect.
-  Repeating suspect calls was rejected, because it cannot see a restore. `torch.random.manual_seed`, a name from `from
-  torch import`, and the methods of the generator objects bypass the wrappers. Jobs of rules version 1 log the call.
+  Repeating suspect calls was rejected, because it cannot see a restore. PyTorch's other names are in
+  [torch_seeding_not_detected](torch_seeding_not_detected.md). Jobs of rules version 1 log the call.
 - **Test.** `tests/unit/data/test_global_draws.py::test_tokenizer_that_seeds_a_global_generator_is_refused`. The script
   passes.
 - **Cost.** One context variable for each call of user code; not measured.

@@ -305,7 +305,7 @@ def test_transform_that_restores_a_generator_runs_between_steps(tmp_path, draw_a
 
 def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_restore, request):
     if draw_and_restore is draw_and_restore_torch_generator:
-        request.applymarker(pytest.mark.xfail(strict=True, reason="restored_draws_not_detected"))
+        request.applymarker(pytest.mark.xfail(strict=True, reason="torch_seeding_not_detected"))
 
     def add_noise(record, _rng):
         return draw_and_restore() if record == 4 else 0
