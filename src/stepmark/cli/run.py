@@ -195,8 +195,8 @@ def run_machine(
 
 
 def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
-    if plan.job.create and plan.job.archive_url:
-        # Every machine refuses a damaged archive.
+    if plan.job.create and plan.job.archive_url and not plan.machine:
+        # An empty machine may join a job that exists, and that needs the archive no more.
         read_archive_record(plan.job.archive_url, plan.job.archive_step)
     try:
         with ProgressDisplay() as display:

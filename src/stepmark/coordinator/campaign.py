@@ -32,10 +32,12 @@ class Campaign:
         rng: random.Random,
         archived: ControlRecord | None,
         coordinator_count: int,
+        archive_error: str,
     ) -> None:
         """The coordinator of priority 0 starts an election first. No other creates a job.
 
-        coordinator_count is the number that --join names.
+        coordinator_count is the number that --join names. archive_error is why the archive of
+        --from-archive could not be read.
         """
         self.message = "waiting for storage nodes"
         self.unrecoverable = UnrecoverableState(registry, config.failure_timeout)
@@ -48,6 +50,7 @@ class Campaign:
         self._proposer = proposer
         self._rng = rng
         self._archived = archived
+        self._archive_error = archive_error
         self._copied_disks = CopiedDisks(proposer, config.failure_timeout)
         self._may_create = config.create
         self._start_time: float | None = None
@@ -180,7 +183,8 @@ class Campaign:
             return None
         job_ids = self._registry.list_job_ids() - {self._archived and self._archived.job_id}
         has_job = bool(job_ids) or any(r.job_id for r in self._registry.agents.values())
-        if self._may_create and not has_job:
+        is_blocked = self._priority == 0 and self._archive_error
+        if self._may_create and not has_job and not is_blocked:
             if self._priority == 0:
                 self._proposer.known = record = self._create_record(founders)
                 self.created_job_id = record.job_id
@@ -198,6 +202,8 @@ class Campaign:
                 f"{count} agents are up for {config.workers} workers; a new job needs --create"
             )
             return None
+        if is_blocked:
+            return f"cannot create the job: {self._archive_error}"
         if has_job:
             return f"{problem}: their data is lost. For a new job, empty the --dir of every machine"
         return (

@@ -55,6 +55,7 @@ class CoordinatorMachine:
         rng: random.Random,
         archived: ControlRecord | None = None,
         coordinator_count: int = 1,
+        archive_error: str = "",
     ) -> None:
         self.registry = Registry(config.failure_timeout)
         self.registry.job_id, self.registry.is_bound = info.job_id, bool(info.job_id)
@@ -72,6 +73,7 @@ class CoordinatorMachine:
             rng,
             archived,
             coordinator_count,
+            archive_error,
         )
         self._own_config = config
         """context.config has the options of the launch instead, once it has fixed them."""

@@ -17,6 +17,7 @@ import msgspec
 from stepmark.coordinator.context import LogEvent
 from stepmark.coordinator.machine import CoordinatorMachine, CoordinatorMessage
 from stepmark.coordinator.registry import Report
+from stepmark.errors import StepmarkError
 from stepmark.protocol.config import EVENT_LOG_NAME, NodeConfig
 from stepmark.protocol.control import (
     Command,
@@ -50,14 +51,24 @@ class CoordinatorNode:
         self._config = config
         self._tasks = tasks
         Path(config.data_dir).mkdir(parents=True, exist_ok=True)
-        archived = None
+        archived, archive_error = None, ""
         if config.job.create and config.job.archive_url:
             from stepmark.parts.archive import read_archive_record  # Slow to import.
 
-            archived = read_archive_record(config.job.archive_url, config.job.archive_step)
+            try:
+                archived = read_archive_record(config.job.archive_url, config.job.archive_step)
+            except StepmarkError as error:
+                archive_error = str(error)
+                logger.warning("this machine can only join a job that exists: %s", error)
         priority = config.coordinators.index(config.address)
         self._machine = CoordinatorMachine(
-            info, config.job, priority, random.Random(), archived, len(config.coordinators)
+            info,
+            config.job,
+            priority,
+            random.Random(),
+            archived,
+            len(config.coordinators),
+            archive_error,
         )
         self._channels: dict[int, Channel] = {}
         self._wake = asyncio.Event()

@@ -4,7 +4,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -158,6 +158,7 @@ def _wait_for_end(
     is_terminating: threading.Event,
 ) -> JobStatus:
     is_created = has_joined = False
+    unwritten_job_id = 0
     shown: JobStatus | None = None
     reply_time = progress_time = time.monotonic()
     own_addresses = [node.address for node in plan.nodes if node.role == "coordinator"]
@@ -203,10 +204,13 @@ def _wait_for_end(
         # A leader without a quorum may be that of an abandoned job.
         is_settled = not plan.machine or status.has_quorum or status.state in FINAL_STATES
         if status.generation and status.job_id and is_settled and not is_created:
-            write_job_id(plan.run_dir, status.job_id)
             supervisor.bind_nodes(status.job_id if plan.machine else 0)
             poller.client.job_id = status.job_id
-            is_created = True
+            is_created, unwritten_job_id = True, status.job_id
+        if unwritten_job_id:
+            with suppress(OSError):  # The machine can run a rank with a full disk.
+                write_job_id(plan.run_dir, unwritten_job_id)
+                unwritten_job_id = 0
         if _has_left(plan, status):
             message = f"machine {plan.machine} is drained"
             if plan.machine in status.needed_machines:

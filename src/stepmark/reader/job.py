@@ -252,8 +252,12 @@ class Job:
         return CommittedView(record, DiskFragmentSource(run_dir, record), b"", unproven_step)
 
     def _fetch_view(self) -> CommittedView:
+        """The first needs a quorum, because a leader that is cut off may have a successor."""
         deadline = 0.0
-        while not (replies := self._client.get_records()):
+        while True:
+            replies = self._client.get_records()
+            if any(reply.has_quorum or self._view for reply in replies):
+                break
             status = self.wait_for_status()
             deadline = deadline or time.monotonic() + READ_TIMEOUT_SECONDS
             self._wait_for_leader(status, deadline)
@@ -269,7 +273,7 @@ class Job:
 
     def _wait_for_leader(self, status: JobStatus, deadline: float) -> None:
         if time.monotonic() > deadline:
-            raise UnreachableError(f"the job has no leader: {status.message}")
+            raise UnreachableError(f"the job has no leader with a quorum: {status.message}")
         time.sleep(0.1)
 
     def _get_stored_status(self, run_dir: Path) -> JobStatus:

@@ -164,3 +164,16 @@ def test_next_command_of_a_machine_does_not_get_the_outcome_of_the_last_launch(m
     wait_until(restart_exited_machines, machines.read_logs)
     machines.wait(0)
     assert set(machines.list_executed_steps()) >= set(range(10))
+
+
+def test_only_the_creation_needs_the_archive(machines):
+    options = ("--from-archive", machines.root / "pruned", "--failure-timeout", 2)
+    machines.start(range(3), *options, workers=1)
+    machines.wait(1)
+    assert machines.read_logs().count("failed: cannot create the job") == 3
+
+    run_until_commit(machines, range(3))
+    kill_launchers([machines.processes.pop(0)])
+    shutil.rmtree(get_directory(machines, 0))
+    machines.start([0], *options, "--checkpoint-steps", 2, workers=1)
+    machines.wait_for_status(lambda status: status["has_quorum"] and len(status["nodes"]) == 9)
