@@ -57,3 +57,18 @@ def test_status_says_why_the_ranks_wait():
     for agent in cluster.list_nodes("agent"):
         agent.transfers.upload_seconds = 100.0
     cluster.run_until(lambda: "uncommitted output" in cluster.find_leader().get_status().message)
+
+
+def test_uncommitted_steps_are_bounded_while_nothing_can_commit(monkeypatch):
+    monkeypatch.setattr(machine, "OUTPUT_LIMIT_BYTES", 1 << 30)
+    monkeypatch.setattr(machine, "UNCOMMITTED_STEP_LIMIT", 20, raising=False)
+    cluster = start_cluster(step_count=400, step_seconds=0.05)
+    for host in cluster.list_hosts("storage"):
+        host.disk.is_full = True
+    cluster.run_for(LONG_WAIT_SECONDS)
+    status = cluster.find_leader().get_status()
+    assert status.state == "waiting" and status.step - status.committed_step < 2 * 20
+    for host in cluster.list_hosts("storage"):
+        host.disk.is_full = False
+    cluster.run_to_end()
+    assert not cluster.list_events("failure")

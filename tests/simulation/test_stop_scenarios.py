@@ -4,7 +4,12 @@ import pytest
 
 from stepmark.protocol.control import Command
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
-from tests.simulation.scenario_steps import LONG_WAIT_SECONDS, find_agent, start_cluster
+from tests.simulation.scenario_steps import (
+    LONG_WAIT_SECONDS,
+    find_agent,
+    list_holders,
+    start_cluster,
+)
 from tests.simulation.worker_model import Session
 
 STEP_SECONDS = 20.0
@@ -126,3 +131,16 @@ def test_stop_takes_two_steps_if_the_collective_comes_first(monkeypatch):
     cluster.send_command(Command("stop"))
     cluster.run_until(lambda: cluster.checker.newest.outcome, 2 * STEP_SECONDS)
     assert cluster.get_committed_step() == 2
+
+
+def test_status_says_that_the_data_of_a_terminating_machine_cannot_be_moved():
+    cluster = start_cluster(step_count=1000, storage_nodes=4)
+    [part, *_] = cluster.checker.newest.checkpoints[-1].parts
+    _, host = list_holders(cluster, part.base)[0]
+    set_disks_full(cluster, True)
+    cluster.send_command(Command("drain", machine=host.name, is_forced=True))
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert "accept fragments" in get_status(cluster).drain_error
+    set_disks_full(cluster, False)
+    cluster.run_until(lambda: not get_status(cluster).draining)
+    assert get_status(cluster).drain_error == ""

@@ -15,7 +15,9 @@ from stepmark.quorum.record import ControlRecord
 from stepmark.quorum.redundancy import compute_quorum_redundancy
 
 REPORTED_FAILURE_COUNT = 3
-THROTTLED_MESSAGE = "steps wait for a checkpoint, because a rank has too much uncommitted output"
+THROTTLED_MESSAGE = (
+    "steps wait for a checkpoint, because a rank has too much uncommitted output or too many steps"
+)
 
 
 def add_leader_status(
@@ -48,8 +50,16 @@ def add_leader_status(
         parity_count=leader.record.parity_count,
         waiting_for_ranks=group.list_lagging_ranks() if group else (),
         refused_spares=_describe_refused_spares(context, leader),
+        drain_error=_describe_drain_error(context, leader),
         quarantined={machine: q.remaining_seconds for machine, q in quarantines.items()},
     )
+
+
+def _describe_drain_error(context: CoordinatorContext, leader: Leader) -> str:
+    """Until the ranks and the leader have moved, a drain waits for a checkpoint instead."""
+    busy = (context.info.process_id, *(leader.group.assignments if leader.group else ()))
+    is_pending = not all(drain.is_complete for drain in leader.drains.plan.drains)
+    return leader.rewrites.last_error if is_pending and leader.draining.isdisjoint(busy) else ""
 
 
 def _describe_refused_spares(context: CoordinatorContext, leader: Leader) -> dict[str, str]:

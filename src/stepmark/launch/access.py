@@ -37,6 +37,8 @@ def claim_run_directory(run_dir: Path) -> None:
 
 
 def check_token_file(token_file: Path) -> None:
+    if not token_file.is_file():  # Commands with --dir read it again.
+        raise UsageError(f"--token-file {token_file} must be a regular file, not a pipe")
     mode = stat.S_IMODE(token_file.stat().st_mode)
     if mode & (stat.S_IROTH | stat.S_IWOTH) and all(
         parent.stat().st_mode & stat.S_IXOTH for parent in token_file.resolve().parents

@@ -135,6 +135,9 @@ def run_launch(
                 observer.show_status(status)
             while keep_serving and not is_terminating.is_set():
                 supervisor.poll_nodes(POLL_SECONDS)
+                latest = poller.status or status
+                if latest.has_quorum and (status.state, latest.state) == ("finished", "stopped"):
+                    observer.show_status(status := latest)  # After a rollback.
             if plan.machine and not _has_left(plan, status) and not keep_serving:
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
@@ -179,11 +182,15 @@ def _wait_for_end(
                 else Command("stop")
             ]
         if not is_terminating.is_set() or (
-            status and status.is_leader and status.state != "waiting"
+            status and status.is_leader and status.state != "waiting" and not status.drain_error
         ):
             progress_time = time.monotonic()
         elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
             message = "no checkpoint could be committed after SIGTERM"
+            if shown and shown.drain_error:
+                message = f"this machine's data could not be moved: {shown.drain_error}"
+            if plan.machine:
+                message += f"; keep {plan.run_dir}, which the job needs"
             return replace(shown or JobStatus(state="stopped"), state="stopped", message=message)
         end_time = poller.client.other_job_end_time
         if plan.job_id and end_time and time.monotonic() - end_time > 3 * plan.job.failure_timeout:

@@ -219,6 +219,11 @@ def _is_same(first: Address, second: Address) -> bool:
 def _prepare_directory(
     resources: ExitStack, run_dir: Path, job: JobConfig
 ) -> tuple[Path, DirectoryLease]:
+    texts = {"--dir": str(run_dir.resolve()), "the target": job.target or ""}
+    texts |= {f"argument {index + 1} after --": text for index, text in enumerate(job.args)}
+    for name, text in texts.items():
+        if text != text.encode(errors="replace").decode():
+            raise UsageError(f"{name} is not valid UTF-8")
     if job.target:
         location, _ = split_target(job.target)
         if location.endswith(".py") and not Path(location).is_file():

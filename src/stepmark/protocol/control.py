@@ -138,6 +138,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     has_readers: bool = False
     draining: tuple[str, ...] = ()
     drained: tuple[str, ...] = ()
+    drain_error: str = ""
+    """Why the data of the draining machines cannot be moved."""
     needed_machines: tuple[str, ...] = ()
     drains: tuple[Drain, ...] = ()
     coordinators: tuple[Address, ...] = ()

@@ -41,7 +41,10 @@ def check_token_strength(token_file: Path, job_name: str) -> None:
 
 
 def _read_token(token_file: Path) -> str:
-    token = token_file.read_text(encoding="utf-8-sig").strip()
+    try:
+        token = token_file.read_text(encoding="utf-8-sig").strip()
+    except UnicodeDecodeError:
+        raise UsageError(f"the token in {token_file} is not UTF-8 text; encode it") from None
     if len(token) < MIN_TOKEN_CHARACTERS:
         raise UsageError(
             f"the token in {token_file} has {len(token)} characters; "

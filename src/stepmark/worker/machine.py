@@ -30,6 +30,8 @@ OUTPUT_CHECKPOINT_BYTES = 64 << 20
 """This much uncommitted output makes a checkpoint due."""
 OUTPUT_LIMIT_BYTES = 256 << 20
 """With this much on one rank, all ranks wait until they can take a snapshot."""
+UNCOMMITTED_STEP_LIMIT = 1_000_000
+"""So they do after this many steps, because the replay check keeps the digests of each."""
 PERMIT_WAIT_SECONDS = 1.0
 """A requested checkpoint waits for the previous one until this long after its reference step.
 
@@ -131,6 +133,8 @@ class WorkerMachine:
             self.phase is not WorkerPhase.VERIFYING or self.step + 1 == self._verified_step
         )
         control |= THROTTLE * (self.output.get_uncommitted_size() >= OUTPUT_LIMIT_BYTES)
+        is_log_full = self.step - (self.committed_step or 0) >= UNCOMMITTED_STEP_LIMIT
+        control |= THROTTLE * (is_log_full and self._config.replay_check)
         control |= NO_THROTTLE * (not may_snapshot) | LONG_TAIL * self._has_long_tail
         self._permit = directive.permit if self.has_unused_permit(directive) else None
         if self._permit is None or not may_snapshot:

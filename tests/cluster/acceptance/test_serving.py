@@ -60,6 +60,16 @@ def test_wiped_disks_are_rebuilt(machines, expected_output):
     assert machines.call("output").stdout == expected_output
 
 
+def test_serving_commands_exit_75_after_a_rollback(machines):
+    machines.start(range(3), "--create", "--checkpoint-steps", 10, *OPTIONS)
+    wait_until(lambda: machines.read_logs().count("finished") >= 3, machines.read_logs)
+    step = json.loads(machines.call("checkpoints", "--json").stdout)[0]["step"]
+    machines.call("rollback", "--step", step)
+    wait_until(lambda: machines.read_logs().count("rolled back") >= 3, machines.read_logs)
+    machines.terminate()
+    machines.wait(75)
+
+
 def test_worker_machine_serves_with_its_witness(machines):
     machines.start(range(3), "--create", "--storage-nodes", 3)
     machines.start([3], "--no-storage")

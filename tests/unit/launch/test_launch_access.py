@@ -90,3 +90,19 @@ def test_directory_with_a_witness_needs_no_launch_info(tmp_path, name):
         read_launch_info(tmp_path)
     plan_launch(tmp_path)
     assert read_launch_info(tmp_path).is_local
+
+
+def test_token_file_must_be_readable_again(tmp_path):
+    os.mkfifo(tmp_path / "token", 0o600)
+    with pytest.raises(UsageError, match="must be a regular file"):
+        check_token_file(tmp_path / "token")
+
+
+@pytest.mark.parametrize(
+    ("name", "args", "expected"),
+    [("run\udcff", (), "--dir"), ("run", ("é", "\udcff"), "argument 2")],
+)
+def test_text_that_is_not_utf_8_is_refused_by_name(tmp_path, name, args, expected):
+    with pytest.raises(UsageError, match=f"{expected} .*not valid UTF-8"), ExitStack() as resources:
+        plan_local_cluster(resources, tmp_path / name, JobConfig(args=args), 0, 1)
+    assert not any(tmp_path.iterdir())

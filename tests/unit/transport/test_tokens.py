@@ -72,3 +72,9 @@ def test_generated_token_is_its_own_secret(write_token, encode):
     for seed in range(200):
         token = encode(random.Random(seed).randbytes(32))
         assert read_secret(write_token(token)) == token
+
+
+def test_binary_token_is_refused_by_name(tmp_path):
+    (tmp_path / "token").write_bytes(b"\xff" * 32)
+    with pytest.raises(UsageError, match="is not UTF-8 text"):
+        read_secret(tmp_path / "token")
