@@ -25,6 +25,8 @@ LONG_TAIL = 1 << 10
 
 This step then ends with a barrier. Otherwise a stop during that work would take one more step.
 """
+HAS_STRIDES = 1 << 20
+"""The rank has passed a tensor that is not in C order to this collective."""
 MAX_TAIL_SECONDS = 1.0
 OUTPUT_CHECKPOINT_BYTES = 64 << 20
 """This much uncommitted output makes a checkpoint due."""

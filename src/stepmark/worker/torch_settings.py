@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from stepmark.data.rules import apply_rule, get_rules_version
+from stepmark.data.rules import get_rules_version
 from stepmark.encoding import is_library_instance
 
 
@@ -38,17 +38,18 @@ def disable_persistent_workers() -> Iterator[None]:
         module.DataLoader.__setattr__ = original
 
 
-def copy_layout(result: Any, argument: Any) -> Any:
-    """Give a collective's result the memory order of this rank's tensor, as `clone` would.
+def get_dense_strides(value: Any) -> tuple[int, ...] | None:
+    """Return the strides that `clone` gives a tensor, or None for C order and any other value."""
+    if not is_library_instance(value, "torch", "Tensor"):
+        return None
+    torch = sys.modules["torch"]
+    if value.layout != torch.strided or value.is_nested or value.is_contiguous():
+        return None
+    dense = torch.empty_like(value, device="meta")
+    return None if dense.is_contiguous() else dense.stride()
 
-    A fused optimizer assumes that a gradient has its parameter's order, and does not check it.
-    """
-    if not all(is_library_instance(value, "torch", "Tensor") for value in (result, argument)):
+
+def copy_with_strides(result: Any, strides: tuple[int, ...]) -> Any:
+    if not is_library_instance(result, "torch", "Tensor"):
         return result
-    if argument.is_contiguous() or (result.shape, result.dtype) != (argument.shape, argument.dtype):
-        return result
-    ordered = sys.modules["torch"].empty_like(argument)
-    defect = "a collective returns a tensor in C order, whatever the order of its argument"
-    if ordered.is_contiguous() or not apply_rule(2, defect):
-        return result
-    return ordered.copy_(result)
+    return result.new_empty_strided(result.shape, strides).copy_(result)

@@ -6,6 +6,7 @@ from typing import Any, TypeVar, cast, overload
 
 from stepmark.data.arguments import check_strings
 from stepmark.data.index.contexts import set_index_exchange
+from stepmark.data.rules import apply_rule
 from stepmark.data.source import BatchSource
 from stepmark.data.step_range import RangeSource
 from stepmark.errors import StepmarkError, UsageError
@@ -14,11 +15,15 @@ from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import find_calling_module
-from stepmark.worker.machine import FINISH, NOT_FINISH, WorkerPhase
+from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
 from stepmark.worker.prefault import prefault_state
 from stepmark.worker.session import Session
 from stepmark.worker.step_loop import StepLoop
-from stepmark.worker.torch_settings import copy_layout, disable_script_optimizer
+from stepmark.worker.torch_settings import (
+    copy_with_strides,
+    disable_script_optimizer,
+    get_dense_strides,
+)
 from stepmark.worker.user_code import is_job_module
 
 BatchT = TypeVar("BatchT")
@@ -133,9 +138,9 @@ class Worker:
         The sum is a new value. Its order of addition depends only on the ranks.
         """
         total: ValueT = self._run_collective(
-            value, lambda g, step, bits: g.all_reduce(value, step, bits)
+            value, lambda g, step, bits: g.all_reduce(value, step, bits), get_dense_strides(value)
         )
-        return cast(ValueT, copy_layout(total, value))
+        return total
 
     def all_gather(self, value: ValueT) -> list[ValueT]:
         """Return every rank's value, indexed by rank."""
@@ -143,11 +148,11 @@ class Worker:
 
     def broadcast(self, value: ValueT, root: int = 0) -> ValueT:
         """Return the value that rank root passed."""
+        sent = value if self.rank == root else None
         received: ValueT = self._run_collective(
-            value if self.rank == root else None,
-            lambda g, step, bits: g.broadcast(value, root, step, bits),
+            sent, lambda g, step, bits: g.broadcast(sent, root, step, bits), get_dense_strides(sent)
         )
-        return cast(ValueT, copy_layout(received, value))
+        return received
 
     def emit(self, data: bytes | bytearray | memoryview) -> None:
         """Append bytes to this rank's output. They become visible when this step is committed."""
@@ -199,13 +204,25 @@ class Worker:
             raise UsageError(_LOOP_EXIT_ERROR)
 
     def _run_collective(
-        self, sent: object, call: Callable[[ExchangeGroup, int, int], tuple[ValueT, int]]
+        self,
+        sent: object,
+        call: Callable[[ExchangeGroup, int, int], tuple[ValueT, int]],
+        strides: tuple[int, ...] | None = None,
     ) -> ValueT:
+        """Every rank's result gets the `strides` of the lowest rank that passes any.
+
+        A fused optimizer assumes that a gradient has its parameter's order, and does not check it.
+        Sums and draws follow the memory order, so replicas with different ones would diverge.
+        """
         session = self._session
         session.check_fence()
         self._check_loop_not_abandoned()
-        result, _ = session.run_collective(call)
+        result, control = session.run_collective(call, HAS_STRIDES if strides else 0)
         session.hashers.add_collective(sent, result)
+        defect = "a collective returns a tensor in C order, whatever the order of its argument"
+        if control & HAS_STRIDES and apply_rule(2, defect):
+            offers, _ = session.run_collective(lambda g, s, bits: g.all_gather(strides, s, bits))
+            return cast(ValueT, copy_with_strides(result, next(filter(None, offers))))
         return result
 
 

@@ -23,6 +23,11 @@ def use_collectives(worker):
             value = torch.randn(2, 3, 4, 5).to(memory_format=torch.channels_last)
             for result, factor in ((worker.all_reduce(value), 2), (worker.broadcast(value), 1)):
                 assert result.stride() == value.stride() and torch.equal(result, factor * value)
+            is_last = worker.rank == 1  # The other rank's argument has no such order.
+            total = worker.all_reduce(value if is_last else torch.zeros(value.shape))
+            for result in (total, worker.broadcast(value if is_last else None, 1)):
+                assert result.stride() == value.stride() and torch.equal(result, value)
+            assert worker.broadcast(value if is_last else value.contiguous()).is_contiguous()
         if "resize" in worker.args:
             dist.all_reduce(buffer.resize_(100 * (step + 1)).fill_(1))
             dist.broadcast(buffer, 0)
