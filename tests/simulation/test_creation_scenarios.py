@@ -1,5 +1,6 @@
 """Launches in which the storage nodes that are up hold no job."""
 
+import pytest
 from msgspec.structs import replace
 
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
@@ -108,3 +109,24 @@ def test_creation_waits_for_a_slow_sync():
     cluster = Cluster(Settings(step_count=4))
     cluster.list_nodes("storage")[0].sync_delay_seconds = 3 * FAILURE_TIMEOUT
     cluster.run_until_step(2)
+
+
+@pytest.mark.parametrize("has_create", [False, True])
+def test_replaced_rack_with_every_coordinator_waits_for_the_other_racks(has_create):
+    cluster = start_cluster(colocated=True, storage_nodes=3, coordinators=1, step_count=60)
+    rack, others = list(cluster.hosts), cluster.add_hosts([("storage",)] * 4)
+    for host, domain in zip(cluster.hosts, "aaabbcc", strict=True):
+        host.failure_domain = domain
+    cluster.relaunch_job()
+    cluster.run_until_step(30)
+    cluster.cut_power(*rack)
+    for host in rack:
+        cluster.replace_disk(host)
+    cluster.partition_network(others)
+    cluster.config = replace(cluster.config, create=has_create)
+    cluster.start(*rack)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    (status,) = cluster.list_statuses()
+    assert status.state == "starting" and "a second failure domain" in status.message
+    heal_network(cluster)
+    cluster.run_to_end()

@@ -4,7 +4,7 @@ import random
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.checkpoint.placement import choose_parity_count
+from stepmark.coordinator.checkpoint.placement import choose_parity_count, count_domains
 from stepmark.coordinator.copied_disks import CopiedDisks
 from stepmark.coordinator.live_timeline import import_timeline
 from stepmark.coordinator.registry import Registry
@@ -180,6 +180,12 @@ class Campaign:
         if errors:
             self.message += f"; {describe_disk_errors(errors)}"
         if len(founders) < config.storage_nodes:
+            return None
+        if count_domains(founders.values()) < 2:  # It may be a replaced rack that is cut off.
+            self.message = (
+                "waiting for storage nodes in a second failure domain; "
+                "a domain is one host, or one --failure-domain"
+            )
             return None
         job_ids = self._registry.list_job_ids() - {self._archived and self._archived.job_id}
         has_job = bool(job_ids) or any(r.job_id for r in self._registry.agents.values())

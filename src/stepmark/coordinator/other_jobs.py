@@ -1,10 +1,12 @@
 """Keeps the processes of other jobs, which share this job's token and addresses, out of it."""
 
+from collections import Counter
+
 from stepmark.coordinator.registry import Registry, Report, get_job_id
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.control import CoordinatorReport
 from stepmark.protocol.text import join_names
-from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.messages import NodeInfo, StorageReport
 from stepmark.quorum.record import ControlRecord
 
 
@@ -48,16 +50,18 @@ class OtherJobs:
         """Return why the job should not have been created, if machines that came late show it."""
         origin_id = record.archive.origin[0] if record.archive.origin else 0
         reports = [report for report in self._list_reports() if get_job_id(report) != origin_id]
-        has_rival = any(isinstance(r, CoordinatorReport) and r.has_quorum for r in reports)
+        has_committed = any(checkpoint.generation for checkpoint in record.checkpoints)
+        rivals = _list_rivals(reports if has_committed else self._list_reports(), has_committed)
         missing_count = record.world_size - len(self._registry.agents)
         is_short = 0 < missing_count <= sum(isinstance(r, AgentReport) for r in reports)
-        is_short &= not any(checkpoint.generation for checkpoint in record.checkpoints)
+        is_short &= not has_committed
         self._shortage_time = (self._shortage_time or now) if is_short else None
         is_blocked = now - (self._shortage_time or now) > self._failure_timeout
-        if not (is_blocked or (is_creator and has_rival)):
+        if not (is_blocked or (is_creator and rivals)):
             return ""
+        machines = join_names({report.info.machine for report in reports + rivals})
         return (
-            f"this job is new, but {join_names({report.info.machine for report in reports})} with "
+            f"this job is new, but {machines} with "
             "the same --join belong to an earlier one. To resume that, empty the --dir of the "
             "other machines, and omit --create. To discard it, empty theirs."
         )
@@ -65,3 +69,16 @@ class OtherJobs:
     def _list_reports(self) -> list[Report]:
         digest = self._info.join_digest
         return [report for _, report in self._reports.values() if report.info.join_digest == digest]
+
+
+def _list_rivals(reports: list[Report], has_committed: bool) -> list[Report]:
+    """Return the reports of each job that has a leader with a quorum, or a majority of voters.
+
+    Once this job has committed, only confirmed voters count: the others may be stale directories.
+    """
+    disks = [r for r in reports if isinstance(r, StorageReport)]
+    voters = [r for r in disks if r.voter_count and (r.confirmed or not has_committed)]
+    counts = Counter(report.job_id for report in voters)
+    job_ids = {r.job_id for r in voters if 2 * counts[r.job_id] > r.voter_count}
+    job_ids.update(r.job_id for r in reports if isinstance(r, CoordinatorReport) and r.has_quorum)
+    return [report for report in reports if get_job_id(report) in job_ids]

@@ -60,6 +60,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     """Of the last commit that the node has applied, or of the record that it started with."""
     has_committed_outcome: bool = False
     """The record of `accepted` has an outcome, and the node knows it to be committed."""
+    voter_count: int = 0
+    """Of the record of `lineage`, if the node is one of its voters."""
 
     @property
     def disk_is_healthy(self) -> bool:

@@ -94,9 +94,11 @@ class StorageMachine:
         self._wiped_fragments: tuple[tuple[int, ObjectKey], ...] = ()
         self._announced_commit = self._applied = self._outcome_version = NO_VERSION
         self._lineage = NO_LINEAGE
+        self._voter_count = 0
         if state.encoded_record:
             record = decode_envelope(state.encoded_record, ControlRecord)
             self._lineage = create_lineage(record, max_writers=None)
+            self._voter_count = len(record.voters) if state.node_id in record.voters else 0
         self._leader_time = float("-inf")
         self._persisting = False
         self._report_count = 0
@@ -246,6 +248,7 @@ class StorageMachine:
         self._applied = durable.accepted
         record = decode_envelope(durable.encoded_record, ControlRecord)
         self._lineage = create_lineage(record)
+        self._voter_count = len(record.voters) if durable.node_id in record.voters else 0
         self._outcome_version = record.version if record.outcome else NO_VERSION
         live_keys = set(record.archive.source_keys)
         self._expected = set()
@@ -306,6 +309,7 @@ class StorageMachine:
                 refuses_fragments=self.health.is_refusing_fragments(),
                 wiped_fragments=self._wiped_fragments,
                 lineage=self._lineage,
+                voter_count=self._voter_count,
                 has_committed_outcome=durable.accepted == self._outcome_version != NO_VERSION,
             )
         )

@@ -1,0 +1,44 @@
+"""Machines that were cut off while empty ones created a job show that it already existed."""
+
+import pytest
+from msgspec.structs import replace
+
+from stepmark.coordinator.other_jobs import OtherJobs
+from stepmark.coordinator.registry import Registry
+from stepmark.quorum.acceptor import AcceptorState
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.messages import NodeInfo
+from stepmark.quorum.record import ArchiveState, Checkpoint, ControlRecord, Version
+from stepmark.storage.machine import StorageMachine
+
+EARLIER = ControlRecord(7, Version(1, 5), 0, (1, 2, 3, 4, 5))
+NEW = ControlRecord(8, Version(1, 1), 0, (11, 12, 13))
+IMPORTED = replace(NEW, archive=ArchiveState(origin=(EARLIER.job_id, EARLIER.version, 4)))
+CONTINUED = replace(IMPORTED, checkpoints=(Checkpoint(6, 1, 1, 0.0, ()),))
+
+
+def create_info(number):
+    name = f"host{number}"
+    return NodeInfo(number, 1, f"{name}/storage", name, name, (name, 1))
+
+
+@pytest.mark.parametrize(
+    ("record", "node_ids", "has_conflict"),
+    [
+        (NEW, (1, 2, 3), True),
+        (NEW, (1, 2, 6), False),
+        (IMPORTED, (1, 2, 3), True),
+        (CONTINUED, (1, 2, 3), False),
+        (replace(CONTINUED, archive=ArchiveState()), (1, 2, 3), False),
+    ],
+)
+def test_new_job_yields_to_a_majority_of_an_earlier_one(record, node_ids, has_conflict):
+    registry = Registry(1.0)
+    registry.job_id, registry.is_bound = record.job_id, True
+    other_jobs = OtherJobs(create_info(11), registry, 1.0)
+    for node_id in node_ids:
+        state = AcceptorState(node_id, 7, 1, 1, EARLIER.version, encode_envelope(EARLIER))
+        (publish,) = StorageMachine(create_info(node_id), state, (), 1.0).handle_tick(1.0)
+        assert other_jobs.filter_report(1.0, publish.message)
+    conflict = other_jobs.find_conflict(1.0, record, is_creator=True)
+    assert ("belong to an earlier one" in conflict) == has_conflict
