@@ -159,7 +159,7 @@ async def serve_channels(
         while True:
             with suppress(OSError):  # Descriptors have run out, or the peer has left.
                 while limiter.make_room():
-                    connection, _ = await loop.sock_accept(listener)
+                    connection = await _accept_connection(listener)
                     unregister = limiter.register_connection(connection)
                     _start_task(tasks, open_streams(connection, unregister))
             await asyncio.sleep(RETRY_SECONDS)
@@ -170,6 +170,20 @@ async def serve_channels(
     server.push_async_callback(asyncio.wait, [task])
     server.callback(task.cancel)
     return server
+
+
+async def _accept_connection(listener: socket.socket) -> socket.socket:
+    """`loop.sock_accept` logs a traceback if its task is cancelled as a connection arrives."""
+    loop = asyncio.get_running_loop()
+    while True:
+        with suppress(BlockingIOError):
+            return listener.accept()[0]
+        readable = asyncio.Event()
+        loop.add_reader(listener, readable.set)
+        try:
+            await readable.wait()
+        finally:
+            loop.remove_reader(listener)
 
 
 def call_in_task_group(

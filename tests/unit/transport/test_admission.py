@@ -61,3 +61,16 @@ def test_idle_connections_give_way_to_a_client_with_the_token(monkeypatch, start
         idle = [cleanup.enter_context(socket.create_connection(address)) for _ in range(IDLE_COUNT)]
         connect(address, CREDENTIALS, 60).close()  # It is accepted after all idle connections.
         assert count_open_connections(idle) <= DESCRIPTOR_LIMIT // 8
+
+
+def test_server_that_closes_as_a_connection_arrives_logs_no_error(caplog):
+    async def close_server(listener):
+        async with asyncio.TaskGroup() as tasks:
+            server = await serve_channels(listener, CREDENTIALS, lambda _: asyncio.sleep(0), tasks)
+            await asyncio.sleep(0)  # The server begins to wait.
+            with socket.create_connection(listener.getsockname()):
+                await asyncio.sleep(0)  # The loop sees the connection, and runs this task first.
+                await server.aclose()
+
+    asyncio.run(close_server(create_listener("127.0.0.1", 0)))
+    assert not caplog.records
