@@ -1,20 +1,26 @@
+Status: open for objects other than instances in a collection.
+
 # References from the state to a listed constant became copies
 
 **Found by** the worker tester, a model. `city not in state["tour"]` was true again after a recovery.
 
-**Cause.** Only the objects of the initial state had origins.
+**Cause.** Only the objects of the initial state have origins.
 
-**Fix.** Before the loop, one pass lists the instances of the job's classes that any variable reaches. A snapshot
-names such an instance by its class, its initial scalars and its index among equal ones, and a restore refills the
-new process's instance. That also holds for an unlisted constant, so listing it later stays exact. After a change of
-the program, a match by index alone needs `--allow-change state`.
+**An exact restore failed.** It named each instance that a variable reached by its scalars and its order, and refilled the
+new process's instance. That broke four kinds of correct job:
+[rebound variables](rebound_variable_aliases_saved_instance.md), [another order](restore_overwrites_other_instance.md),
+[shared fields](restore_detaches_constant_fields.md) and [large constants](listed_constant_multiplies_memory.md). It is deleted.
+Matching a whole constant by its digest would be sound, but hashes it at each snapshot, which listing is meant to avoid.
 
-**Left.** The state still gets copies of a listed constant's lists, dicts and arrays, of instances that only a
-closure reaches, of members of a set with equal scalars, and of instances whose scalars differ in each process.
-So it does of an instance to which the loop has rebound a reference
-([rebound_variable_aliases_saved_instance](rebound_variable_aliases_saved_instance.md)).
+**Fix.** The resume is refused as `cities<identity>` if an instance of the constant that compares by identity is a key in
+`state`, or an item of a sequence or set. The first snapshot with one prints the name.
 
-**Test.** `tests/unit/state/test_shared_instances.py`. The script holds.
+**Left.** `state` still gets copies without a report for a listed constant's lists, dicts and arrays, for an instance that
+is the value of a key, a field or the variable itself, and for a class that the sample of the constant misses. Naming
+`state["current"] = tasks[name]` would refuse ordinary jobs. A copy differs only if the job tests its identity or writes to it.
 
-**Cost.** Each start of a process takes 1.8 s more for a million dicts in variables, and 6 s for a million
-instances, listed or not (one run, on a loaded machine). `save_variables=False` skips the pass.
+**Test.** `tests/unit/state/test_shared_instances.py`, and `test_known_issues.py` for the rest. The script's job is refused
+by name, which its harness accepts once it looks for `no checkpoint holds the value of`.
+
+**Cost.** A job that only collects such instances needs one more name in `process_local`. A start took 0.3 s and 15 MiB for a
+million listed instances (measured once). If the state has a collection of their class, one snapshot reads the constant whole.

@@ -82,7 +82,6 @@ class LoopState:
         self._saved_check = self._check
         """The one that computes the digests of the restored snapshot's version."""
         self._check.record_digests(origins.target.graph)
-        self._check.find_shared_instances(origins.target.graph)
         self._variable_origins = find_variable_origins(self._check.scopes.list_variables(), origins)
         origins.add_code(self._check.job_code.values())
         self._saved_settings: Settings = {}
@@ -173,7 +172,6 @@ class LoopState:
         self._check.compare_variables(graph)
         structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         structure.derived_digests = self._check.derived_digests
-        structure.shared_instances = self._check.shared_instances.describe_nodes(graph)
         structure.mapped_writes = dict(self._check.mapped_files.writes)
         structure.library_settings = self._settings.list_changes()
         structure.started_loaders = list_started_loaders(self._loaders)
@@ -225,13 +223,8 @@ class LoopState:
     def _match_variables(self, structure: Structure) -> None:
         origins = self._origins
         import_submodules(structure.nodes, self._check.job_code.values())
-        is_order_valid = self._is_state_confirmed or structure.program == origins.program
-        if not is_order_valid:
+        if not self._is_state_confirmed and structure.program != origins.program:
             check_positions(structure, self._variable_origins, origins)
-        names = self._check.shared_instances.add_origins(
-            structure, origins.objects, is_order_valid=is_order_valid
-        )
-        self.lost_names += itertools.filterfalse(self.declarations.covers_name, names)
 
     def _announce_placeholders(self, structure: Structure) -> None:
         """Whether a later step reads such a value before it assigns one is unknown."""

@@ -1,22 +1,18 @@
-"""The state may come to refer to a constant's instances. Changed code may not move its objects."""
+"""A restore never changes the instances of a constant. Changed code may not move objects."""
 
 import dataclasses
+import tracemalloc
 
 import numpy as np
 import pytest
 
 from stepmark.errors import MismatchError
-from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, list_lost_names
+from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 
 class City:
     def __init__(self, name):
         self.name = name
-
-
-@dataclasses.dataclass(frozen=True, slots=True)
-class Phase:
-    rate: float
 
 
 def run_tour(worker, create_cities, names):
@@ -46,30 +42,89 @@ CATALOGS = {
 }
 
 
-@pytest.mark.parametrize("names", [[], ["cities"]])
 @pytest.mark.parametrize("catalog", CATALOGS)
-def test_state_refers_to_the_members_of_a_constant_again(catalog, names):
-    check_job(run_tour, CATALOGS[catalog], names)
+def test_constant_whose_members_are_in_a_collection_of_the_state_is_named(catalog):
+    assert list_lost_names(run_tour, CATALOGS[catalog], []) == ["cities", "cities<identity>"]
+    assert list_lost_names(run_tour, CATALOGS[catalog], ["cities"]) == ["cities<identity>"]
 
 
-def test_constant_with_mutable_fields_is_named_and_then_resumes_once_declared():
-    def create_cities(_worker):
-        return [City([index]) for index in range(9)]
-
-    assert list_lost_names(run_tour, create_cities, []) == ["cities"]
-    result = resume_changed_job(run_tour, (create_cities, []), (create_cities, ["cities"]))
-    assert result == list(range(6))
-
-
-def test_frozen_instance_of_a_constant_keeps_its_identity():
+def test_member_beyond_the_sample_is_found_also_as_a_key():
     def train(worker):
-        warm_up, main = Phase(0.1), Phase(1.0)
-        for _ in worker.steps(state := {"phase": None, "total": 0}):
-            state["total"] += state["phase"] is main
-            state["phase"] = main if state["phase"] else warm_up
+        catalog = {"names": ["a"], "cities": [City(index) for index in range(200)]}
+        for step in worker.steps(state := {}, process_local=["catalog"]):
+            state[catalog["cities"][-1] if step == 3 else City(step)] = step
+
+    assert LocalWorker(6, [3]).run_job(train) is None
+    assert list_lost_names(train) == ["catalog<identity>"]
+
+
+def test_copies_are_accepted_once_their_identity_is_listed():
+    def train(worker):
+        cities = CATALOGS["list"](worker)
+        for step in worker.steps(state := [], process_local=["cities", "cities<identity>"]):
+            state.append(cities[step])
+        return [city.name for city in state]
+
+    check_job(train)
+
+
+def test_constant_in_the_state_keeps_the_identity_of_its_members():
+    def train(worker):
+        cities = CATALOGS["list"](worker)
+        for _ in worker.steps(state := {"cities": cities, "tour": []}):
+            state["tour"].append(next(city for city in cities if city not in state["tour"]))
+        return [city.name for city in state["tour"]]
+
+    check_job(train)
+
+
+def test_new_instances_in_a_listed_variable_are_not_named():
+    def train(worker):
+        city, recent, templates = City(-1), [], [Episode()]
+        for step in worker.steps(state := [], process_local=["city", "recent", "templates"]):
+            recent[:] = [city := City(step)]
+            state += [city, templates[0]]
+        return len(state)
+
+    check_job(train)
+
+
+def test_restore_does_not_overwrite_another_member_of_a_constant():
+    def train(worker):
+        names = "abcdef" if worker.generation % 2 else "fedcba"
+        tasks = {name: City({"data": name}) for name in names}
+        for step in worker.steps(state := {"history": ""}, process_local=["tasks"]):
+            state["current"] = tasks["abcdef"[step]]
+            state["history"] += state["current"].name["data"]
+        return state["history"]
+
+    check_job(train)
+
+
+def test_restore_does_not_detach_the_fields_of_a_constant():
+    def train(worker):
+        options = {}
+        clients = [City(options), City(options)]
+        for step in worker.steps(state := {"total": 0}, process_local=["options", "clients"]):
+            options["rate"] = step
+            state["last"] = clients[step % 2]
+            state["total"] += state["last"].name["rate"]
         return state["total"]
 
     check_job(train)
+
+
+def test_start_keeps_nothing_for_each_member_of_a_listed_constant():
+    def train(worker):
+        cities = [City([index]) for index in range(50_000)]
+        tracemalloc.start()
+        try:
+            for _ in worker.steps({}, process_local=["cities"]):
+                return tracemalloc.get_traced_memory()[1] / len(cities)
+        finally:
+            tracemalloc.stop()
+
+    assert LocalWorker(1).run_job(train) < 300
 
 
 @dataclasses.dataclass
@@ -126,27 +181,25 @@ def test_instance_that_the_loop_moves_into_the_state_is_not_aliased(job):
     check_job(job)
 
 
-def test_instances_with_cycles_keep_their_identity():
+def test_constant_with_cycles_is_named():
     def create_cities(_worker):
         cities = [City(index) for index in range(9)]
         for index, city in enumerate(cities):
             city.neighbors = [cities[index - 1], cities[index - 2]]
         return cities
 
-    check_job(run_tour, create_cities, ["cities"])
+    assert list_lost_names(run_tour, create_cities, ["cities"]) == ["cities<identity>"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="listed_constant_copied")
-def test_member_of_a_constant_keeps_its_identity_after_its_variable_is_rebound():
+def test_constant_is_named_although_a_variable_for_its_member_is_rebound():
     def train(worker):
         cities = [City(index) for index in range(9)]
         city = cities[0]
         for _ in worker.steps(state := [], process_local=["cities", "city"]):
             city = next(each for each in cities if each not in state)
             state.append(city)
-        return [each.name for each in state]
 
-    check_job(train)
+    assert list_lost_names(train) == ["cities<identity>"]
 
 
 def test_change_of_a_shared_instance_is_named():
@@ -157,18 +210,6 @@ def test_change_of_a_shared_instance_is_named():
             state["city"].name += 1
 
     assert list_lost_names(train) == ["cities"]
-
-
-def test_constant_that_lacks_a_shared_instance_is_named():
-    with pytest.raises(LostVariablesError, match="cities"):
-        resume_changed_job(run_tour, (CATALOGS["list"], []), (CATALOGS["equal fields"], []))
-
-
-def test_order_of_equal_instances_needs_a_confirmation_after_a_change():
-    arguments = CATALOGS["equal fields"], ["cities"]
-    with pytest.raises(MismatchError, match=r"9 instances in cities.*--allow-change state"):
-        resume_changed_job(run_tour, arguments, arguments)
-    assert resume_changed_job(run_tour, arguments, arguments, ["state"]) == list(range(6))
 
 
 def sum_gains_and_losses(worker, order):

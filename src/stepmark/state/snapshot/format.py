@@ -96,17 +96,6 @@ class Change(msgspec.Struct, array_like=True, gc=False):
     value: Value
 
 
-class SharedInstance(msgspec.Struct, array_like=True, gc=False):
-    """An instance that the variable `name` reached before the loop."""
-
-    name: str
-    # Of its class and its initial scalars.
-    digest: int
-    # Its index among the `count` instances with that digest.
-    position: int
-    count: int
-
-
 class _CommonFields(msgspec.Struct, array_like=True):
     nodes: list[Node]
     # Offset in the snapshot and size of each region.
@@ -142,7 +131,8 @@ class Structure(_CommonFields):
     function_digests: dict[str, list[tuple[int, int]]] = {}
     # The paths of the declared data loaders that have begun a pass.
     started_loaders: list[str] = []
-    shared_instances: dict[Index, SharedInstance] = {}
+    # By the function and name of a step's local, the nodes of the pandas blocks that it shares.
+    block_users: dict[str, list[Index]] = {}
     # By the name of a variable, the origin of its initial object, if that has a number in it.
     variable_origins: dict[str, str] = {}
     # The libraries' global settings that the loop has changed.

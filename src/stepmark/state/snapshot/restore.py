@@ -59,7 +59,7 @@ class StateRestore:
     """Restores `state` in place, and then the global generators.
 
     Args:
-        match_variables: May add origins, or refuse them, before anything is restored.
+        match_variables: May import modules, or refuse the origins, before anything is restored.
 
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.

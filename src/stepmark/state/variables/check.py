@@ -14,7 +14,7 @@ from stepmark.state.snapshot.origins import Origins
 from stepmark.state.snapshot.owners import is_library_loader
 from stepmark.state.sources import import_observers
 from stepmark.state.variables.code_names import EnvironmentCheck
-from stepmark.state.variables.declarations import LOADER_SUFFIX
+from stepmark.state.variables.declarations import IDENTITY_SUFFIX, LOADER_SUFFIX
 from stepmark.state.variables.digest import Digester
 from stepmark.state.variables.exemptions import is_clock_reading
 from stepmark.state.variables.mapped_files import MappedFiles
@@ -55,7 +55,6 @@ class VariableCheck:
             the first batch, and so may depend on the restored state.
         expensive_seconds: By name, the CPU time of each unchanged variable that takes long.
         job_code: The job's classes and functions, by id.
-        shared_instances: Empty until `find_shared_instances` is called.
     """
 
     def __init__(
@@ -75,7 +74,6 @@ class VariableCheck:
         self._latest_digests: dict[str, int | None] = {}
         self._baselines: dict[tuple[object, str], VariableBaseline] = {}
         self._state_keys: set[object] = set()
-        self.shared_instances = SharedInstances(tuple, Graph(), is_job_module)
         self.mapped_files = MappedFiles()
         self._alias_names: set[str] = set()
         self._initial_content_digests: dict[str, int | None] = {}
@@ -89,12 +87,6 @@ class VariableCheck:
             self._latest_digests[name] = reader.compute_digest(value)
             if reader.has_state_data:
                 self._alias_names.add(name)
-
-    def find_shared_instances(self, graph: Graph) -> None:
-        """Call after the first `record_digests`. It reads the declared variables too."""
-        if not self._declarations.covers_all:
-            list_variables = self.scopes.list_variables
-            self.shared_instances = SharedInstances(list_variables, graph, self._is_job_module)
 
     def record_initial_contents(self, graph: Graph) -> None:
         """Call before a restore. The next process has these contents, not the restored ones."""
@@ -114,6 +106,8 @@ class VariableCheck:
         self.changed_names.update(filterfalse(self._declarations.covers_name, names))
         if not self._is_released:
             self.scopes.add_loop_frames()
+        variables = () if self._declarations.covers_all else self.scopes.list_variables()
+        self._shared_instances = SharedInstances(variables, self._origins, self._is_job_module)
         self._state_keys = {v.key for v in self.scopes.list_variables() if v.value is self._state}
         reader, early_digests = self._create_reader(graph), self._latest_digests
         self._latest_digests, addresses = {}, {}
@@ -163,6 +157,8 @@ class VariableCheck:
         self.changed_names |= self._origins.attributes.credential_names
         job_code, variables = self.job_code.values(), self.scopes.list_variables()
         names = self._environment.list_new_changes(job_code, variables)
+        shared_names = self._shared_instances.list_new_names(self.scopes.list_variables(), graph)
+        names += (name + IDENTITY_SUFFIX for name in shared_names)
         self.changed_names.update(filterfalse(self._declarations.covers_name, names))
         costs = self._origins.attributes.unchanged_seconds | self.mapped_files.compare_files()
         self.expensive_seconds |= {n: cost for n, cost in costs.items() if cost > EXPENSIVE_SECONDS}
@@ -214,8 +210,7 @@ class VariableCheck:
         exempt_ids = self._wrapper_ids.union(map(id, exempt_objects))
         digester = (Digester if self._is_released else VariableDigester)(self._is_job_module)
         immutable_indexes = [] if self._is_released else list_immutable_indexes(graph)
-        shared_indexes = self.shared_instances.describe_nodes(graph)
-        objects = StateObjects(graph, self._origins, immutable_indexes, shared_indexes)
+        objects = StateObjects(graph, self._origins, immutable_indexes)
         return VariableReader(digester, self.scopes, objects, exempt_ids, self._exempt_indexes)
 
     def _list_variables(self, reader: VariableReader) -> Iterator[Variable]:

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 LOADER_SUFFIX = "<position>"
 """Ends the name for what the state_dict of a library's data loader in the state may omit."""
+IDENTITY_SUFFIX = "<identity>"
+"""Ends the name for the identity of a variable's instances that the state refers to."""
 
 
 class Declarations(NamedTuple):
@@ -33,6 +35,12 @@ def describe_remedy(names: Iterable[str], declared: Iterable[str] = ()) -> str:
             "The state_dict of a data loader in `state` may omit a shuffle buffer or a generator. "
             "Only that of a TorchLoader which is passed to worker.steps is verified. List another "
             "loader if its state_dict is complete. "
+        )
+    if any(name.endswith(IDENTITY_SUFFIX) for name in names):
+        advice += (
+            f"`state` holds instances of the variable before {IDENTITY_SUFFIX}, and a restore "
+            "gives it copies. List that name only if the job never compares them with the "
+            "originals, as `in`, `==`, `is` and a lookup in a dict do. "
         )
     return (
         f"{advice}Move each variable into `state`, or list it if a new process may start it "

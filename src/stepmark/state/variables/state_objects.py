@@ -48,13 +48,9 @@ class StateObjects:
     """
 
     def __init__(
-        self,
-        graph: Graph,
-        origins: Origins,
-        immutable_indexes: Iterable[int] = (),
-        shared_indexes: Iterable[int] = (),
+        self, graph: Graph, origins: Origins, immutable_indexes: Iterable[int] = ()
     ) -> None:
-        """The immutable nodes with their parts, and the shared instances, count as constants."""
+        """The immutable nodes and their parts count as constants."""
         self.lost_alias_count = 0
         self._graph, self._origins = graph, origins
         self._owner_ids = {id(item) for owner in graph.owners for item in owner.members.values()}
@@ -67,7 +63,6 @@ class StateObjects:
         }
         roots = [(index,) for index in immutable_indexes]
         self._constant_indexes = list_reachable(graph.nodes, roots, self._may_be_constant)
-        self._constant_indexes.update(shared_indexes)
         self._ids = (self._owner_ids | graph.unchanged_ids).union(
             identity
             for identity, (index,) in graph.references.items()
