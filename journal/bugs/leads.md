@@ -5,15 +5,20 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 ## Storage and voters
 
 - A clone of a directory can replace its original while that is cut off, and the original may return confirmed (`cloned_disk_votes_twice.md`).
-- A witness whose directory fails at its start is not retried. A partial first write during `--create` may exclude a node.
+- A partial first write during `--create` may exclude a node.
 - Unreadable marks are lost at a node's restart, until the next read or scrub. An unserved job exits with its repairs pending.
 - `_reap_node` waits for a process without a limit.
 - Broken links count toward no limit of failures. A rank whose uploads always fail is named, but not moved.
 - A serving machine that restarts with its target while there is no leader can reopen the job, as a resume does.
+- These were read again and not run. They cost time or accuracy of reports: a disk that reads slowly delays every read-back; a gated upload below
+  0.25 MB/s is aborted once; a `drain` that aborts a milestone repeats its interval; a spinning rank is found after 10 minutes; a failure can repeat the trial
+  restore; a machine that dies with the leader is charged no failure. One `export --join` that timed out was never explained.
 
 ## Archives and exports
 
 - The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.
+- A killed agent leaves an incomplete multipart upload. A restarted coordinator that commits within a second, before a reader has renewed its
+  lease, can retire that checkpoint, and the read fails. Neither was run.
 - A job of 0.2.0 whose archive lags may run without any copy. `--overwrite` may fail on SMB.
 
 ## Input and state

@@ -62,14 +62,10 @@ def _import_node_class(
 
 
 async def _run_witness(config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup) -> None:
-    from stepmark.storage.startup import create_node
+    from stepmark.storage.startup import create_witness
 
-    try:
-        witness = await create_node(config, info, tasks, is_witness=True)
-    except OSError as error:
-        logging.warning("running without %s: %s", info.name, error)
-    else:
-        await witness.send_heartbeats()
+    witness = await create_witness(config, info, tasks)
+    await witness.send_heartbeats()
 
 
 def _create_process_id() -> int:

@@ -6,6 +6,7 @@ coordinators that its disk was wiped.
 
 import asyncio
 import logging
+import os
 import socket
 import time
 from contextlib import closing, suppress
@@ -50,10 +51,27 @@ async def create_node(
 ) -> StorageNode:
     data_dir = Path(info.data_dir)
     create_directory(data_dir)
-    lock_directory(data_dir, wait=True)
-    staging_dir = control_files.fence_earlier_writers(data_dir)
-    state = await wait_for_state(config, data_dir)
-    return StorageNode(config, info, tasks, state, staging_dir, is_witness)
+    lock_descriptor = lock_directory(data_dir, wait=True)
+    try:
+        staging_dir = control_files.fence_earlier_writers(data_dir)
+        state = await wait_for_state(config, data_dir)
+        return StorageNode(config, info, tasks, state, staging_dir, is_witness)
+    except OSError:
+        os.close(lock_descriptor)
+        raise
+
+
+async def create_witness(
+    config: NodeConfig, info: NodeInfo, tasks: asyncio.TaskGroup
+) -> StorageNode:
+    """Retry after an error of the disk, which must not end the node that hosts the witness."""
+    warnings = WarningLog(logger)
+    while True:
+        try:
+            return await create_node(config, info, tasks, is_witness=True)
+        except OSError as error:
+            warnings.log_warning("running without %s: %s", info.name, error)
+        await asyncio.sleep(config.job.failure_timeout)
 
 
 async def wait_for_state(config: NodeConfig, data_dir: Path) -> AcceptorState:
