@@ -1,6 +1,7 @@
 """A blocking client of a job's coordinators."""
 
 import queue
+import ssl
 import threading
 import time
 from collections import Counter
@@ -169,7 +170,7 @@ class ControlClient:
                     reply = receive_message(connection, msgspec.msgpack.Decoder(reply_type))
                 if reply.has_quorum and self.job_id == reply.job_id:
                     self._leader_address = address
-            except AuthenticationError as error:
+            except (AuthenticationError, ssl.SSLCertVerificationError) as error:
                 self.authentication_error = f"coordinator {address[0]}:{address[1]}: {error}"
                 error_type = AuthenticationError
             except OSError as error:
