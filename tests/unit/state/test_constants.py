@@ -10,6 +10,7 @@ import zoneinfo
 import numpy as np
 import pytest
 
+from stepmark.state.variables.scipy_caches import read_lazy_properties
 from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 
@@ -79,6 +80,14 @@ READS = {
     "triangulation": (
         bind_scipy_arguments("spatial.Delaunay", POINTS),
         lambda mesh, step: (mesh.find_simplex(POINTS[step]), len(mesh.vertex_neighbor_vertices)),
+    ),
+    "diagram": (
+        bind_scipy_arguments("spatial.Voronoi", POINTS),
+        lambda diagram, _: len(diagram.ridge_dict),
+    ),
+    "vectorizer": (
+        lambda: pytest.importorskip("sklearn.feature_extraction.text").HashingVectorizer(),
+        lambda vectorizer, _: vectorizer.transform(["some words"]).indices.tolist(),
     ),
     "convex hull": (
         bind_scipy_arguments("spatial.ConvexHull", POINTS.reshape(8, 3)),
@@ -167,6 +176,11 @@ def test_scipy_cache_of_an_array_of_the_state_is_named():
             state["points"] += 0.01 * mesh.find_simplex([0.5, 0.5])
 
     assert list_lost_names(train) == ["mesh"]
+
+
+def test_unread_property_of_a_triangulation_is_computed_once():
+    mesh = create_scipy_object("spatial.Delaunay", POINTS)
+    assert read_lazy_properties(mesh)[0] is read_lazy_properties(mesh)[0]
 
 
 def test_check_leaves_an_incremental_triangulation_open():

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import weakref
 from typing import Any
 
 from stepmark.state.codec.instances import get_package
@@ -20,8 +21,11 @@ _PRIVATE_CACHE_NAMES = {
 _LAZY_PROPERTY_NAMES = {
     "Delaunay": ("transform", "vertex_to_simplex", "vertex_neighbor_vertices"),
     "ConvexHull": ("vertices",),
+    "Voronoi": ("ridge_dict",),
 }
-"""Each returns the array that it caches under `_<name>`, so the job can write to that array."""
+"""Each returns the object that it caches under `_<name>`, so the job can write to that object."""
+_unread_values: weakref.WeakKeyDictionary[Any, dict[str, object]] = weakref.WeakKeyDictionary()
+"""By instance and name, the properties that the job has not read. Each is computed only once."""
 
 
 @functools.lru_cache(maxsize=4096)
@@ -43,5 +47,10 @@ def read_lazy_properties(value: Any) -> list[object]:
             vars(instance).update(vars(value), _qhull=None)  # Its finalizer closes `_qhull`.
             for name in names:
                 with contextlib.suppress(Exception):  # The job's own read would raise too.
-                    results.append(getattr(instance, name))
+                    values = _unread_values.setdefault(value, {})
+                    if vars(value).get(f"_{name}") is not None:
+                        values.pop(name, None)
+                    elif name not in values:
+                        values[name] = getattr(instance, name)
+                    results.append(values[name] if name in values else getattr(instance, name))
     return results

@@ -23,6 +23,7 @@ from stepmark.state.variables.scipy_caches import list_scipy_cache_names, read_l
 
 _CACHE_NAMES = {
     "pandas": ("_cache", "_readonly"),
+    "sklearn": ("_stop_words_id",),
     "torch": ("_output_capturing_hooks_installed",),  # A flag of `transformers`.
     "transformers": ("deprecation_warnings",),
 }
