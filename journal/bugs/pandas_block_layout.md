@@ -1,4 +1,4 @@
-Status: open for a column in a variable outside `state`.
+Status: open for a column in a global, a container or a variable that is bound before the loop.
 
 # A restored DataFrame took another block layout
 
@@ -7,12 +7,16 @@ place, and row sums had other bits.
 
 **Cause.** No copy-on-write references were restored.
 
-**Fix.** References between values in `state` are restored (see `pandas_slice_made_contiguous.md`). A column that only a
-variable outside `state` holds is not saved, so its reference cannot be restored: when the variable is next rebound is
-unknown. Digesting by column would end the false replay failure, but would also hide the row sums that do differ, so the
-digest is unchanged.
+**Fix.** References between values in `state` are restored (see `pandas_slice_made_contiguous.md`). A snapshot also stores
+which locals of a step share a block. A resume binds each to a placeholder that uses the same block, so the reference ends
+when the job rebinds the local, as it would have (`state/variables/block_users.py`). No value of a variable is saved.
 
-**Test.** `test_write_splits_a_block_that_a_column_in_the_state_shares` in `tests/unit/state/test_reductions.py`. The
-script's first case holds, and its second still fails.
+An entry in pandas' list of users that asks whether the local is bound failed: pandas accepts only weak references there.
+Digesting by column would hide the row sums that do differ.
 
-**Cost.** None.
+**Left.** Any other holder has a value of its own in the new process, which a placeholder must not replace.
+
+**Test.** The two `test_write_splits_a_block_...` tests in `tests/unit/state/test_reductions.py`. The script holds.
+`test_known_issues.py` shows the rest.
+
+**Cost.** A snapshot with a pandas value reads the locals once more; not measured. Such a local counts as bound in `locals()`.

@@ -24,6 +24,7 @@ from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
+from stepmark.state.variables.block_users import BlockUsers
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.code_names import import_submodules
 from stepmark.state.variables.declarations import Declarations, format_declaration
@@ -87,6 +88,7 @@ class LoopState:
         self._saved_settings: Settings = {}
         self._saved_digests: dict[str, int | None] | None = None
         self._saved_callables: dict[str, str] = {}
+        self._placeholders: dict[str, Any] = {}
         self._list_verified_objects = list_verified_objects
         self._loaders: dict[str, Any] = {}
         self._started_loaders: list[str] = []
@@ -125,7 +127,7 @@ class LoopState:
         graph = self._read_state().graph
         self._check.record_digests(graph)
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
-        self._saved_callables = structure.callables
+        self._saved_callables, self._placeholders = structure.callables, restore.placeholders
         self._saved_settings = structure.library_settings
         self._check.mapped_files.writes = structure.mapped_writes
         self._started_loaders = structure.started_loaders
@@ -172,6 +174,7 @@ class LoopState:
         self._check.compare_variables(graph)
         structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         structure.derived_digests = self._check.derived_digests
+        structure.block_users = self._block_users.find_users(graph)
         structure.mapped_writes = dict(self._check.mapped_files.writes)
         structure.library_settings = self._settings.list_changes()
         structure.started_loaders = list_started_loaders(self._loaders)
@@ -270,6 +273,8 @@ class LoopState:
             differing_names = self._saved_check.list_differing_names(self._saved_digests)
             self.lost_names = sorted({*self.lost_names, *differing_names})
         self._saved_check = self._check
+        self._block_users = BlockUsers(self._check.scopes, self._placeholders)
+        self._placeholders = {}
         self._origins.release_objects()
 
 

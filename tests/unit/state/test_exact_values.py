@@ -197,6 +197,19 @@ def test_digest_of_sets_in_cycles_is_independent_of_addresses():
     assert compute_digests() == compute_digests() == compute_digests()
 
 
+@pytest.mark.parametrize("is_in_state", [False, True])
+def test_row_of_a_record_array_keeps_its_attributes(is_in_state):
+    def run_job(worker):
+        accounts = np.zeros(3, [("balance", "f8")])
+        for step in worker.steps(state := {"row": None, "accounts": accounts}):
+            if step == 0:
+                state["row"] = (accounts if is_in_state else accounts.copy()).view(np.recarray)[1]
+            state["row"].balance += step
+        return state["row"].balance, accounts.tolist()
+
+    check_job(run_job)
+
+
 class Particle(Person):
     def __repr__(self):
         return "Particle"

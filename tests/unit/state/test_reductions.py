@@ -14,6 +14,7 @@ from stepmark.state.codec.constructors import load_constructor
 from stepmark.state.codec.reductions import build_object
 from stepmark.state.snapshot.format import decode_structure, encode_header
 from tests.unit.state.helpers import (
+    LocalWorker,
     capture_state,
     check_job,
     restore_copy,
@@ -136,6 +137,41 @@ def test_write_splits_a_block_that_a_column_in_the_state_shares():
         return block_count, sums, state["column"].tolist(), state["index"].tolist()
 
     check_job(run_job)
+
+
+def create_scores(seed):
+    return pd.DataFrame(np.random.default_rng(seed).normal(size=(50, 12)))
+
+
+@pytest.mark.parametrize("write_step", [1, 2, 4])
+@pytest.mark.parametrize("use", ["column", "row", "rows", "dropped", "also in state"])
+def test_write_splits_a_block_while_a_local_shares_it(use, write_step):
+    def run_job(worker):
+        state = {"table": create_scores(0), "counts": []}
+        for step in worker.steps(state, process_local=["view"] * (write_step == 2)):
+            if step == 0:
+                table = state["table"]
+                view = {"row": table.iloc[1], "rows": table[:5]}.get(use, table[0])
+                state["column"] = table[1] if use == "also in state" else None
+            if step == 2 and use in ("dropped", "also in state"):
+                view = None  # noqa: F841
+            if step == write_step:
+                state["table"].loc[step, 3] += 1
+            state["counts"].append(len(state["table"]._mgr.blocks))
+        return state["counts"], state["table"].sum(axis=1).tolist()
+
+    check_job(run_job, step_count=5)
+
+
+def test_local_that_shared_a_block_cannot_be_read_after_a_resume():
+    def run_job(worker):
+        for step in worker.steps(state := {"table": create_scores(0)}):
+            if step == 0:
+                column = state["table"][0]
+            column.sum()
+
+    with pytest.raises(UsageError, match=r"the local run_job\.column held a pandas value"):
+        LocalWorker(3, [1]).run_job(run_job)
 
 
 def test_table_keeps_sharing_an_array_and_a_cell():

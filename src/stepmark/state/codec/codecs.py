@@ -119,6 +119,7 @@ CODECS = {
     },
     "torch.Generator": Codec(_build_torch_value, "torch._C:Generator"),
     "void": Codec(lambda _, parts, __: parts[0][()]),
+    "record": Codec(lambda _, parts, __: parts[0].view((np.record, parts[0].dtype))[()]),
     "DTensor": _DTENSOR_CODEC,
     "DeviceMesh": _DTENSOR_CODEC,
 }

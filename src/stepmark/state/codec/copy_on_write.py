@@ -9,8 +9,10 @@ from typing import Any
 import numpy as np
 
 from stepmark.encoding import is_library_instance
+from stepmark.state.codec.containers import find_class
 from stepmark.state.snapshot.format import compute_bounds
 
+_TABLE_CLASSES = ("pandas:DataFrame", "pandas:Series")
 _MAX_PART_COUNT = 100
 """The arrays of a block come first, and the user's containers may have cycles."""
 
@@ -19,11 +21,11 @@ def get_shared_references(value: Any) -> Any:
     """Return the `BlockValuesRefs` of a block, of a Series' manager or of an index, or None."""
     if is_library_instance(value, "pandas", "Index"):
         return vars(value).get("_references")  # That of a RangeIndex is a cache.
-    return getattr(_get_block(value), "refs", None)
+    return getattr(get_block(value), "refs", None)
 
 
 def set_shared_references(value: Any, references: Any) -> None:
-    if (block := _get_block(value)) is not None:
+    if (block := get_block(value)) is not None:
         block.refs = references
         references.add_reference(block)
     else:
@@ -33,7 +35,7 @@ def set_shared_references(value: Any, references: Any) -> None:
 
 def has_other_users(references: Any, values: list[Any]) -> bool:
     """Whether a table or index outside `values` shares their memory."""
-    ids = {id(value if (block := _get_block(value)) is None else block) for value in values}
+    ids = {id(value if (block := get_block(value)) is None else block) for value in values}
     users = (reference() for reference in references.referenced_blocks)
     return any(user is not None and id(user) not in ids for user in users)
 
@@ -53,7 +55,13 @@ def copy_parts(parts: list[Any]) -> list[Any]:
     return copy.deepcopy(parts, copies)
 
 
-def _get_block(value: Any) -> Any:
+def list_blocks(value: object) -> list[Any]:
+    """Return those of a table or a Series. Nothing is read from another object."""
+    is_table = any(find_class(name) in type(value).__mro__ for name in _TABLE_CLASSES)
+    return list(getattr(vars(value).get("_mgr"), "blocks", ())) if is_table else []
+
+
+def get_block(value: Any) -> Any:
     if is_library_instance(value, "pandas.core.internals.managers", "SingleBlockManager"):
         return value.blocks[0]
     return value if is_library_instance(value, "pandas.core.internals.blocks", "Block") else None

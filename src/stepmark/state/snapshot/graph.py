@@ -3,7 +3,7 @@
 import itertools
 import sys
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, cast
 
 import numpy as np
@@ -26,7 +26,7 @@ from stepmark.state.snapshot.format import Array, AttributeTable, Composite, Nod
 from stepmark.state.snapshot.owners import Owner, ValueOwner, is_library_loader
 
 IMMUTABLE_KINDS = {"tuple", "frozenset", "namedtuple", "bytes", "value", "jax.Array"}
-IMMUTABLE_KINDS |= {"void", "torch.Size", "torch.dtype", "torch.device"}
+IMMUTABLE_KINDS |= {"void", "record", "torch.Size", "torch.dtype", "torch.device"}
 _KINDS_WITH_ATTRIBUTES = {"tensor", "parameter", "torch.sparse", "DTensor", "Random"}
 _IN_PROGRESS = (-1,)
 Fields = dict[str, Any]
@@ -92,7 +92,7 @@ class Graph:
         # The functions inside the state's instances. A restore takes them from the new process.
         self.function_indexes: list[int] = []
         self._viewed_buffer_ids: set[int] = set()
-        self._copy_on_write_groups: dict[object, list[tuple[Composite, Any]]] = defaultdict(list)
+        self.copy_on_write_groups: dict[object, list[tuple[Composite, Any]]] = defaultdict(list)
         # The owners of the memory of structured arrays, and of rows that were saved by value.
         self.row_owner_ids: set[int] = set()
         self.copied_row_owner_ids: set[int] = set()
@@ -407,6 +407,9 @@ class Graph:
             return self._describe_parts("method", [value.__self__, value.__name__])
         if self._mode == "snapshot" and value_type is np.void and self._is_row_of_state(value):
             return self._describe_parts("void", [np.asarray(value)])
+        if self._mode == "snapshot" and value_type is np.record:
+            row = np.asarray(value) if self._is_row_of_state(value) else np.array(value)
+            return self._describe_parts("record", [row])
         if parts := codecs.split_value(value):
             return self._describe_parts(*parts)
         if scalar := encode_scalar(value):
@@ -472,13 +475,13 @@ class Graph:
         if self._mode == "snapshot":
             node.detail = 0
             if (shared := get_shared_references(value)) is not None:
-                self._copy_on_write_groups[shared].append((node, value))
+                self.copy_on_write_groups[shared].append((node, value))
         return node
 
-    def number_copy_on_write_groups(self) -> None:
+    def number_copy_on_write_groups(self, known_users: Sequence[Any] = ()) -> None:
         """Call it once the snapshot's graph is complete. A group with other users gets None."""
-        for number, (shared, members) in enumerate(self._copy_on_write_groups.items(), 1):
-            is_complete = not has_other_users(shared, [value for _, value in members])
+        for number, (shared, members) in enumerate(self.copy_on_write_groups.items(), 1):
+            is_complete = not has_other_users(shared, [*known_users, *(v for _, v in members)])
             for node, _ in members:
                 node.detail = number if is_complete else None
 

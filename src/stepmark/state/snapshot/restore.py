@@ -49,6 +49,7 @@ from stepmark.state.snapshot.paths import index_paths, is_subpath, join_attribut
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.schedulers import resolve_conflicts
+from stepmark.state.variables.block_users import create_placeholders
 
 STATE_CHANGE = "state"
 """The argument of --allow-change that accepts a match of the state that cannot be verified."""
@@ -63,6 +64,7 @@ class StateRestore:
 
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.
+        placeholders: By name, the values for the locals that shared memory with a table.
         replaced_keys: The saved values that the initial ones of a changed program have replaced.
     """
 
@@ -105,6 +107,7 @@ class StateRestore:
             resolve_conflicts(conflicts, origins.objects)
             set_global_states(builder.get_object(structure.global_generators))
             self.cursor = builder.get_object(structure.cursor)
+            self.placeholders = create_placeholders(structure.block_users, builder.get_object)
 
     def list_separated_objects(self, graph: Graph) -> list[Any]:
         """Return the initial objects for which `graph`, the restored state, holds new ones.

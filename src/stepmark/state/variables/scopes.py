@@ -1,5 +1,6 @@
 """Lists and names the job's variables: locals, globals, and attributes of classes and instances."""
 
+import ctypes
 import enum
 import functools
 import gc
@@ -143,14 +144,24 @@ class Scopes:
 
     def list_variables(self) -> Iterator[Variable]:
         """The caller may add scopes meanwhile, and then gets their variables too."""
-        prefixes: set[str] = set()
-        for frame in self._list_job_frames():
-            prefix = frame.f_code.co_name
-            while prefix in prefixes:
-                prefix += "'"
-            prefixes.add(prefix)
+        for prefix, frame in self._name_frames().items():
             yield from self._name_variables(prefix, prefix, read_locals(frame), is_short=True)
         yield from self._list_scopes(set())
+
+    def read_all_locals(self) -> dict[str, Any]:
+        """Return them by names such as `train.total`."""
+        frames = self._name_frames().items()
+        return {f"{p}.{name}": v for p, frame in frames for name, v in read_locals(frame).items()}
+
+    def bind_local(self, full_name: str, value: object) -> None:
+        """Do nothing unless a running function has that local."""
+        prefix, _, name = full_name.rpartition(".")
+        frame = self._name_frames().get(prefix)
+        if frame and name in (*frame.f_code.co_varnames, *frame.f_code.co_cellvars):
+            frame.f_locals[name] = value
+            if sys.version_info < (3, 13):
+                ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 0)
+                read_locals(frame)  # It clears the frame's dict.
 
     def add_and_list_module(self, namespace: dict[str, Any]) -> Iterator[Variable]:
         """List its globals, and the variables of the scopes that the caller adds meanwhile."""
@@ -168,6 +179,15 @@ class Scopes:
                     contents = next(iter(gc.get_referents(cell)), cell)
                     if name in frame.f_code.co_cellvars and values.get(name, cell) is contents:
                         yield cell
+
+    def _name_frames(self) -> dict[str, FrameType]:
+        frames: dict[str, FrameType] = {}
+        for frame in self._list_job_frames():
+            prefix = frame.f_code.co_name
+            while prefix in frames:
+                prefix += "'"
+            frames[prefix] = frame
+        return frames
 
     def _list_job_frames(self) -> list[FrameType]:
         modules = ((frame, str(frame.f_globals.get("__name__"))) for frame in list_frames())
