@@ -28,6 +28,17 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
   copy behind an index that one rank built alone, and stores that differ only in credentials.
 - Tar members in hidden directories are records.
 - A `drain` ends a job that has an undeclared variable.
+- Reproduced in one process, and left: `np.longlong` is restored as `np.int64`, an array's record dtype as a plain one, and a new
+  `StringDType` array as writeable and in C order. A key of over 4,300 digits and 300 nested tuples fail the snapshot.
+- By reading: a changed number is not named while it stays in a clock's range, which is seconds wide when the loop starts.
+  Changes of Accelerate's singletons are never named.
+- By reading: a byte that changes before the agent digests a snapshot is committed, like one in the live state. An earlier digest
+  only moves that window ([changed-buffers.md](../changed-buffers.md)). A read into `state` that is in flight at a step's end tears a
+  snapshot, as a writing thread does ([snapshot-pause.md](../snapshot-pause.md)).
+- By reading: a resume from a final checkpoint has no replay check, so it hides the state's other open bugs. An iterator that
+  `load_state_dict` replaces is not verified either ([never-guess-state.md](../never-guess-state.md)).
+- Not run again: three programs that 0.2.0 interrupted differ in unused bytes or as they declare, and 26 are refused, most because that
+  release did not save a value ([upgraded-programs.md](../upgraded-programs.md)).
 
 ## Tests
 

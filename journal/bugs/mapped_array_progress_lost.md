@@ -8,7 +8,9 @@
 So a file that the process has written before the loop is hashed by block, without its holes, until a snapshot finds
 a changed block. The snapshot stores that block's initial digest, and a resume is refused if the block has it again.
 
-**Left.** A file that survives keeps the writes of repeated steps, so `r+` with `+=` still counts twice. Files that
+**Left.** A file that survives keeps the writes of repeated steps, so `r+` with `+=` still counts twice. No digest of the file can refuse only that:
+`counts[step] += 1` and `counts[step] = 1` leave the same bytes at each snapshot and at the resume, and the second is how jobs
+write their output. Undoing the writes would save a variable. Files that
 are older than the process, or get other initial contents in each, are not covered.
 
 **Test.** The two `test_mapped_...` tests in `tests/unit/state/test_hidden_progress.py`. The script holds once its

@@ -8,7 +8,8 @@
 the numbered position of another, the resume is refused by name. `--allow-change state` accepts it.
 
 **Left.** Items that no variable holds, such as layers written inside `nn.Sequential(...)`, leave no trace of a
-move.
+move. `[np.zeros(1) for _ in names]` is the same initial state for each order of `names`, so only a refusal of every changed
+program with a list would cover it.
 
 **Test.** `test_reordered_list_is_refused` in `tests/unit/state/test_shared_instances.py`. The script holds.
 

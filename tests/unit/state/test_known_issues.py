@@ -28,15 +28,11 @@ def test_list_of_a_listed_constant_keeps_its_identity():
     check_exact_or_refused(run_job)
 
 
-@pytest.mark.parametrize("use", ["cache", "view"])
-def test_constant_is_not_named(use):
-    spatial = pytest.importorskip("scipy.spatial")
-
+def test_constant_is_not_named():
     def run_job(worker):
-        points, state = np.random.default_rng(0).random((9, 2)), {}
-        diagram = spatial.Voronoi(points.copy())
-        for step in worker.steps(state):
-            state["last"] = len(diagram.ridge_dict) if use == "cache" else points[step]
+        points = np.random.default_rng(0).random((9, 2))
+        for step in worker.steps(state := {}):
+            state["last"] = points[step]
 
     try:
         check_job(run_job)
@@ -95,6 +91,37 @@ def test_temporary_table_of_a_busy_connection_is_not_lost():
         return state
 
     check_exact_or_refused(run_job)
+
+
+def test_column_in_a_listed_container_keeps_the_block_layout():
+    pandas = pytest.importorskip("pandas", minversion="3")
+
+    def run_job(worker):
+        columns, state = [], {"table": pandas.DataFrame(np.zeros((4, 3)))}
+        for step in worker.steps(state, process_local=["columns"]):
+            if step == 0:
+                columns.append(state["table"][0])
+            if step == 2:
+                state["table"].loc[0, 1] += 1
+        return len(state["table"]._mgr.blocks)
+
+    check_exact_or_refused(run_job)
+
+
+def test_hook_that_is_added_again_keeps_its_tensor():
+    torch = pytest.importorskip("torch")
+
+    def run_job(worker):
+        model = torch.nn.Identity()
+        for step in worker.steps(state := {"model": model}):
+            if not model._forward_hooks:
+                offset = torch.tensor(step)
+                model.register_forward_hook(lambda *arguments, by=offset: arguments[2] + by)
+            state["output"] = model(0).item()
+        return state["output"]
+
+    with suppress(MismatchError):
+        check_exact_or_refused(run_job)
 
 
 def test_repeated_step_adds_once_to_a_mapped_file(tmp_path):

@@ -1,0 +1,14 @@
+Status: open
+
+# A hook that a resumed step adds again can hold another tensor
+
+**Found by** the reader of the journal, a model, and reproduced with snapshots in one process. A step added a hook if the module
+had none, and gave it a copy of the current bias. After a resume the hook had a later bias.
+
+**Cause.** The check of a changed hook compares its code and scalars. The snapshot warns, and the replay check refuses the resume
+if the repeated step differs, but a final checkpoint has no such step.
+
+**Why it stays.** No code was changed. Comparing the hook's tensors would refuse a job that adds a hook with a new mask in
+each step, or whose hook fills a buffer. Both are exact today.
+
+**Test.** `test_hook_that_is_added_again_keeps_its_tensor` in `tests/unit/state/test_known_issues.py`, which is expected to fail.
