@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
@@ -130,3 +131,20 @@ def test_replaced_rack_with_every_coordinator_waits_for_the_other_racks(has_crea
     assert status.state == "starting" and "a second failure domain" in status.message
     heal_network(cluster)
     cluster.run_to_end()
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
+def test_two_replaced_racks_with_every_coordinator_create_no_job():
+    cluster = start_cluster(colocated=True, coordinators=1, step_count=60)
+    racks, others = list(cluster.hosts), cluster.add_hosts([("storage",)] * 6)
+    for host, domain in zip(cluster.hosts, "aabccddee", strict=True):
+        host.failure_domain = domain
+    cluster.relaunch_job()
+    cluster.run_until_step(30)
+    cluster.cut_power(*racks)
+    for host in racks:
+        cluster.replace_disk(host)
+    cluster.partition_network(others)
+    cluster.config = replace(cluster.config, create=True)
+    cluster.start(*racks)
+    cluster.run_for(LONG_WAIT_SECONDS)
