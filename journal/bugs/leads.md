@@ -14,6 +14,14 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
   0.25 MB/s is aborted once; a `drain` that aborts a milestone repeats its interval; a spinning rank is found after 10 minutes; a failure can repeat the trial
   restore; a machine that dies with the leader is charged no failure. One `export --join` that timed out was never explained.
 
+## Processes and stops
+
+- With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.
+- An agent that was cut off while a replay check failed may fail the next launch once, despite `--allow-change replay`.
+- A failure that also restarts the launcher counts toward no limit. A standby that is killed during its import is not replaced.
+- A stop during a long reference step can commit an earlier snapshot as unverified.
+- The Slurm script requeues without end if the last archive copy can never succeed.
+
 ## Archives and exports
 
 - The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.

@@ -118,6 +118,22 @@ def test_abandoned_archive_is_completed_by_the_next_launch(reason):
     assert cluster.archive_store.list_steps() == [11, 22, 33, 40]
 
 
+@pytest.mark.parametrize("is_store_back", [True, False])
+def test_last_copy_is_waiting_only_while_it_fails(is_store_back):
+    """After SIGTERM, a launcher gives up on a job that is `waiting`."""
+    cluster = create_cluster({"step_count": 10})
+    cluster.archive_store.outages.append(cluster.hosts)
+    cluster.run_until(lambda: cluster.checker.newest and cluster.checker.newest.outcome)
+    cluster.run_for(5.0)
+    if is_store_back:
+        cluster.archive_store.outages.clear()
+        delay_next_request(cluster, "write", "objects/", 30.0)
+    cluster.run_for(2.0)
+    for _ in range(200):
+        cluster.run_for(0.1)
+        assert get_status(cluster).state == ("running" if is_store_back else "waiting")
+
+
 def test_conflict_during_the_run_does_not_stop_the_job():
     cluster = create_cluster()
     cluster.archive_store.outages.append(cluster.hosts)

@@ -250,6 +250,7 @@ class Campaign:
             archive=create_origin_state(archived),
             outcome=outcome if outcome and outcome.blocking else None,
             lost_variables=archived.lost_variables,
+            launch_options=archived.launch_options,
             timeline=import_timeline(archived.timeline),
         )
 

@@ -123,7 +123,8 @@ def _get_state(leader: Leader, quorum_message: str) -> tuple[JobState, str]:
     if outcome := leader.get_outcome():
         if not leader.archive.is_pending(leader.record):
             return outcome.state, outcome.message or _describe_shrunken_voters(leader.record)
-        error, copy = quorum_message or leader.archive.get_error(), leader.archive.copy
+        error = quorum_message or (leader.archive.get_error() if leader.archive.is_blocked else "")
+        copy = leader.archive.copy
         progress = copy.describe_progress() if copy else "archiving"
         if error:
             return "waiting", f"the job has {outcome.state}; {progress}: {error}"

@@ -102,13 +102,14 @@ def run_launch(
     observer: Observer,
     keep_serving: bool = False,
     serve: Callable[[], None] | None = None,
+    is_terminating: threading.Event | None = None,
 ) -> JobStatus:
     """Return the final status. SIGTERM stops a local job, and drains one machine of many.
 
     After the job, storage nodes and coordinators run on while serve is called, and with
-    keep_serving until SIGTERM.
+    keep_serving until SIGTERM, which also sets is_terminating.
     """
-    is_terminating = threading.Event()
+    is_terminating = is_terminating or threading.Event()
     with (
         _handle_sigterm(is_terminating.set),
         LogForwarder(observer.show_log_line, is_terminating) as logs,
@@ -187,7 +188,9 @@ def _wait_for_end(
             progress_time = time.monotonic()
         elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
             message = "no checkpoint could be committed after SIGTERM"
-            if shown and shown.drain_error:
+            if shown and shown.ended_launch_ids:
+                message = f"SIGTERM left the archive out of date: {shown.message}"
+            elif shown and shown.drain_error:
                 message = f"this machine's data could not be moved: {shown.drain_error}"
             if plan.machine:
                 message += f"; keep {plan.run_dir}, which the job needs"

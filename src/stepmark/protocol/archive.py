@@ -6,6 +6,7 @@ import xxhash
 from msgspec import Struct, field, msgpack
 
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
+from stepmark.quorum.launch_options import LaunchOptions
 from stepmark.quorum.record import (
     ArchiveState,
     Checkpoint,
@@ -165,6 +166,7 @@ def create_archive_record(
     if (outcome := source.outcome) and not outcome.blocking:
         # The text of the job's exception may hold secrets.
         outcome = Outcome(outcome.state) if is_newest else None
+    options = source.launch_options  # A resume inherits two of them.
     return ControlRecord(
         job_id=source.job_id,
         version=source.version,
@@ -178,6 +180,10 @@ def create_archive_record(
         finished=source.finished and is_newest,
         outcome=outcome,
         lost_variables=source.lost_variables,
+        launch_options=options
+        and LaunchOptions(
+            milestone_steps=options.milestone_steps, keep_checkpoints=options.keep_checkpoints
+        ),
         failure_log=source.failure_log,
         timeline=source.timeline,
         archive=ArchiveState(

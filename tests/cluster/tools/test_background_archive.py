@@ -51,8 +51,8 @@ def test_results_come_from_s3_after_faults_an_outage_and_the_loss_of_the_cluster
     cluster.wait_for_status(lambda status: status.step >= 22)
     signal_node(cluster.find_node(leader=True), signal.SIGKILL)
     (tmp_path / "pause-24").unlink()
-    status = cluster.wait_for_status(lambda s: "has finished" in s.message and s.archive.error)
-    assert (status.state, status.committed_step) == ("waiting", STEP_COUNT)
+    status = cluster.wait_for_status(lambda s: "has finished" in s.message and s.state == "waiting")
+    assert status.archive.error and status.committed_step == STEP_COUNT
     assert status.archive.step < 22 and status.archive.age_seconds > status.last_commit_age_seconds
     assert b" old, at s3://" in read_command_output("status", "--dir", cluster.run_dir)
     assert b"stepmark_archive_age_seconds" in read_command_output(
@@ -116,6 +116,16 @@ def test_unwritable_archive_leaves_the_result_in_the_cluster(cluster, tmp_path):
         stepmark.load_state(archive, rank=1, step=11)
     with pytest.raises(UsageError, match="choose another destination"):
         read_command_output("archive", archive, "--dir", cluster.run_dir, "--overwrite")
+
+
+def test_job_from_an_archive_inherits_the_retention_options(cluster, tmp_path):
+    archive = tmp_path / "archive"
+    cluster.run(TARGET, STEP_COUNT, tmp_path, **OPTIONS, keep_checkpoints=3, archive=archive)
+    shutil.rmtree(cluster.run_dir)
+    options = {name: value for name, value in OPTIONS.items() if name != "milestone_steps"}
+    cluster.run(TARGET, STEP_COUNT, tmp_path, **options, from_archive=archive, from_step=11)
+    assert list_milestones("--dir", cluster.run_dir) == [22, 33]
+    assert read_archive_record(str(archive)).get_keep_count() == 3
 
 
 def test_archive_follows_a_rollback_and_a_job_that_was_created_from_it(cluster, tmp_path):

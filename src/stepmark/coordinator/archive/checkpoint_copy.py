@@ -73,6 +73,8 @@ class CheckpointCopy:
         self.failure: ArchiveResult | None = None
         """It has ended the attempt. A task that is still running may save the next one work."""
         self.last_error = ""
+        self.is_retrying = False
+        """A task of this attempt has failed, and none has made progress since."""
         self.published: ControlRecord | None = None
         """Set once the copy is complete."""
         self.written_bytes = 0
@@ -107,6 +109,7 @@ class CheckpointCopy:
         self.verifies_output, self._planned, self._gaps = verifies_output, {}, {}
         self._task_id = ArchiveTaskId(generation, copy_number, 0)
         self.failure = self.inventory = self._addition = None
+        self.is_retrying = False
         self._queue, self._running, self._failure_counts = {"open": now}, {}, Counter()
         self._task_limit, self._agent_time = len(self._context.registry.agents) + 1, now
 
@@ -129,6 +132,7 @@ class CheckpointCopy:
                 continue
             del self._running[process_id]
             self._ranking.add_result(process_id, self._opener_id, result)
+            self.is_retrying = bool(result.error)
             if result.error:
                 self._handle_failure(now, running.item, result)
             else:
@@ -180,6 +184,8 @@ class CheckpointCopy:
         if (result := report.archive_result) and result.task_id == task_id:
             return result
         if report.archive_progress != running.progress:
+            # The first value may be that of the agent's previous task.
+            self.is_retrying &= not report.archive_progress > running.progress > 0
             running.progress, running.progress_time = report.archive_progress, now
         timeout = PROGRESS_TIMEOUT_SECONDS * 2 ** self._failure_counts[running.item]
         if now - running.progress_time > timeout:

@@ -42,6 +42,9 @@ class ArchiveSchedule:
         self._error = self._final_error = ""
         self._end_time: float | None = None
         self._has_failed_since_end = False
+        self.is_blocked = False
+        """False once an attempt has run for a failure timeout without an error."""
+        self._blocked_time = -math.inf
         self._outdated_version = NO_VERSION
         """The write that follows this record notes the end of a copy."""
 
@@ -91,6 +94,10 @@ class ArchiveSchedule:
             self._advance_copy(now, record, storage, copy)
         if now >= self._retry_time:
             self._start_attempt(now, record, storage, elapsed_seconds)
+        copy = self.copy
+        if copy is None or self._retry_time < math.inf or copy.failure or copy.is_retrying:
+            self._blocked_time = now
+        self.is_blocked = now - self._blocked_time < self._context.config.failure_timeout
         if record.outcome and self._end_time is not None and self._has_failed_since_end:
             is_stopped = must_stop or _is_stopped(record)
             is_refused = self.copy and self.copy.failure and self.copy.failure.is_refusal
