@@ -16,7 +16,7 @@ from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 from stepmark.system_calls import create_memory_file
 from stepmark.worker import user_code
 from stepmark.worker.arithmetic import compute_arithmetic_digest
-from stepmark.worker.user_code import LIBRARIES, Import, predict_import
+from stepmark.worker.user_code import LIBRARIES, Import, get_library_name, predict_import
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
 
@@ -71,9 +71,13 @@ class Program:
         self._log.seek(-len(unfinished_line), os.SEEK_CUR)
         for key, *fields in map(json.loads, lines):
             actual = Import(*fields)
+            if not key:
+                if not (entry := user_code.describe_program_file(fields[1], self._imports)):
+                    continue
+                key, actual = entry
             self._imports.setdefault(key, actual)
             if self._imports_by_path.setdefault((key, actual.relative_path), actual) != actual:
-                name = key if key in LIBRARIES else actual.get_path()
+                name = get_library_name(key) or actual.get_path()
                 raise MismatchError(
                     f"{name} has changed while the job was running, and has been imported again, "
                     "so a resume could not repeat these steps; restore it and resume"
@@ -87,17 +91,17 @@ class Program:
             if actual.fingerprint == expected.fingerprint:
                 continue
             name, text = "code", f"{actual.get_path()} has changed"
-            if key in LIBRARIES:
-                name, text = key, f"{key} is {actual.fingerprint}, expected {expected.fingerprint}"
+            if library := get_library_name(key):
+                name = library
+                text = f"{name} is {actual.fingerprint}, expected {expected.fingerprint}"
             if name in self.allowed_changes:
                 self.has_changed = True
                 self._saved_imports[key] = actual
             else:
                 differences.append(f"{text} (--allow-change {name} accepts this)")
         if differences:
-            raise MismatchError(
-                f"the program differs from the checkpoint's: {'; '.join(differences)}"
-            )
+            text = "; ".join(dict.fromkeys(differences))  # A file may have two keys.
+            raise MismatchError(f"the program differs from the checkpoint's: {text}")
 
 
 def _describe_environment(target: str, args_fingerprint: str, entry_file: Path) -> dict[str, str]:

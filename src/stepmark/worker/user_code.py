@@ -7,8 +7,10 @@ import inspect
 import json
 import os
 import py_compile
+import runpy
 import sys
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Container
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from pathlib import Path
@@ -21,6 +23,7 @@ import xxhash
 from stepmark.errors import UsageError
 from stepmark.protocol.config import split_target
 from stepmark.state.sources import get_module_file, import_observers, resolve_uninstalled_source
+from stepmark.worker.library_versions import find_version, list_imported_packages
 
 SCRIPT_MODULE_NAME = "stepmark_job"
 """The module name of a target file. Snapshots store it in the names of the job's classes."""
@@ -30,6 +33,10 @@ IMPORT_LOG_VARIABLE = "STEPMARK_IMPORT_LOG"
 TARGET_PACKAGE_VARIABLE = "STEPMARK_TARGET_PACKAGE"
 """Tells a child process that is not forked the package of a MODULE:FUNCTION target."""
 LIBRARIES = ("numpy", "scipy", "torch", "jax")
+"""They are logged whichever code imports them."""
+LIBRARY_PREFIX = "library:"
+"""Of the key of any other library that a file of the job imports."""
+_START_TIME = time.time()
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 _INITIAL_DIRECTORY = Path.cwd()
 _target_packages: list[str] = []
@@ -61,13 +68,15 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
         os.environ[JOB_FILE_VARIABLE] = str(Path(location).absolute())
         sys.path.insert(0, str(Path(location).resolve().parent))
         sys.path.append(str(Path(__file__).with_name("import_path")))
-        module = importlib.import_module(SCRIPT_MODULE_NAME)
+        module_name = SCRIPT_MODULE_NAME
     else:
         depth = 2 if location.startswith("stepmark.") else 1
         _target_packages.append(".".join(location.split(".")[:depth]))
         os.environ[TARGET_PACKAGE_VARIABLE] = _target_packages[-1]
         sys.path.insert(0, os.getcwd())
-        module = importlib.import_module(location)
+        module_name = location
+    _log_started_programs()
+    module = importlib.import_module(module_name)
     function = getattr(module, name, None)
     if not callable(function):
         raise UsageError(f"{location} has no function named {name!r}")
@@ -78,6 +87,42 @@ def load_function(target: str, args: tuple[str, ...]) -> tuple[Callable[[Any], o
             f"{target} must take one argument, the stepmark.Worker: def {name}(worker)"
         ) from None
     return function, Path(module.__file__ or location).resolve()
+
+
+def _log_started_programs() -> None:
+    """Log the files below the job's directory that other Python programs or runpy execute.
+
+    Such an entry has an empty key, and the path in hexadecimal. See describe_program_file.
+    """
+    os.environ["STEPMARK_JOB_DIRECTORY"] = directory = os.path.join(
+        _get_job_directory().resolve(), ""
+    )
+    entries = (str(Path(__file__).with_name("startup_path")), os.environ.get("PYTHONPATH"))
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, entries))
+    run_path = runpy.run_path
+
+    @functools.wraps(run_path)
+    def log_and_run_path(path_name: str, *args: Any, **options: Any) -> dict[str, Any]:
+        if (path := os.path.abspath(path_name)).startswith(directory):
+            _log_import("", None, os.fsencode(path).hex())
+        return run_path(path_name, *args, **options)
+
+    runpy.run_path = log_and_run_path
+
+
+def describe_program_file(
+    encoded_path: str, known_keys: Container[str]
+) -> tuple[str, Import] | None:
+    """Return the key and the digest, unless the file is a library's or steps may generate it."""
+    path = Path(os.fsdecode(bytes.fromhex(encoded_path)))
+    relative_path = os.path.relpath(path, _get_job_directory().resolve())
+    key = f"./{relative_path}"
+    with suppress(OSError):
+        if _is_job_code("", str(path)) and (
+            key in known_keys or path.stat().st_ctime < _START_TIME
+        ):
+            return key, Import(xxhash.xxh3_64_hexdigest(path.read_bytes()), relative_path)
+    return None
 
 
 def prepare_child_process() -> None:
@@ -143,6 +188,7 @@ def install_import_hook() -> None:
             _log_import(key or f"./{relative_path}", digest, relative_path)
             if digest:
                 _imported_digests[path.resolve()] = digest
+                _log_libraries(path.read_bytes())
             if key:
                 _searched_files.add(path.resolve())
             if not _prepare_bytecode(self):
@@ -158,6 +204,20 @@ def install_import_hook() -> None:
     SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]
     for loader_type in (zipimporter, SourcelessFileLoader):
         _log_loader_imports(loader_type)
+
+
+def _log_libraries(source: bytes) -> None:
+    for package in sorted(list_imported_packages(source).difference(LIBRARIES)):
+        if version := find_version(package, _is_job_code):
+            _log_import(LIBRARY_PREFIX + package, version, "")
+
+
+def get_library_name(key: str) -> str | None:
+    return (
+        key.removeprefix(LIBRARY_PREFIX)
+        if key in LIBRARIES or key.startswith(LIBRARY_PREFIX)
+        else None
+    )
 
 
 def _log_loader_imports(loader_type: Any) -> None:
@@ -219,6 +279,8 @@ def predict_import(key: str, saved: Import) -> Import:
     """
     if key in LIBRARIES:
         return Import(_read_version(key) or saved.fingerprint, "")
+    if package := get_library_name(key):
+        return Import(find_version(package, _is_job_code) or saved.fingerprint, "")
     found = [
         Import(digest, os.path.relpath(path, _get_job_directory()))
         for path in (saved.get_path(), _find_file(key))

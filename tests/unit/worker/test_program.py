@@ -2,6 +2,7 @@
 
 import os
 import py_compile
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -194,3 +195,80 @@ def test_file_that_a_later_child_process_imports_after_an_edit_is_refused(tmp_pa
     import_in_child('fork')
 """
     assert "job/helper.py has changed while the job was running" in Project(tmp_path, body).run()
+
+
+def install_library(project, version, distribution):
+    for path in project.directory.glob("path/*.dist-info"):
+        shutil.rmtree(path)
+    project.write("path/cleaning/__init__.py", "import dependency")
+    project.write("path/dependency.py", "")
+    project.write(f"path/{distribution}-{version}.dist-info/RECORD", "cleaning/__init__.py,,\n")
+    project.write(f"path/dependency-{version}.dist-info/RECORD", "dependency.py,,\n")
+
+
+@pytest.mark.parametrize(
+    ("statement", "distribution"),
+    [
+        ("import os, cleaning as text", "Cleaning"),
+        ("if IS_FIRST_RUN: from cleaning import dependency", "other_name"),
+    ],
+)
+def test_version_of_any_library_that_the_job_imports_is_compared(tmp_path, statement, distribution):
+    project = Project(tmp_path, f"restore()\n{statement}")
+    install_library(project, "1.0", distribution)
+    assert project.run() == project.run() == UNCHANGED
+    install_library(project, "2.0", distribution)
+    assert "cleaning is 2.0, expected 1.0 (--allow-change cleaning accepts this)" in project.run()
+    assert project.run("cleaning") == "accepted"
+    assert project.run() == UNCHANGED
+
+
+@pytest.mark.xfail(reason="a known issue: only the job's own imports are compared")
+def test_version_of_a_dependency_of_a_library_is_compared(tmp_path):
+    project = Project(tmp_path, "restore()\nimport cleaning")
+    install_library(project, "1.0", "cleaning")
+    project.run()
+    directory = project.directory / "path"
+    (directory / "dependency-1.0.dist-info").rename(directory / "dependency-2.0.dist-info")
+    assert "dependency is 2.0" in project.run()
+
+
+RUN_SCRIPT = "subprocess.check_call([sys.executable, 'job/script.py'])"
+
+
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [(RUN_SCRIPT, "script"), (RUN_SCRIPT, "helper"), ("runpy.run_path('job/helper.py')", "helper")],
+)
+def test_file_that_another_program_runs_is_compared(tmp_path, statement, name):
+    project = Project(tmp_path, f"import runpy, subprocess\nrestore()\n{statement}")
+    project.write("job/script.py", "import helper")
+    project.write("job/helper.py", "")
+    assert project.run() == project.run() == UNCHANGED
+    project.write(f"job/{name}.py", "RATE = 2")
+    assert project.run() == project.describe_refusal(f"job/{name}.py")
+
+
+def test_programs_that_the_steps_generate_are_not_compared(tmp_path):
+    body = f"""
+import subprocess, time
+restore()
+time.sleep(0.05)  # A file's time comes from a coarser clock.
+for _ in range(2):
+    Path("job/script.py").write_text(f"TIME = {{time.time()}}")
+    {RUN_SCRIPT}
+"""
+    project = Project(tmp_path, body)
+    assert project.run() == project.run() == UNCHANGED
+
+
+@pytest.mark.parametrize("has_own_module", [False, True])
+def test_other_program_keeps_its_sitecustomize_and_its_path(tmp_path, has_own_module):
+    source = "import sys; print(getattr(sys.modules.get('sitecustomize'), 'VALUE', 0), sys.path)"
+    command = [sys.executable, "-c", source]
+    body = f"import subprocess\nsubprocess.check_call({command}, stderr=subprocess.STDOUT)"
+    project = Project(tmp_path, body)
+    project.write("path/sitecustomize.py" if has_own_module else "path/other.py", "VALUE = 1")
+    environment = os.environ | {"PYTHONPATH": str(project.directory / "path")}
+    expected = subprocess.check_output(command, env=environment, text=True)
+    assert project.run() == expected + UNCHANGED
