@@ -25,6 +25,7 @@ PLAIN_LINE_SECONDS = 2.0
 LISTED_RANKS = 16
 _CONTROL_CHARACTERS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 _FRACTION = re.compile(r" (\d+)/(\d+)$")
+_MAX_SECONDS = datetime.timedelta.max.days * 86400
 
 
 def escape_controls(text: str) -> str:
@@ -33,7 +34,7 @@ def escape_controls(text: str) -> str:
 
 
 def format_duration(seconds: float) -> str:
-    return str(datetime.timedelta(seconds=round(max(0.0, seconds))))
+    return str(datetime.timedelta(seconds=round(min(max(0.0, seconds), _MAX_SECONDS))))
 
 
 def write_line(stream: TextIO, text: str) -> None:

@@ -1,6 +1,6 @@
 """The input of a job that has no dataset: worker.steps(state, range(n))."""
 
-from stepmark.data.source import InputContext
+from stepmark.data.source import UNKNOWN_STEP_COUNT, InputContext
 
 
 class RangeSource:
@@ -17,7 +17,7 @@ class RangeSource:
         return {"dataset": f"range({self._numbers.start}, ..., {self._numbers.step})"}
 
     def get_step_count(self) -> int:
-        return len(self._numbers)
+        return len(self._numbers[:UNKNOWN_STEP_COUNT])
 
     def start(self, step: int, cursor: object) -> None:
         self._step = step

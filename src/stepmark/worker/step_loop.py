@@ -31,12 +31,18 @@ from stepmark.worker.machine import (
     WaitForDirective,
     WorkerAction,
 )
+from stepmark.worker.read_ahead import ConsumerTrace
 from stepmark.worker.replay import ReplayCheck
 from stepmark.worker.session import Session
 from stepmark.worker.snapshots import Snapshots
 from stepmark.worker.torch_settings import disable_persistent_workers
 
 BatchT = TypeVar("BatchT")
+_READ_AHEAD_ERROR = (
+    "the next batch was requested before any code could apply the first, as by "
+    "list(worker.steps(...)) or a look-ahead wrapper. A batch counts as applied when the next "
+    "batch is requested."
+)
 
 
 class StepLoop(Generic[BatchT]):
@@ -102,6 +108,7 @@ class StepLoop(Generic[BatchT]):
         session.cleanup.enter_context(disable_persistent_workers())
         machine.start_stepping(len(self._replay.reference_steps))
         start_time, overlaps_checkpoint = time.perf_counter(), False
+        is_first_step = True
         while not machine.is_at_end():
             session.timer.begin_step()
             batch = self._source.fetch_batch()
@@ -110,6 +117,7 @@ class StepLoop(Generic[BatchT]):
             session.check_fence()
             self._replay.begin_step(batch)
             self.in_step = True
+            trace, is_first_step = ConsumerTrace() if is_first_step else None, False
             try:
                 yield batch
             except GeneratorExit:
@@ -117,6 +125,9 @@ class StepLoop(Generic[BatchT]):
                 raise
             finally:
                 self.in_step = False
+                is_unapplied = trace is not None and trace.stop_tracing()
+            if is_unapplied:
+                raise UsageError(_READ_AHEAD_ERROR)
             self._check_not_collected(batch)
             reshard_modules()
             self._end_step()

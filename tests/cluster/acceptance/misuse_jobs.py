@@ -58,6 +58,12 @@ def collect_batches(worker):
         worker.all_reduce(len(batch.ids))
 
 
+def collect_range(worker):
+    state = {"total": 0}
+    for step in list(worker.steps(state, range(22))):
+        state["total"] += step
+
+
 def look_ahead(worker):
     for batch, _ in itertools.pairwise(worker.steps({}, create_loader())):
         worker.all_reduce(len(batch.ids))

@@ -110,6 +110,7 @@ def test_misuse_raises_at_the_call(job):
         ("break_loop", 1, "call worker.finish()"),
         ("return_on_one_rank", 2, "left before its end"),
         ("collect_batches", 1, "list(worker.steps(...))"),
+        ("collect_range", 1, "list(worker.steps(...))"),
         ("look_ahead", 1, "look-ahead wrapper"),
         ("omit_loop", 1, "without calling worker.steps()"),
         ("mismatch_collectives", 2, "ranks must make the same collective calls"),

@@ -1,0 +1,97 @@
+"""A consumer that requests two batches in a row is told from one that applies the first."""
+
+import contextlib
+import functools
+import itertools
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+
+import pytest
+from rich.progress import track
+
+from stepmark.cli.display import format_duration
+from stepmark.data.step_range import RangeSource
+from stepmark.worker import read_ahead
+
+STEPS_SOURCE = """
+def iterate_steps(results):
+    trace = ConsumerTrace()
+    yield 0
+    results.append(trace.stop_tracing())
+    yield 1
+"""
+
+
+def is_refused(consume):
+    namespace, results = {"__name__": "stepmark.worker.step_loop", **vars(read_ahead)}, []
+    exec(STEPS_SOURCE, namespace)
+    trace_function = sys.gettrace()
+    sys.settrace(None)
+    try:
+        consume(namespace["iterate_steps"](results))
+        assert sys.gettrace() is None
+    finally:
+        sys.settrace(trace_function)
+    [result] = results
+    return result
+
+
+def map_in_threads(steps):
+    with ThreadPoolExecutor(1) as executor:
+        executor.map(abs, steps)
+
+
+def iterate_pairs(steps):
+    for _ in itertools.pairwise(steps):
+        pass
+
+
+@pytest.mark.parametrize(
+    "consume",
+    [
+        list,
+        sorted,
+        lambda steps: [*enumerate(steps)],
+        lambda steps: tuple(track(steps, disable=True)),
+        map_in_threads,
+        iterate_pairs,
+    ],
+)
+def test_collected_steps_are_refused(consume):
+    assert is_refused(consume)
+
+
+def iterate_idly(steps):
+    for _ in track(steps, disable=True): pass  # fmt: skip  # noqa: E701
+
+
+def request_explicitly(steps):
+    with contextlib.suppress(StopIteration):
+        while True: steps.__next__()  # fmt: skip  # noqa: E701
+
+
+@pytest.mark.parametrize(
+    "consume",
+    [
+        iterate_idly,
+        request_explicitly,
+        lambda steps: list(map(lambda step: step, steps)),  # noqa: C417
+        lambda steps: functools.reduce(lambda total, step: total + step, steps, 0),
+        lambda steps: [step + 1 for step in steps],
+        lambda steps: sum(step for step in steps),
+    ],
+)
+def test_steps_that_the_job_can_apply_are_accepted(consume):
+    assert not is_refused(consume)
+
+
+@pytest.mark.xfail(reason="a known issue: the job's own code has run")
+def test_steps_that_a_comprehension_collects_are_refused():
+    assert is_refused(lambda steps: [step for step in steps])  # noqa: C416
+
+
+def test_range_without_a_meaningful_end_has_a_step_count_and_a_duration():
+    source = RangeSource(range(5, 10**19))
+    assert source.get_step_count() > 10**18 and source.fetch_batch() == 5
+    assert format_duration(0.1 * sys.maxsize) == str(timedelta(timedelta.max.days))
