@@ -4,12 +4,17 @@ from msgspec import Struct
 
 MAX_PACKED_BYTES = 1 << 20
 """Of all lists in a record. Beyond it, only their digests are stored."""
+MAX_WRITTEN_LISTS = 256
+"""Of datasets that the job has written, as it may in each step. The oldest are dropped."""
 
 
 class FileList(Struct, frozen=True, array_like=True):
     listing_digest: bytes
     """Of the names and sizes."""
     content_digest: bytes
+    """Empty if the job has written the files. It may write them again with other bytes, such as a
+    timestamp, so only their names are fixed, and listing_digest omits the sizes.
+    """
     packed_sizes: bytes | None = None
     """The size of each name, as zlib of MessagePack. Empty if the record has no room for it, and
     None in a message that omits it.

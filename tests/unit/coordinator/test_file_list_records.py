@@ -4,14 +4,14 @@ from types import SimpleNamespace
 
 from stepmark.coordinator.scheduling.file_lists import record_file_lists
 from stepmark.protocol.file_lists import FileListRequest
-from stepmark.quorum.file_lists import MAX_PACKED_BYTES, FileList
+from stepmark.quorum.file_lists import MAX_PACKED_BYTES, MAX_WRITTEN_LISTS, FileList
 from stepmark.quorum.record import ControlRecord, Version
 
 RECORD = ControlRecord(1, Version(3, 9), 1, ())
 
 
-def propose(key, digest, size=1, generation=3):
-    request = FileListRequest(key, False, FileList(digest, b"", bytes(size)), generation)
+def propose(key, digest, size=1, generation=3, content_digest=b"content"):
+    request = FileListRequest(key, False, FileList(digest, content_digest, bytes(size)), generation)
     return SimpleNamespace(file_list_requests=(request,))
 
 
@@ -26,3 +26,9 @@ def test_only_digests_are_kept_beyond_the_size_limit():
     reports = [propose(key, b"digest", MAX_PACKED_BYTES // 2) for key in "abc"]
     lists = record_file_lists(RECORD, reports).launch_file_lists
     assert [bool(lists[key].packed_sizes) for key in "abc"] == [True, True, False]
+
+
+def test_only_the_newest_lists_of_datasets_that_the_job_has_written_are_kept():
+    keys = list(map(str, range(MAX_WRITTEN_LISTS + 2)))
+    reports = [propose("input", b""), *(propose(key, b"", content_digest=b"") for key in keys)]
+    assert list(record_file_lists(RECORD, reports).launch_file_lists) == ["input", *keys[2:]]

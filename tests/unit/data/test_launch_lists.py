@@ -44,6 +44,12 @@ class Launch:
         return first
 
 
+@pytest.fixture(autouse=True)
+def set_start_time(monkeypatch):
+    """A test's files precede the job, unless it sets an earlier time."""
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", math.inf)
+
+
 @pytest.fixture
 def launch(tmp_path):
     write_jsonl_shards(tmp_path / "data", SIZES)
@@ -154,8 +160,7 @@ def create_launch_with_spare(tmp_path, edit_spare):
     return launch
 
 
-def test_spare_with_as_many_files_of_other_names_is_reported(tmp_path, monkeypatch):
-    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", math.inf)
+def test_spare_with_as_many_files_of_other_names_is_reported(tmp_path):
     launch = create_launch_with_spare(tmp_path, lambda d: (d / "001.jsonl").rename(d / "5.jsonl"))
     with pytest.raises(DataError, match="but files of other names on the machine other"):
         launch.open_dataset("a")
@@ -164,9 +169,9 @@ def test_spare_with_as_many_files_of_other_names_is_reported(tmp_path, monkeypat
 @pytest.mark.parametrize("name", ["002.jsonl", "003.jsonl"])
 def test_job_that_rewrites_one_shard_is_compared_by_its_file_count(tmp_path, monkeypatch, name):
     launch = create_launch_with_spare(tmp_path, lambda d: (d / name).write_text("1\n" * 99))
-    start_time = max(path.stat().st_ctime for path in (tmp_path / "data").iterdir())
+    start_time = max(path.stat().st_ctime for path in (tmp_path / "data").iterdir()) + 1e-3
     monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", start_time)
-    while (path := tmp_path / "data/002.jsonl").stat().st_ctime <= start_time:
+    while (path := tmp_path / "data/002.jsonl").stat().st_ctime <= start_time + 1e-3:
         path.write_text("1\n")
     if name == "002.jsonl":
         assert launch.open_dataset("a")[1] == [3, 4, 1]
@@ -184,3 +189,23 @@ def test_file_that_only_the_store_of_a_spare_has_is_reported(tmp_path):
     dataset = JsonlDataset("zip://*.jsonl", storage_options={"fo": archive})
     with pytest.raises(DataError):
         dataset.open(replace(create_context(tmp_path / "cache"), file_lists=file_lists))
+
+
+@pytest.mark.parametrize("pattern", ["data/*.jsonl", "data/000.jsonl"])
+@pytest.mark.parametrize("machines", [["a", "b"], ["spare"]])
+def test_job_may_write_its_files_again_with_other_bytes(tmp_path, monkeypatch, pattern, machines):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    write_jsonl_shards(tmp_path / "data", [3])
+    launch = Launch(tmp_path)
+    assert launch.open_dataset("a", "b", pattern=pattern)[1] == [3]
+    assert len(launch.file_lists.lists) == ("*" in pattern)
+    write_jsonl_shards(tmp_path / "data", [4, 5])
+    assert launch.open_dataset(*machines, pattern=pattern) == (["000.jsonl"], [4])
+
+
+def test_new_content_of_files_that_preceded_the_job_is_refused(tmp_path, launch, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    for path in (tmp_path / "data").iterdir():
+        path.write_text(path.read_text().replace("4", "7"))
+    with pytest.raises(DataError, match="differ from those"):
+        launch.open_dataset("spare")

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from stepmark.protocol.agent import AgentReport
-from stepmark.quorum.file_lists import MAX_PACKED_BYTES
+from stepmark.quorum.file_lists import MAX_PACKED_BYTES, MAX_WRITTEN_LISTS
 from stepmark.quorum.record import ControlRecord
 
 
@@ -16,6 +16,9 @@ def record_file_lists(record: ControlRecord, reports: Iterable[AgentReport]) -> 
         is_current = request.generation == record.version.generation
         if file_list is None or not is_current or request.key in file_lists:
             continue
+        written_keys = [key for key, other in file_lists.items() if not other.content_digest]
+        if not file_list.content_digest and len(written_keys) >= MAX_WRITTEN_LISTS:
+            file_lists = {key: file_lists[key] for key in file_lists if key != written_keys[0]}
         size = sum(len(other.packed_sizes or b"") for other in (file_list, *file_lists.values()))
         if size > MAX_PACKED_BYTES:
             file_list = replace(file_list, packed_sizes=b"")

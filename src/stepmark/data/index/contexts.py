@@ -34,6 +34,14 @@ class WrapperScope:
 
     context: InputContext
     layouts: dict[Dataset, DatasetLayout] = field(default_factory=dict)
+    is_lockstep: bool = True
+    """All ranks have called the same file datasets so far, which a wrapper's cache can prevent."""
+
+    def agree_on_call(self, name: str) -> bool:
+        """Return whether all ranks open the dataset `name` next. An empty name stands for none."""
+        if self.is_lockstep and not self.context.is_local:
+            self.is_lockstep = len(set(self.context.all_gather(name.encode()))) == 1
+        return self.is_lockstep
 
 
 @dataclass
@@ -108,5 +116,7 @@ def _record_import(key: str, files: ShardFiles, index: ShardIndex, context: Inpu
         NoneType,
     )
     digests = context.all_gather(digest := describe_index(index).content_digest)
-    if not record_index(context, key, index, is_proposer=digests.index(digest) == context.rank):
+    if not record_index(
+        context, key, files, index, is_proposer=digests.index(digest) == context.rank
+    ):
         raise create_change_error(files)

@@ -97,7 +97,10 @@ class Indexer(msgspec.Struct, frozen=True):
         key = get_list_key(self.format_name, self.files)
         file_list = find_launch_list(self.context, key)
         is_saved = is_launch_index(known, file_list)
-        is_active = is_saved if file_list else self._get_cache_path() in active_indexes
+        is_active = self._get_cache_path() in active_indexes
+        if file_list and not file_list.content_digest:  # The job may have written the files again.
+            is_saved &= is_active
+        is_active = is_saved if file_list else is_active
         status = _Status(
             _get_definition(self.format_name, self.files),
             known.checksum if known else None,
@@ -119,7 +122,7 @@ class Indexer(msgspec.Struct, frozen=True):
         if is_recorded or self.context.file_lists is None:
             return index
         is_proposer = [other.list_key for other in statuses].index(key) == self.context.rank
-        if record_index(self.context, key, index, is_proposer):
+        if record_index(self.context, key, self.files, index, is_proposer):
             return index
         if any(other.has_list for other in statuses):
             raise create_change_error(self.files)

@@ -14,6 +14,7 @@ from stepmark.data.files.shard_files import ShardFile, ShardFiles
 from stepmark.data.index.file_lists import describe_size
 from stepmark.data.index.gathering import gather_results
 from stepmark.data.index.shard_index import ShardIndex
+from stepmark.data.index.spare_copies import is_new_file
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 from stepmark.quorum.file_lists import FileList
@@ -36,7 +37,13 @@ def find_launch_list(context: InputContext, key: str) -> FileList | None:
 
 
 def is_launch_index(index: ShardIndex | None, file_list: FileList | None) -> bool:
-    return index is not None and file_list is not None and describe_index(index) == file_list
+    if index is None or file_list is None:
+        return False
+    if not file_list.content_digest:
+        return (
+            _digest_names([shard.file for shard in index.data.shards]) == file_list.listing_digest
+        )
+    return describe_index(index) == file_list
 
 
 def list_launch_files(context: InputContext, key: str, files: ShardFiles) -> list[ShardFile]:
@@ -48,27 +55,36 @@ def list_launch_files(context: InputContext, key: str, files: ShardFiles) -> lis
         listed = [file for file in listed if file.encoded_name in expected]
         actual = {file.encoded_name: file.size for file in listed}
         for name, size in expected.items():
-            if actual.get(name) != size:
+            if name not in actual or (file_list.content_digest and actual[name] != size):
                 raise DataError(
                     f"{files.get_path(os.fsdecode(name))!r} {describe_size(actual.get(name))}, but "
                     f"had {size} bytes when this launch first opened the dataset. {_ADVICE}"
                 )
-    elif file_list and _digest_sizes(listed) != file_list.listing_digest:
-        raise create_change_error(files)
+    elif file_list:
+        compute_digest = _digest_sizes if file_list.content_digest else _digest_names
+        if compute_digest(listed) != file_list.listing_digest:
+            raise create_change_error(files)
     return listed
 
 
-def record_index(context: InputContext, key: str, index: ShardIndex, is_proposer: bool) -> bool:
+def record_index(
+    context: InputContext, key: str, files: ShardFiles, index: ShardIndex, is_proposer: bool
+) -> bool:
     """Return whether the launch has, or now gets, each proposer's list. This is a collective."""
 
     def add_list() -> bool:
         if context.file_lists is None or not is_proposer:
             return True
-        digests, files = describe_index(index), [shard.file for shard in index.data.shards]
+        digests, listed = describe_index(index), [shard.file for shard in index.data.shards]
+        if all(is_new_file(files, file) for file in listed):
+            is_literal = [file.name for file in listed] == files.patterns
+            if is_literal and not context.file_lists.find_list(key):
+                return True  # The patterns fix the names.
+            digests = FileList(_digest_names(listed), b"")
         proposal = msgspec.structs.replace(
-            digests, packed_sizes=zlib.compress(_encode_sizes(files))
+            digests, packed_sizes=zlib.compress(_encode_sizes(listed))
         )
-        return context.file_lists.add_list(key, proposal).omit_sizes() == digests
+        return is_launch_index(index, context.file_lists.add_list(key, proposal).omit_sizes())
 
     return all(gather_results(context, add_list, bool))
 
@@ -86,3 +102,7 @@ def _encode_sizes(files: list[ShardFile]) -> bytes:
 
 def _digest_sizes(files: list[ShardFile]) -> bytes:
     return xxhash.xxh3_64_digest(_encode_sizes(files))
+
+
+def _digest_names(files: list[ShardFile]) -> bytes:
+    return xxhash.xxh3_64_digest(b"\0".join(file.encoded_name for file in files))

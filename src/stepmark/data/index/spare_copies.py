@@ -27,14 +27,14 @@ def check_spare_copies(
     """
     if context.file_lists is None or files.is_remote or get_rules_version() < LATEST_RULES_VERSION:
         return
+    # The job writes the new files, and a spare may still have those of an earlier launch.
+    if (new_count := sum(is_new_file(files, file) for file in listed)) == len(listed):
+        return
     patterns = ((files.root + each).removeprefix(INITIAL_DIRECTORY) for each in files.patterns)
     probe = ListingProbe(key, tuple(patterns), files.matcher_name)
     own = _compute_totals(listed, "")
     others = context.file_lists.list_spares(probe, context.world_size)
     if not (others := tuple(other for other in others if _has_more_data(other, own))):
-        return
-    # The job writes the new files, and a spare may still have those of an earlier launch.
-    if (new_count := _count_new_files(files, listed)) == len(listed):
         return
     # On a shared file system, the other machine may have seen a file that was added meanwhile.
     own = _compute_totals(files.list_files(), "")
@@ -66,9 +66,12 @@ def list_probed_files(probe: ListingProbe, machine: str) -> ListingTotals:
         return ListingTotals()
 
 
-def _count_new_files(files: ShardFiles, listed: list[ShardFile]) -> int:
-    """Use st_ctime, because an extracted or copied file may keep its source's st_mtime."""
-    return sum(os.lstat(files.root + file.name).st_ctime > _PROCESS_START_TIME for file in listed)
+def is_new_file(files: ShardFiles, file: ShardFile) -> bool:
+    """Whether a local file has changed since this process started, most likely through the job.
+
+    This uses the st_ctime in its version: an extracted or copied file may keep an old st_mtime.
+    """
+    return not files.is_remote and int(file.version.split()[1]) / 1e9 > _PROCESS_START_TIME
 
 
 def _compute_totals(files: list[ShardFile], machine: str) -> ListingTotals:
