@@ -2,7 +2,7 @@
 
 import copy
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
@@ -62,6 +62,7 @@ class LoaderBatchReader:
             seeds, epoch_steps, discard_count=0, batch_size=loader.batch_size
         )
         self.cursor.order_seed = choose_order_seed(loader)
+        self.cursor.record_digests = monitor.records.digests
         self.step = 0
         self.shares_generators = not (loader.num_workers or has_own_order(loader))
         self.process_digests: Digests | None = None
@@ -159,6 +160,9 @@ class LoaderBatchReader:
             cursor.reports = [report for report, _ in reports]
             cursor.loader_state = self.save_loader_state()
             cursor.changes = self.monitor.compute_changes(self.compute_digests())
+            self._forget_records(
+                {*cursor.changes.digests, *self.monitor.records.list_changed_mappings()}
+            )
             cursor.generator_states = [
                 generator.get_state().numpy().tobytes()
                 for generator in list_generators(self.loader)
@@ -170,11 +174,17 @@ class LoaderBatchReader:
             self._epoch_reader.close()
             self._epoch = None
 
+    def _forget_records(self, names: Collection[str]) -> None:
+        """A variable that changes is a buffer or a cache, whose initial content may be any."""
+        digests = self.cursor.record_digests or {}
+        self.cursor.record_digests = {name: digests[name] for name in digests if name not in names}
+
     def _record_report(self, digests: Digests | None) -> None:
         self.process_digests = digests
         if digests is not None:
             index = self._epoch_reader.recent_processes[-1]
             changes = self.monitor.compute_changes(digests)
+            self._forget_records(changes.digests)
             report = Report(self.step, index, self._epoch_reader.batch_counts[index], changes)
             self._reports[index] = report, self.cursor.recent[-1]
 

@@ -60,6 +60,7 @@ class LoaderCursor(msgspec.Struct):
             other sizes.
         batch_size: That of the loader. None also in a cursor of a release up to 0.3.0.
         order_seed: The result of choose_order_seed. It replaces PyTorch's seed in `epoch_keys`.
+        record_digests: Of the variables that hold records, and that no process has changed.
     """
 
     seeds: list[int]
@@ -80,6 +81,7 @@ class LoaderCursor(msgspec.Struct):
     step_offset: int = 0
     batch_size: int | None = None
     order_seed: int | None = None
+    record_digests: dict[str, int] | None = None
 
 
 def encode_cursor(cursor: LoaderCursor) -> dict[str, Any]:

@@ -61,6 +61,7 @@ class LoaderResume:
 
     def run_attempts(self) -> None:
         """Afterwards, the reader returns the batch of `step`. Raise MismatchError if it cannot."""
+        self._compare_records()
         report_progress = partial(self._context.report_progress, "reading the input again")
         failure, attempts = "", list(self._generate_attempts())
         for attempt in attempts:
@@ -88,6 +89,16 @@ class LoaderResume:
             "the loop changes into `state` or the dataset's state_dict, and keep one that only "
             "reading changes out of `state`" + self._describe_variables()
         )
+
+    def _compare_records(self) -> None:
+        saved, current = self._saved.record_digests or {}, self._reader.monitor.records.digests
+        names = [name for name, digest in saved.items() if current.get(name, digest) != digest]
+        if names and not self._context.is_input_changed:
+            raise MismatchError(
+                "the dataset of TorchLoader differs from the checkpoint's: "
+                f"{describe_differences(names)}. --allow-change dataset continues by count, which "
+                "may skip or repeat records of the current epoch"
+            )
 
     def _map_position(self) -> LoaderPosition:
         """Return the position after the checkpoint, in batches and epochs of their present sizes.
@@ -218,6 +229,11 @@ class LoaderResume:
             self._saved, epoch_steps=current.epoch_steps, batch_size=current.batch_size
         )
         cursor.step_offset += self._step - compute_step(cursor, self._target)
+        cursor.record_digests = {
+            name: digest
+            for name, digest in self._reader.monitor.records.digests.items()
+            if self._saved.record_digests is None or name in self._saved.record_digests
+        }
         if len(cursor.seeds) != len(current.seeds):  # Another sampler.
             cursor.seeds, cursor.generator_states = current.seeds, []
         if cursor.order_seed is None or current.order_seed is None:

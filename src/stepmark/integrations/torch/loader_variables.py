@@ -84,6 +84,7 @@ class LoaderVariableReader:
 
     Attributes:
         digests: The variables that have been read.
+        leaves: Their values.
         objects: The mutable objects that they refer to.
         state_objects: The objects of the state that they reach, by name.
         digest_seconds: The CPU time of each digest.
@@ -98,6 +99,7 @@ class LoaderVariableReader:
         find_origin: FindOrigin | None = None,
     ) -> None:
         self.digests: Digests = {}
+        self.leaves: dict[str, Any] = {}
         self.objects: list[object] = []
         self.state_objects: dict[str, object] = {}
         self.digest_seconds: dict[str, float] = {}
@@ -134,6 +136,7 @@ class LoaderVariableReader:
                     self._add_variable(f"{name}.{field}", child)
                 continue
             self._current = name, value, is_seekable = self._leaves.popleft()
+            self.leaves[name] = value
             self._item_indexes, self._digester.has_unreadable_iterator = itertools.count(), False
             value = "process-local" if _describes_process(name, value) else value
             start_time = time.thread_time()

@@ -19,6 +19,7 @@ from stepmark.integrations.torch.loader_variables import (
     is_declared,
 )
 from stepmark.integrations.torch.process_seeds import BatchSeeder
+from stepmark.integrations.torch.record_variables import RecordVariables
 from stepmark.state.codec.generators import get_global_states
 
 logger = logging.getLogger(__name__)
@@ -52,6 +53,7 @@ class VariableMonitor:
         self._create_origin_finder = create_origin_finder
         reader = self.read_variables()
         self.initial_digests = reader.digests
+        self.records = RecordVariables(reader)
         self._digest_seconds = reader.digest_seconds
         self._state_objects = reader.state_objects
         self._uncompared_names = reader.uncompared_names

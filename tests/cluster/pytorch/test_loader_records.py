@@ -1,0 +1,96 @@
+"""TorchLoader's resume compares the records that its dataset holds or maps."""
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+for name in ("torchdata", "datasets", "webdataset"):
+    pytest.importorskip(name)
+
+from stepmark.errors import MismatchError  # noqa: E402
+from stepmark.integrations.torch import record_variables  # noqa: E402
+from tests.cluster.pytorch.loader_runs import Run, take_snapshot_at  # noqa: E402
+
+IDS = np.arange(50)
+EDITED_IDS = np.r_[IDS[:-2], IDS[:-3:-1]]
+
+
+class Records:
+    def __init__(self, values, **attributes):
+        vars(self).update(attributes, values=values)
+
+    def __len__(self):
+        return len(IDS)
+
+    def __getitem__(self, index):
+        return int(self.values[index])
+
+
+class CachedRecords(Records):
+    def __getitem__(self, index):
+        self.cache[index] = self.values[index]
+        return int(self.cache[index])
+
+
+class FileRecords(Records):
+    def __getitem__(self, index):
+        return int(np.load(self.values)[index])
+
+
+@pytest.fixture
+def save_file(tmp_path):
+    def save_ids(ids):
+        np.save(tmp_path / "new.npy", ids)
+        return (tmp_path / "new.npy").replace(tmp_path / "ids.npy")
+
+    return save_ids
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        *("array", "list", "tensor", "mapping", "sample"),
+        pytest.param("file", marks=pytest.mark.xfail(reason="a known issue")),
+    ],
+)
+def test_change_of_records_that_are_not_read_again_is_refused(save_file, monkeypatch, kind):
+    def create_options(ids):
+        if kind == "file":
+            return {"dataset": FileRecords(save_file(ids))}
+        convert = {"array": np.array, "list": np.ndarray.tolist, "tensor": torch.tensor}.get(kind)
+        values = convert(ids) if convert else np.load(save_file(ids), mmap_mode="r")
+        return {"dataset": Records(values)}
+
+    if kind == "sample":
+        monkeypatch.setattr(record_variables, "MAX_MAPPED_BYTES", 64)
+    snapshot = take_snapshot_at(create_options(IDS), 5)
+    Run(create_options(IDS), 5, snapshot).read_until(6)
+    with pytest.raises(MismatchError, match=r"dataset\.values.*--allow-change dataset"):
+        Run(create_options(EDITED_IDS), 5, snapshot).read_until(6)
+    run = Run(create_options(EDITED_IDS), 5, snapshot, is_input_changed=True)
+    run.read_until(6)
+    assert Run(create_options(EDITED_IDS), 6, run.snapshot).read_until(25)[-1][0] == [49, 48]
+
+
+@pytest.mark.parametrize("num_workers", [0, 1])
+def test_paths_and_the_initial_content_of_a_cache_may_differ(num_workers):
+    def create_options(number):
+        cache = np.zeros(len(IDS))
+        cache[:2] = 100 + number
+        paths = [(f"/scratch-{number}/{index}.png", index) for index in range(len(IDS))]
+        return {"dataset": CachedRecords(IDS, cache=cache, paths=paths), "num_workers": num_workers}
+
+    snapshot = take_snapshot_at(create_options(0), 25)
+    assert Run(create_options(1), 25, snapshot).read_until(26)[0][0] == [0, 1]
+
+
+def test_loop_may_write_to_a_file_that_the_dataset_maps(save_file):
+    path = save_file(IDS)
+
+    def write_label(step):
+        np.load(path, mmap_mode="r+")[-1] = step
+
+    run = Run({"dataset": Records(np.load(path, mmap_mode="r"))})
+    run.read_until(5, write_label)
+    resume = Run({"dataset": Records(np.load(path, mmap_mode="r"))}, 5, run.snapshot)
+    assert resume.read_until(25)[-1][0] == [48, 4]
