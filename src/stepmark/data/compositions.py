@@ -1,7 +1,7 @@
 """Datasets that are made of other datasets."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from numbers import Real
 from typing import Any
 
@@ -93,6 +93,17 @@ class PackedDataset:
 
 
 AnyDataset = Dataset | MixedDataset | PackedDataset
+
+
+def list_inner_datasets(dataset: AnyDataset) -> Iterator[Dataset]:
+    """Yield `dataset`, or those that it mixes or packs."""
+    if isinstance(dataset, PackedDataset):
+        yield from list_inner_datasets(dataset.documents)
+    elif isinstance(dataset, MixedDataset):
+        for inner in dataset.datasets:
+            yield from list_inner_datasets(inner)
+    else:
+        yield dataset
 
 
 def check_dataset(dataset: object) -> None:

@@ -1,6 +1,6 @@
 """Datasets whose records come from a function of their ids."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
@@ -37,7 +37,7 @@ class GeneratedDataset:
     """Records computed by `generate(ids)`, a pure vectorised function of an int64 array.
 
     Pass either `shard_sizes`, or `record_count` and optionally `shard_count`. `version` enters the
-    fingerprint in place of the function, so it should name whatever the records depend on.
+    fingerprint, so it should name what the records depend on besides the job's code and arguments.
     """
 
     def __init__(
@@ -70,6 +70,10 @@ class GeneratedDataset:
 
     def read_records(self, ids: IntArray) -> Any:
         return self._generate(ids)
+
+
+def list_functions(datasets: Iterable[Dataset]) -> list[object]:
+    return [dataset._generate for dataset in datasets if isinstance(dataset, GeneratedDataset)]
 
 
 def _check_shard_sizes(shard_sizes: Sequence[int] | IntArray) -> IntArray:

@@ -10,10 +10,24 @@ import msgspec
 from stepmark.data.arguments import check_integer
 from stepmark.data.batch import Batch
 from stepmark.data.batch_reader import BatchReader, Schedule
-from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset, check_dataset
-from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor
+from stepmark.data.compositions import (
+    AnyDataset,
+    MixedDataset,
+    PackedDataset,
+    check_dataset,
+    list_inner_datasets,
+)
+from stepmark.data.cursor import (
+    Cursor,
+    adapt_cursor,
+    check_function_digest,
+    decode_cursor,
+    restore_windows,
+)
+from stepmark.data.function_digest import compute_function_digest
+from stepmark.data.generated import list_functions
 from stepmark.data.opening import check_packing_options, open_source
-from stepmark.data.order.streams import Position, ReadSettings
+from stepmark.data.order.streams import Position, ReadSettings, RecordSource
 from stepmark.data.shares import compare_listings, compare_shares
 from stepmark.data.source import InputContext
 from stepmark.data.transforms import Transform
@@ -82,6 +96,7 @@ class Loader:
         self._skip_malformed = bool(skip_malformed)
         check_packing_options(dataset, epochs, skip_steps)
         self._schedule: Schedule | None = None
+        self._function_digest: int | None = None
         self._reader: BatchReader | None = None
         self._is_started = False
         self._batch: Batch | None = None
@@ -132,6 +147,8 @@ class Loader:
         return self._reader.prefetcher.ready_count if self._reader and self._is_started else 0
 
     def open(self, context: InputContext) -> None:
+        if functions := list_functions(list_inner_datasets(self._dataset)):
+            self._function_digest = compute_function_digest(functions, context.is_job_module)
         self._schedule = self._create_schedule(context)
 
     def get_fingerprint(self) -> dict[str, str]:
@@ -148,6 +165,8 @@ class Loader:
         schedule = self._get_schedule()
         source, settings = schedule.source, schedule.settings
         step_count = schedule.count_steps(self._create_first_cursor(schedule))
+        if cursor is None:
+            self._check_skip_steps(source)
         if cursor is None and not 0 <= step <= step_count:
             raise MismatchError(
                 f"cannot start at step {step}: the loader has {step_count} steps with "
@@ -155,6 +174,9 @@ class Loader:
             )
         self.close()
         saved = decode_cursor(cursor, step, source, settings, self.get_fingerprint())
+        check_function_digest(saved, self._function_digest, settings.context.accepted_changes)
+        saved = restore_windows(saved, source, settings)
+        saved = msgspec.structs.replace(saved, function_digest=self._function_digest)
         self._reader = BatchReader(
             schedule, adapt_cursor(saved, source, settings, self._skip_steps)
         )
@@ -199,14 +221,19 @@ class Loader:
             self._transform is not None or isinstance(self._dataset, MixedDataset | PackedDataset),
         )
         source = open_source(self._dataset, settings)
+        # A cursor includes the skipped steps, in the batches and epochs of their time.
+        if context.saved_fingerprint.get("skip_steps") != str(self._skip_steps):
+            self._check_skip_steps(source)
+        return Schedule(
+            source, settings, self._max_steps, self._prefetch, self._transform, self._seed
+        )
+
+    def _check_skip_steps(self, source: RecordSource) -> None:
         total = self._epochs and source.count_steps(Position(), self._epochs)
         if total is not None and self._skip_steps > total:
             raise UsageError(
                 f"skip_steps={self._skip_steps} exceeds the {total} steps of epochs={self._epochs}"
             )
-        return Schedule(
-            source, settings, self._max_steps, self._prefetch, self._transform, self._seed
-        )
 
     def _create_first_cursor(self, schedule: Schedule) -> Cursor:
         cursor = Cursor(0, Position(), 0, schedule.source.order_digest)

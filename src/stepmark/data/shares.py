@@ -1,9 +1,8 @@
 """Checks that the ranks of Loader.iterate_share divide one dataset in one order."""
 
 from collections import Counter
-from collections.abc import Iterator
 
-from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
+from stepmark.data.compositions import AnyDataset, list_inner_datasets
 from stepmark.data.formats.file_dataset import FileDataset
 from stepmark.data.index.gathering import gather_results
 from stepmark.data.rules import apply_rule, get_rules_version
@@ -16,7 +15,7 @@ def compare_listings(context: InputContext, dataset: AnyDataset) -> None:
 
     Each rank then opens the dataset alone, and the first to finish fixes the files for all.
     """
-    file_datasets = list(_list_file_datasets(dataset)) if get_rules_version() > 1 else []
+    file_datasets = _list_file_datasets(dataset) if get_rules_version() > 1 else []
     flags = context.all_gather(bytes(inner.has_fixed_files() for inner in file_datasets))
     if len(set(map(len, flags))) > 1:
         return  # compare_shares reports it.
@@ -43,7 +42,7 @@ def compare_shares(context: InputContext, dataset: AnyDataset, settings: dict[st
         message = f"the loader of iterate_share differs between ranks: {difference}"
         if name != "dataset":
             raise MismatchError(f"{message}. Give every rank the same arguments.")
-        file_datasets = list(_list_file_datasets(dataset))
+        file_datasets = _list_file_datasets(dataset)
         if len(set(context.all_gather(b"%d" % len(file_datasets)))) == 1:
             for file_dataset in file_datasets:
                 file_dataset.compare_files(context)
@@ -52,11 +51,5 @@ def compare_shares(context: InputContext, dataset: AnyDataset, settings: dict[st
         raise error
 
 
-def _list_file_datasets(dataset: AnyDataset) -> Iterator[FileDataset[object]]:
-    if isinstance(dataset, PackedDataset):
-        yield from _list_file_datasets(dataset.documents)
-    elif isinstance(dataset, MixedDataset):
-        for inner in dataset.datasets:
-            yield from _list_file_datasets(inner)
-    elif isinstance(dataset, FileDataset):
-        yield dataset
+def _list_file_datasets(dataset: AnyDataset) -> list[FileDataset[object]]:
+    return [inner for inner in list_inner_datasets(dataset) if isinstance(inner, FileDataset)]

@@ -7,6 +7,7 @@ from typing import Protocol, TypeVar
 
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
+from stepmark.state.sources import is_installed_module
 
 BatchT = TypeVar("BatchT", covariant=True)
 
@@ -48,6 +49,7 @@ class InputContext:
         create_origin_finder: Its result is valid until the state changes.
         job_ranks: The job's rank for each `rank`, if only some of its ranks take part.
         file_lists: None outside a worker.
+        is_job_module: Tells the job's modules from libraries, by their names.
     """
 
     rank: int
@@ -66,6 +68,7 @@ class InputContext:
     create_origin_finder: Callable[[], FindOrigin] | None = None
     job_ranks: tuple[int, ...] = ()
     file_lists: FileListStore | None = None
+    is_job_module: Callable[[str], bool] = lambda name: not is_installed_module(name)
 
 
 class BatchSource(Protocol[BatchT]):

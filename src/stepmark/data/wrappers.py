@@ -35,6 +35,9 @@ def open_user_dataset(dataset: Dataset, context: InputContext) -> DatasetLayout:
     token = wrapper_scope.set(scope)
     try:
         layout = compute_layout(dataset)
+        if not scope.agree_on_call(""):  # Every rank then gets the order of a cached wrapper.
+            scope.layouts.clear()
+        scope.is_lockstep = False
         for inner, inner_layout in scope.layouts.items():
             # A subclass may override get_shard_sizes, whereas the layout has those of the files.
             if np.array_equal(FileDataset.get_shard_sizes(inner), dataset.get_shard_sizes()):  # type: ignore[arg-type]

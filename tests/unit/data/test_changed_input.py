@@ -185,3 +185,93 @@ def test_stored_cursor_is_refused_unless_its_order_is_known(stored_job, record_c
         stored_job.run_steps(dataset, 4, epochs=2, seed=seed)
     counts = stored_job.run_steps(dataset, 4, ["order"], epochs=2, seed=seed)
     assert counts == count_range(record_count, repeat_count=2 - epoch)
+
+
+def test_batch_size_may_grow_beyond_the_skipped_steps_of_a_new_job():
+    job, options = Job(world_size=1), {"skip_steps": 60, "shuffle": False}
+    counts = job.run_steps(create_numbers(1000), 10, max_steps=10, **options)
+    counts += job.run_steps(create_numbers(1000), 20, **options)
+    assert counts == count_range(600, 1000)
+
+
+class SizedRecords(BinaryDataset):
+    """As in Parquet, the size of a block in memory does not depend on its record count."""
+
+    def __init__(self, path, block_bytes):
+        super().__init__(path, record_size=8, dtype="<i8")
+        self.block_bytes = block_bytes
+
+    def open(self, context):
+        return replace(super().open(context), block_bytes=self.block_bytes)
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_longer_records_in_the_same_blocks_continue_the_epoch(tmp_path, is_mixed):
+    for index in range(40):
+        np.arange(10 * index, 10 * index + 10).tofile(tmp_path / f"{index:02}.bin")
+
+    def create_dataset(block_bytes):
+        dataset = SizedRecords(tmp_path / "*.bin", block_bytes)
+        return MixedDataset([dataset], [1]) if is_mixed else dataset
+
+    job = Job(2, tmp_path)
+    counts = job.run_steps(create_dataset(2**21), 5, max_steps=13)
+    counts += job.run_steps(create_dataset(2**22), 5, max_steps=26)
+    counts += job.run_steps(create_dataset(2**22), 5)
+    assert counts == count_range(400)
+
+
+GENERATOR_SOURCE = """
+import argparse, functools
+import numpy as np
+
+args = argparse.Namespace(seed=1, epochs=2)
+config = {"scale": 3, "max_steps": 4}
+TABLE = np.full(100, 5)
+UNUSED = 6
+
+
+class Labels:
+    def __init__(self):
+        self.offset = 7
+
+    def add_offset(self, ids, options):
+        return ids + self.offset + options.seed + 8
+
+
+def generate(labels, factor, ids):
+    values = [labels.add_offset(id, args) * config["scale"] for id in ids]
+    return np.array(values) * factor + TABLE[ids]
+
+
+function = functools.partial(generate, Labels(), 9)
+"""
+
+
+def create_generated_mix(source):
+    namespace = {"__name__": "generator_job"}
+    exec(source, namespace)
+    return MixedDataset([GeneratedDataset(namespace["function"], record_count=100)], [1])
+
+
+@pytest.mark.parametrize(
+    "old", ["seed=1", 'scale": 3', "100, 5", "offset = 7", "seed + 8", "Labels(), 9"]
+)
+def test_edit_that_reaches_the_function_of_a_generated_dataset_is_refused(old):
+    job = Job(world_size=1)
+    job.run_steps(create_generated_mix(GENERATOR_SOURCE), 5, max_steps=2)
+    dataset = create_generated_mix(GENERATOR_SOURCE.replace(old, f"{old}0"))
+    with pytest.raises(MismatchError, match="--allow-change dataset"):
+        job.run_steps(dataset, 5, ["code"])
+    job.run_steps(dataset, 5, ["code", "dataset"], max_steps=4)
+    job.run_steps(dataset, 5, ["args"])
+    assert job.step == 20
+
+
+def test_edit_that_does_not_reach_the_function_of_a_generated_dataset_is_accepted():
+    job, source = Job(world_size=1), f"\n\n{GENERATOR_SOURCE}"
+    job.run_steps(create_generated_mix(GENERATOR_SOURCE), 5, max_steps=2)
+    for old in ("epochs=2", 'max_steps": 4', "UNUSED = 6"):
+        source = source.replace(old, f"{old}0")
+    job.run_steps(create_generated_mix(source), 5, ["code", "args"])
+    assert job.step == 20

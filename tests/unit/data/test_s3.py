@@ -1,6 +1,7 @@
 """File datasets on a real S3 server, with injected errors."""
 
 import copy
+import multiprocessing
 import random
 import socket
 import threading
@@ -162,3 +163,19 @@ def test_wrong_secret_and_missing_objects_are_not_retried(tmp_path, s3_server, p
     with pytest.raises(DataError, match="signature"):
         open_loader(JsonlDataset(f"{prefix}/*", storage_options=options), tmp_path)
     assert "retrying" not in caplog.text
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_process_reads_through_its_own_client(dataset):
+    assert dataset.get_shard_sizes() == [1, 2]
+    context = multiprocessing.get_context("fork")
+    receiver, sender = context.Pipe(duplex=False)
+    child = context.Process(target=lambda: sender.send(dataset.read_records([2, 0])), daemon=True)
+    child.start()
+    sender.close()
+    try:
+        assert receiver.poll(60) and receiver.recv() == [3, 1]
+    finally:
+        child.kill()
+        child.join()
+    assert dataset.read_records([1]) == [2]

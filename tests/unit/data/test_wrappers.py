@@ -1,5 +1,6 @@
 """A user's dataset that selects records of a file dataset."""
 
+import functools
 import os
 from dataclasses import replace
 
@@ -12,6 +13,7 @@ from stepmark.data.formats import block_readers
 from stepmark.data.index import indexing
 from tests.unit.data.support import (
     FORMATS,
+    ThreadGroup,
     create_context,
     read_batches,
     read_values,
@@ -165,3 +167,26 @@ def test_overrides_of_a_file_dataset_take_effect(tmp_path, subclass, expected):
     dataset = subclass(write_jsonl_shards(tmp_path / "data", [3, 2]))
     assert [record["id"] for record in read_values(dataset, tmp_path)] == expected
     assert sorted(row["id"] for batch in Loader(dataset, 2) for row in batch.records) == expected
+
+
+class CachingWrapper:
+    def __init__(self, paths):
+        inner = JsonlDataset(paths)
+        self.get_shard_sizes = functools.cache(inner.get_shard_sizes)
+        self.get_fingerprint = functools.cache(inner.get_fingerprint)
+        self.read_records = inner.read_records
+
+
+@pytest.mark.parametrize("cached_ranks", [[], [0], [1, 2]])
+def test_ranks_agree_on_the_order_if_only_some_have_cached_the_sizes(tmp_path, cached_ranks):
+    paths = write_jsonl_shards(tmp_path / "data", [3000, 2000])
+
+    def read_ids(context):
+        loader = Loader(CachingWrapper(paths), 500)
+        if context.rank in cached_ranks:
+            loader.count_steps(context)
+        loader.open(context)
+        return [record["id"] for *_, records in read_batches(loader) for record in records]
+
+    shares = ThreadGroup([tmp_path] * 3).run_ranks(read_ids)
+    assert sorted(np.concatenate(shares)) == list(range(5000))

@@ -1,5 +1,6 @@
 """Shard files on a local file system or behind fsspec."""
 
+import copy
 import errno
 import functools
 import os
@@ -141,11 +142,13 @@ class _RemoteFiles(ShardFiles):
         import fsspec
 
         try:
-            self._filesystem, _ = fsspec.url_to_fs(urls[0], **_copy_options(storage_options))
+            filesystem, _ = fsspec.url_to_fs(urls[0], **_copy_options(storage_options))
+            self._filesystems = {os.getpid(): filesystem}
             paths = [self._resolve_url(url, storage_options) for url in urls]
         except (ImportError, ValueError) as error:
             raise UsageError(redact_credentials(f"cannot open {urls[0]!r}: {error}")) from error
         isolate_client_draws()
+        _register_fork_handler()
         self._listed_entries: dict[str, Any] = {}
         if queries := dict(_split_query(path) for path in paths if _HTTP_QUERY.match(path)):
             self._queries = queries
@@ -153,6 +156,16 @@ class _RemoteFiles(ShardFiles):
         url_prefix = "" if "://" in paths[0] else f"{_get_scheme(urls[0])}://"
         super().__init__(paths, match_directory, url_prefix)
         self._set_probe(paths[0].removeprefix(self.root))
+
+    @property
+    def _filesystem(self) -> Any:
+        """A forked child needs its own event loop and connections, and must not close its parent's.
+
+        A copy is constructed from the same arguments.
+        """
+        if (process_id := os.getpid()) not in self._filesystems:
+            self._filesystems[process_id] = copy.copy(next(iter(self._filesystems.values())))
+        return self._filesystems[process_id]
 
     def _resolve_url(self, url: str, storage_options: Mapping[str, Any]) -> str:
         """Return the path in the file system."""
@@ -280,6 +293,14 @@ class _RemoteFiles(ShardFiles):
         self, function: Callable[[], ResultT], name: str, cancelled: threading.Event | None = None
     ) -> ResultT:
         return call_with_retries(function, f"cannot read {self.get_path(name)!r}", cancelled)
+
+
+@functools.cache
+def _register_fork_handler() -> None:
+    """fsspec 2024.12 leaves a forked child with its parent's event loop, which has no thread."""
+    import fsspec.asyn
+
+    os.register_at_fork(after_in_child=fsspec.asyn.reset_lock)
 
 
 def _copy_options(value: Any) -> Any:

@@ -101,7 +101,8 @@ class FileDataset(ABC, Generic[WindowT]):
         return {**vars(self), "_opened": None}
 
     def _open_once(self) -> tuple[DatasetLayout, RandomAccessReader]:
-        if (scope := wrapper_scope.get()) and self not in scope.layouts:
+        scope = wrapper_scope.get()
+        if scope and self not in scope.layouts and scope.agree_on_call(self._format_name):
             scope.layouts[self] = self.open(scope.context)
         return self._open_locally()
 

@@ -41,12 +41,16 @@ class MixedSource(RecordSource):
             for index, source in enumerate(sources)
             if isinstance(source, EpochSource)
         }
+        self._current_epoch = 0, range(0)
+
+    @property
+    def order_digest(self) -> int:
         # A PackedDataset has its own cursor, which stays valid with other weights.
         weights = self.schedule.weights if self._record_counts else ()
-        self.order_digest = derive_key(
-            *(source.order_digest for source in sources), *map(repr, weights)
-        )
-        self._current_epoch = 0, range(0)
+        return derive_key(*(source.order_digest for source in self.sources), *map(repr, weights))
+
+    def list_epoch_sources(self) -> list[EpochSource]:
+        return [inner for source in self.sources for inner in source.list_epoch_sources()]
 
     def find_end(self, epochs: int) -> int:
         """Return the global position at which every dataset has been read `epochs` times."""

@@ -24,7 +24,7 @@ from stepmark.data.layout import divide_up
 from stepmark.data.order.mixing import MixedSource
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.records import list_records
-from stepmark.data.order.streams import Chunk, Position, RecordSource, RecordStream
+from stepmark.data.order.streams import Chunk, EpochSource, Position, RecordSource, RecordStream
 from stepmark.errors import DataError, MismatchError, UsageError
 
 _READ_DOCUMENTS = 64
@@ -42,7 +42,13 @@ class PackedSource(RecordSource):
             f"packed(sequence_length={dataset.sequence_length}, separator_token="
             f"{dataset.separator_token}, pad_token={dataset.pad_token}) {documents.fingerprint}"
         )
-        self.order_digest = derive_key("packed", documents.order_digest)
+
+    @property
+    def order_digest(self) -> int:
+        return derive_key("packed", self.documents.order_digest)
+
+    def list_epoch_sources(self) -> list[EpochSource]:
+        return self.documents.list_epoch_sources()
 
     def count_steps(self, start: Position, epochs: int) -> None:
         return None

@@ -88,15 +88,21 @@ class RecordSource(ABC):
     """An opened dataset.
 
     Attributes:
-        order_digest: Equal for two sources only if each position has the same id in both.
         has_user_code: Reading calls a dataset that may draw from a global generator.
         needs_agreement: Ranks advance at different rates, so they gather their epoch and end.
     """
 
     fingerprint: str
-    order_digest: int
     has_user_code: bool
     needs_agreement = False
+
+    @property
+    @abstractmethod
+    def order_digest(self) -> int:
+        """Equal for two sources only if each position has the same id in both."""
+
+    @abstractmethod
+    def list_epoch_sources(self) -> list["EpochSource"]: ...
 
     def advance_position(self, position: Position, step_count: int, batch_size: int) -> Position:
         """`step_count` may be negative."""
@@ -203,7 +209,6 @@ class EpochSource(RecordSource):
         self.fingerprint = layout.fingerprint
         self.has_user_code = has_user_code
         self.window_blocks = settings.shuffle_blocks or layout.choose_window_blocks()
-        self.order_digest = self._compute_order_digest()
         self._longest_share = divide_up(layout.record_count, settings.context.world_size)
 
     def advance_position(self, position: Position, step_count: int, batch_size: int) -> Position:
@@ -224,7 +229,11 @@ class EpochSource(RecordSource):
     ) -> RecordStream:
         return _EpochStream(self, start, cancelled)
 
-    def _compute_order_digest(self) -> int:
+    def list_epoch_sources(self) -> list["EpochSource"]:
+        return [self]
+
+    @property
+    def order_digest(self) -> int:
         """It covers each input of EpochOrder."""
         layout, runs = self.layout, self.layout.sequential_runs
         if self.settings.seed is None:

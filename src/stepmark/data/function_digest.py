@@ -1,0 +1,123 @@
+"""Tells whether a change of code or arguments has reached the function of a GeneratedDataset.
+
+The digest covers the job's functions that it can call, and the values that they name. Of an object,
+module or dict of settings, only the named entries count: `args.seed`, but not `args.epochs`.
+"""
+
+import gc
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import cache, partial
+from itertools import islice
+from types import CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from stepmark.data.array_samples import compute_sample_digest
+from stepmark.data.digests import compute_value_digest
+from stepmark.encoding import is_library_instance
+from stepmark.state.codec.containers import compute_sort_key
+from stepmark.state.codec.instances import get_class_name, get_fields, get_package, is_immutable
+from stepmark.state.variables.scopes import read_class_attributes
+
+_MAX_ARRAY_BYTES = 2**20
+_MAX_ITEM_COUNT = 1024
+_MAX_VALUE_COUNT = 50_000
+
+
+def compute_function_digest(
+    functions: Iterable[object], is_job_module: Callable[[str], bool]
+) -> int:
+    """It is equal in all processes, unless such a value depends on the process."""
+    reader, roots = _ValueReader(is_job_module), list(functions)
+    while True:  # A function that is found later may name an attribute of an earlier object.
+        name_count = len(reader.names)
+        descriptions = list(islice(reader.describe_values(roots), _MAX_VALUE_COUNT))
+        if len(reader.names) == name_count:
+            return xxhash.xxh3_64_intdigest(ascii(descriptions).encode())
+
+
+class _ValueReader:
+    def __init__(self, is_job_module: Callable[[str], bool]) -> None:
+        self.names = {"__call__", "__getitem__", "__wrapped__", "__bases__"}
+        """The identifiers and strings in the code that has been read."""
+        self._is_job_module = cache(is_job_module)
+
+    def describe_values(self, roots: list[object]) -> Iterator[object]:
+        pending, visited = deque[Any](roots), dict[int, object]()
+        while pending:
+            cls = type(value := pending.popleft())
+            if cls in (str, bytes):
+                yield value[:: 1 + len(value) // _MAX_ARRAY_BYTES]
+            elif is_immutable(value) and not issubclass(cls, type):
+                yield compute_sort_key(value)
+            # Whether the compiler shares equal constants depends on the rest of the module.
+            elif cls in (tuple, frozenset) or id(value) not in visited:
+                visited[id(value)] = value
+                description, children = self._split_value(value)
+                yield description
+                pending += children
+
+    def _split_value(self, value: Any) -> tuple[object, Iterable[object]]:
+        cls = type(value)
+        if cls is CodeType:
+            self.names.update(value.co_names, (c for c in value.co_consts if type(c) is str))
+            return (value.co_code, value.co_names), value.co_consts
+        if cls is FunctionType:
+            return self._split_function(value)
+        if cls is MethodType:
+            return "method", (value.__func__, value.__self__)
+        if cls in (staticmethod, classmethod, property):
+            return cls.__name__, [value.fget if cls is property else value.__func__]
+        if issubclass(cls, partial):
+            return sorted(value.keywords), (value.func, value.args, *value.keywords.values())
+        if issubclass(cls, np.ndarray) and not value.dtype.hasobject:
+            return compute_sample_digest(value, _MAX_ARRAY_BYTES), ()
+        if is_library_instance(value, "torch", "Tensor"):
+            is_small = value.numel() * value.element_size() <= _MAX_ARRAY_BYTES
+            return compute_value_digest(value) if is_small else str(value.shape), ()
+        if issubclass(cls, dict):
+            items = list(islice(dict.items(value), _MAX_ITEM_COUNT))
+            return "dict", [i for i in items if type(i[0]) is str and i[0] in self.names] or items
+        if issubclass(cls, tuple) and hasattr(cls, "_fields"):
+            return self._select_fields(dict(zip(value._fields, value, strict=True)))
+        if cls in (list, tuple):
+            return len(value), value[:: 1 + len(value) // _MAX_ITEM_COUNT]
+        if cls in (set, frozenset):
+            return compute_sort_key(frozenset(filter(is_immutable, value))), ()
+        if issubclass(cls, range | np.dtype):
+            return str(value), ()
+        if issubclass(cls, type):
+            if self._is_job_module(str(value.__module__)):
+                return self._select_fields(read_class_attributes(value))
+            return get_class_name(value), ()
+        if issubclass(cls, ModuleType):
+            is_own = self._is_job_module(value.__name__)
+            return self._select_fields(vars(value)) if is_own else (value.__name__, ())
+        if get_package(cls) == "stepmark" and not self._is_job_module(cls.__module__):
+            return get_class_name(cls), ()
+        names, fields = self._select_fields(get_fields(value))
+        return names, (cls, *fields)
+
+    def _split_function(self, function: FunctionType) -> tuple[object, Iterable[object]]:
+        """A library's function may be a decorator's wrapper around one of the job."""
+        if not self._is_job_module(str(function.__globals__.get("__name__"))):
+            return function.__qualname__, self._select_fields(vars(function))[1]
+        code, namespace = function.__code__, function.__globals__
+        cells = gc.get_referents(*function.__closure__ or ())
+        variables = [namespace[name] for name in _list_names(code) if name in namespace]
+        defaults = (function.__defaults__, *(function.__kwdefaults__ or {}).values())
+        return "function", (code, *defaults, *cells, *variables)
+
+    def _select_fields(self, fields: Mapping[str, Any]) -> tuple[object, Iterable[object]]:
+        names = sorted(self.names.intersection(fields))
+        return names, [fields[name] for name in names]
+
+
+def _list_names(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if type(constant) is CodeType:
+            yield from _list_names(constant)
