@@ -61,7 +61,6 @@ class LoaderResume:
 
     def run_attempts(self) -> None:
         """Afterwards, the reader returns the batch of `step`. Raise MismatchError if it cannot."""
-        self._compare_records()
         report_progress = partial(self._context.report_progress, "reading the input again")
         failure, attempts = "", list(self._generate_attempts())
         for attempt in attempts:
@@ -79,6 +78,7 @@ class LoaderResume:
                     failure,
                 )
             if not (failure := self._run_attempt(attempt, report_progress)):
+                self._compare_records()  # A batch that differs is the more specific error.
                 return
             self._has_used_loader = True  # Its trial could not run, and it has changed the objects.
         raise MismatchError(
