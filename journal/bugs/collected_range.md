@@ -1,12 +1,17 @@
-Status: open
+Status: open in part. A comprehension or wrapper of the job's own, and a pool that iterates in another thread, are not detected.
 
-# `list(worker.steps(state, range(n)))` finishes the job with the initial state
+# `list(worker.steps(state, range(n)))` finished the job with the initial state
 
 - **Found by** the tester of the worker, a model.
-- **Symptom.** The job exits 0 with `total` 0 instead of 9900.
-- **Cause.** An integer cannot record that it was read, and nothing compares `state` with the final checkpoint.
+- **Symptom.** The job exited 0 with `total` 0 instead of 9900.
+- **Cause.** An integer cannot record that it was read.
 - **Failed attempt.** Commit c726d2d failed a new job if no step had an effect and `state` changed afterwards. It missed
   a recovery and a second launch, and it [failed correct jobs](search_without_matches_fails.md), so it was removed.
-- **Not tried.** `list`, `tuple` and `sorted` call their argument's `__length_hint__`, and a `for` loop does not. An
-  iterator class could raise there, before any commit. That would not cover a comprehension or a pool's `map`.
-- **Test.** `worker/collected_range` in `tests/known_bugs` is expected to fail.
+- **Fix.** For the first batch of each process, a trace function waits for the first line of code outside the standard
+  library and progress bars (`worker/read_ahead.py`). If the next request comes first, the batch was not applied, and the
+  job fails before it commits a step. Unlike `__length_hint__`, this covers `enumerate`, `pairwise` and `Executor.map`, and
+  accepts Rich's `track`.
+- **Test.** `tests/unit/worker/test_read_ahead.py`, with the expected failure, and `collect_range` in
+  `tests/cluster/acceptance/test_errors.py`. The script holds.
+- **Cost.** One traced line in each process. A loop with no Python code at all, such as `list(map(c_function, steps))`, is
+  refused.

@@ -1,17 +1,22 @@
-Status: open
+Status: open in part. A dataset at a URL, or one of which the job writes only some files, must keep its bytes.
 
-# A job that packs its validation set again fails its recovery
+# A job that wrote a dataset again failed its recovery
 
-**Found by** the archive tester, a model. Rank 0 wrote `validation.tar` before the loop with new modification times, and
-the first recovery raised `DataError`. Release 0.3.0 recovered.
+**Found by** the archive tester and the tester of users' programs (`dataset_written_in_step_fails_recovery`), both models.
+The job wrote a tar file before its loop, or a JSONL file with timestamps in each step, and the first recovery raised
+`DataError`. Release 0.3.0 recovered.
 
-**Cause.** The launch's file list now covers validation sets, and block digests cover tar headers. This is the check
-that [validation_files_change_at_recovery](validation_files_change_at_recovery.md) needs.
+**Cause.** The launch's file list fixed the content of every dataset, as
+[validation_files_change_at_recovery](validation_files_change_at_recovery.md) needs.
 
-**Fix.** None. Undoing the check would bring back a wrong answer in place of a refusal. A digest of only the members'
-names and contents would tell the two cases apart, but changes the fingerprint of every tar dataset, and was not
-attempted. The manual states the requirement.
+**Fix.** If all files are newer than the worker's process when the launch first opens them, the job has written them, and
+the list fixes only their names. Paths without a wildcard then need no list, so such a step waits for no record write. The
+record keeps the newest 256 of the other such lists, which bounds its growth. Files that preceded the job are checked as
+before.
 
-**Test.** None. The script still fails.
+**Test.** `test_job_may_write_its_files_again_with_other_bytes` in `tests/unit/data/test_launch_lists.py`, with an expected
+failure after it, and `tests/unit/coordinator/test_file_list_records.py`. Both scripts hold.
 
-**Cost.** Such a job must write the same bytes, or write the file once.
+**Cost.** A recovery lists such a dataset, and scans the files whose times have changed. If another program delivers a whole
+validation set during the launch and later changes it, a recovery reads the new content, as in 0.3.0. A training set is
+still compared by its fingerprint.

@@ -203,6 +203,17 @@ def test_job_may_write_its_files_again_with_other_bytes(tmp_path, monkeypatch, p
     assert launch.open_dataset(*machines, pattern=pattern) == (["000.jsonl"], [4])
 
 
+@pytest.mark.xfail(raises=DataError, reason="a known issue: only local files show who wrote them")
+def test_job_may_write_the_files_of_a_url_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    file_lists = MemoryFileLists()
+    for size in (3, 4):
+        simulate_process_restart()
+        dataset = JsonlDataset(f"local://{write_jsonl_shards(tmp_path / 'data', [size])}")
+        dataset.open(replace(create_context(tmp_path / f"cache-{size}"), file_lists=file_lists))
+        assert dataset.get_shard_sizes() == [size]
+
+
 def test_new_content_of_files_that_preceded_the_job_is_refused(tmp_path, launch, monkeypatch):
     monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
     for path in (tmp_path / "data").iterdir():
