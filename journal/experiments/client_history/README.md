@@ -9,13 +9,15 @@ python recorder.py runs 7 240                 # seed 7, about 240 s of faults; a
 python recorder.py runs 8 0 create            # only faults during --create (about 30 s)
 python recorder.py runs 9 600 long            # faults of 130 to 320 s; not in the default mix
 python checker.py runs/7                      # exits 1 on a violation; HISTORY_VERBOSE=1 also lists refused requests
-python checker.py --self-test runs/7          # plants 19 violations; use a complete run of several ranks, without rollback or migrate
+python checker.py --self-test runs/7          # plants 20 violations; use a complete run of several ranks, without rollback or migrate
 python show_history.py runs/7 60 90
+python local_disk_faults.py runs 10 120       # `stepmark run` with temporary errors of its one disk; checks itself
 ```
 
 | Variable | Effect |
 |---|---|
-| `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. |
+| `HISTORY_LAYOUT` | A key of `LAYOUTS`; by default the seed selects it. With failure domains or one rank: `racks3x2`, `racks5`, `racks4_witnesses`, `one_rank`. Only this variable selects `wide19`, `racks18` (both relay the record) and `uneven_racks` (storage nodes without a vote). |
+| `HISTORY_S3=1` | Archives to SeaweedFS (`weed` on `PATH`) in the bridge's namespace, through the proxy in `s3_server.py`. |
 | `HISTORY_COORDINATORS` | `--coordinators`, 1 to 3; by default the seed selects it. |
 | `HISTORY_KNOWN=1` | Adds triggers of known losses: `EIO` on reads, a pause before the loss of two domains, and a repeated `--create` with `--storage-nodes 3`. |
 
@@ -25,13 +27,15 @@ python show_history.py runs/7 60 90
 - Every run has faults during `--create`, timed by the size of the `control` files.
 - Faults: `disk_error` and `disk_delay` (`disk_faults.c`, through `LD_PRELOAD`: ten kinds of error, hangs and delays, on 5 to 100% of the
   calls of one, two or all machines), `rack`, `client_cut` and `bandwidth`.
+- With S3: `s3_error` (5xx, closed connections, lost or truncated replies, and delayed requests or replies), `s3_cut`, and the episode `s3_storm`.
+- `lose_reported_domains` destroys as many domains as `redundancy` allows, directly after other faults.
 - Episodes: `disk_storm`, `partition`, `long`, `lose_domains`, `swap_directories`, `staggered_sigterm` and `restart_coordinators`.
-- Checks: `client_reports_loss`, `drained_machine_runs_rank` and `stale_read_in_partition`. The last two have never fired, and the
-  self-test does not plant them. `[compare: NAME]` after a violation names a known bug with that symptom; confirm it with `show_history.py`.
+- Checks: `client_reports_loss`, `drained_machine_runs_rank` and `stale_read_in_partition`. The self-test does not plant
+  the second. `[compare: NAME]` after a violation names a known bug with that symptom; confirm it with `show_history.py`.
 
 ## Limits
 
 - The random schedules met only one of the core tester's eight finds. The others came from reading, so a clean run shows little about narrow windows.
-- Not recorded: changed options or code between launches, a disk of another job, offline `--dir` readers, S3, delayed packets (no netem),
-  and more than 16 storage nodes. Liveness bounds are loose (100 s), and the promises on datasets, state and PyTorch are not checked.
+- Not recorded: changed options or code between launches, a disk of another job, delayed packets (no netem),
+  a machine that never returns, and more than 19 storage nodes. Liveness bounds are loose (100 s), and the promises on datasets, state and PyTorch are not checked.
 - The checker ignores tracebacks of `OSError`, which the injected disk errors cause while a node starts.
