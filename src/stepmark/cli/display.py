@@ -1,21 +1,18 @@
 """Shows a job's progress: live on a terminal, as plain lines otherwise."""
 
 import datetime
-import io
-import os
 import queue
 import re
-import select
 import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping
-from contextlib import suppress
 from typing import TextIO, cast
 
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
+from stepmark.cli.streams import UnfailingStream, is_terminating, write_line
 from stepmark.protocol.control import JobStatus, RankTimes, TimeProfile
 from stepmark.protocol.lost_variables import describe_lost_variables
 from stepmark.protocol.text import MAX_LISTED_NAMES, join_names
@@ -35,34 +32,6 @@ def escape_controls(text: str) -> str:
 
 def format_duration(seconds: float) -> str:
     return str(datetime.timedelta(seconds=round(min(max(0.0, seconds), _MAX_SECONDS))))
-
-
-def write_line(stream: TextIO, text: str) -> None:
-    _UnfailingStream(stream).write(f"{text}\n")
-
-
-class _UnfailingStream(io.TextIOBase):
-    """Bypasses a stream's buffer, so that a closed reader changes neither job nor exit code."""
-
-    def __init__(self, stream: TextIO) -> None:
-        self._stream = stream
-
-    @property
-    def encoding(self) -> str:  # type: ignore[override]
-        return self._stream.encoding
-
-    def isatty(self) -> bool:
-        return self._stream.isatty()
-
-    def write(self, text: str) -> int:
-        data = text.encode(self.encoding, errors="backslashreplace")
-        with suppress(OSError):
-            while data:
-                try:
-                    data = data[os.write(self._stream.fileno(), data) :]
-                except BlockingIOError:  # Another process has set O_NONBLOCK.
-                    select.select([], [self._stream], [])
-        return len(text)
 
 
 def format_status_line(status: JobStatus) -> str:
@@ -177,7 +146,7 @@ class ProgressDisplay:
     """Progress goes to standard error, and what the job prints to standard output."""
 
     def __init__(self) -> None:
-        stream = cast(TextIO, _UnfailingStream(sys.stderr))
+        stream = cast(TextIO, UnfailingStream(sys.stderr))
         console = Console(file=stream, markup=False, highlight=False, emoji=False)
         self._progress = Progress(
             BarColumn(bar_width=20),
@@ -204,7 +173,9 @@ class ProgressDisplay:
             self._progress.start()
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        if error_type is KeyboardInterrupt:
+            is_terminating.set()
         self._status_lines.put(None)
         self._printer.join()
         if not self._progress.disable:

@@ -13,7 +13,7 @@ import typer
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from stepmark.cli.display import ProgressDisplay, escape_controls, format_status_line, write_line
+from stepmark.cli.display import ProgressDisplay, escape_controls, format_status_line
 from stepmark.cli.help_panels import CLUSTER
 from stepmark.cli.options import (
     DEFAULT_PORT,
@@ -24,6 +24,7 @@ from stepmark.cli.options import (
     parse_hosts,
     use_options,
 )
+from stepmark.cli.streams import is_terminating, write_line
 from stepmark.errors import UsageError
 from stepmark.launch.launcher import run_launch
 from stepmark.launch.plan import LaunchPlan, MachineOptions, plan_local_cluster, plan_machine
@@ -200,7 +201,7 @@ def _launch_job(plan: LaunchPlan, keep_serving: bool = False) -> None:
         read_archive_record(plan.job.archive_url, plan.job.archive_step)
     try:
         with ProgressDisplay() as display:
-            status = run_launch(plan, display, keep_serving)
+            status = run_launch(plan, display, keep_serving, is_terminating=is_terminating)
             display.show_variables(status)
             display.show_launch_warnings(status)
     except KeyboardInterrupt:

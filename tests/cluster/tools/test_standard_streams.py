@@ -1,5 +1,6 @@
 """The state of a command's standard streams changes neither the job nor the exit code."""
 
+import fcntl
 import os
 import pty
 import subprocess
@@ -61,6 +62,17 @@ def test_job_finishes_while_its_reader_is_paused_and_loses_no_line(cluster, star
     cluster.wait()
     log = (cluster.run_dir / "logs/rank-0.log").read_bytes()
     assert list_indexes(log) == list(range(LINE_COUNT))
+
+
+def test_sigterm_ends_the_command_while_its_reader_is_paused(cluster, start_job):
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    start_job(stdout=writer, stderr=writer)
+    os.close(writer)
+    with open(reader, "rb"):
+        wait_until(lambda: cluster.read_events("outcome"))
+        cluster.process.terminate()
+        cluster.wait()
 
 
 def test_job_exits_0_after_its_terminal_has_closed(cluster, start_job, tmp_path):
