@@ -7,6 +7,8 @@ from stepmark.arguments import describe_argument_difference
 ARITHMETIC_SETTING = "arithmetic"
 VERSION_3_CODE_SETTING = "version 3 code"
 """A worker reports it if format version 3 would have had another `code`."""
+HASH_SEED_SETTING = "PYTHONHASHSEED"
+"""A job that began before format version 4 lacks it, and accepts any value."""
 MIXED_ARITHMETIC = "mixed"
 """Its value in a job whose machines may differ in it."""
 

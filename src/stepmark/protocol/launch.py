@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.fingerprint import (
     ARITHMETIC_SETTING,
+    HASH_SEED_SETTING,
     MIXED_ARITHMETIC,
     describe_differences,
     select_code_fingerprint,
@@ -45,7 +46,8 @@ class LaunchRequirements(Struct, frozen=True, array_like=True):
         if environment == self.environment:
             return ""
         is_mixed = self.environment.get(ARITHMETIC_SETTING) == MIXED_ARITHMETIC
-        return describe_differences(self.environment, environment, [ARITHMETIC_SETTING] * is_mixed)
+        ignored = [ARITHMETIC_SETTING] * is_mixed + [*{HASH_SEED_SETTING} - self.environment.keys()]
+        return describe_differences(self.environment, environment, ignored)
 
 
 def extract_options(config: JobConfig) -> LaunchOptions:

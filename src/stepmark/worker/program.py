@@ -11,7 +11,11 @@ import xxhash
 
 from stepmark.errors import MismatchError
 from stepmark.protocol.config import split_target
-from stepmark.protocol.fingerprint import ARITHMETIC_SETTING, VERSION_3_CODE_SETTING
+from stepmark.protocol.fingerprint import (
+    ARITHMETIC_SETTING,
+    HASH_SEED_SETTING,
+    VERSION_3_CODE_SETTING,
+)
 from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 from stepmark.system_calls import create_memory_file
 from stepmark.worker import user_code
@@ -19,6 +23,8 @@ from stepmark.worker.arithmetic import compute_arithmetic_digest
 from stepmark.worker.user_code import LIBRARIES, Import, get_library_name, predict_import
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
+_HASH_SEED = os.environ.get(HASH_SEED_SETTING) or "random"
+"""A value that the job assigns has no effect on this process."""
 
 
 class Program:
@@ -106,12 +112,18 @@ class Program:
 
 def _describe_environment(target: str, args_fingerprint: str, entry_file: Path) -> dict[str, str]:
     name = split_target(target)[1]
-    code = f"{name}@{_combine_digests(user_code.list_module_digests(entry_file))}"
+    # The target's file counts twice, since another module may have a function of the same name.
+    digests = [
+        user_code.get_imported_digest(entry_file),
+        *user_code.list_module_digests(entry_file),
+    ]
+    code = f"{name}@{_combine_digests(digests)}"
     earlier_code = f"{name}@{_compute_version_3_code_digest(entry_file)}"
     return {
         "args": args_fingerprint,
         "code": code,
         **({VERSION_3_CODE_SETTING: earlier_code} if earlier_code != code else {}),
+        HASH_SEED_SETTING: _HASH_SEED,
         "python": ".".join(platform.python_version_tuple()[:2]),
         **{name: str(sys.modules[name].__version__) for name in LIBRARIES if name in sys.modules},
         **{name: os.environ[name] for name in _THREAD_VARIABLES if name in os.environ},

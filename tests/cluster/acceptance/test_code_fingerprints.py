@@ -112,3 +112,23 @@ def test_import_in_a_child_that_does_not_load_the_target_is_compared(
     write_files(tmp_path, {"rates.py": "RATE = 2"})
     log = cluster.run(target, start_method, exit_code=1, **options).read_log()
     assert "rates.py has changed" in log
+
+
+def test_code_tells_apart_two_functions_of_one_name(tmp_path):
+    files = {"pkg/__init__.py": "from . import a, b", "pkg/a.py": JOB, "pkg/b.py": f"{JOB}#"}
+    write_files(tmp_path, {**files, "model.py": ""})
+    first, second = (load_environment(f"pkg.{name}:train", tmp_path, tmp_path) for name in "ab")
+    assert "code is" in describe_difference(first["code"], second)
+
+
+def test_hash_seed_is_compared_unless_the_stored_job_lacks_it(tmp_path, monkeypatch):
+    target, environments = write_project(tmp_path), []
+    write_files(tmp_path, {"src/model.py": "import os; os.environ['PYTHONHASHSEED'] = '7'"})
+    for seed in ("0", "5"):
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        environments.append(load_environment(target, tmp_path, tmp_path / "src"))
+    stored = {name: value for name, value in environments[0].items() if name != "version 3 code"}
+    describe = LaunchRequirements(LaunchOptions(), stored).describe_environment_differences
+    assert describe(environments[1]).startswith("PYTHONHASHSEED is 5, expected 0")
+    del stored["PYTHONHASHSEED"]
+    assert describe(environments[1]) == ""
