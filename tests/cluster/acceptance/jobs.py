@@ -5,6 +5,7 @@ files there hold the job at named points and record what it executed; see suppor
 """
 
 import json
+import logging
 import os
 import random
 import time
@@ -130,8 +131,9 @@ def omit_state(worker):
     state = {"large": np.random.default_rng(0).integers(0, 256, 1 << 20, np.uint8)}
     for batch in worker.steps(state, create_counting_loader(worker, 8)):
         pass_gate(worker, f"step-{batch.step}")
-        os.environ["UNSAVED"] = os.environ.get("UNSAVED", "") + "x" * worker.rank
-        worker.all_reduce(len(os.environ["UNSAVED"]))
+        logger = logging.getLogger("unsaved")  # It is neither saved nor checked.
+        logger.count = getattr(logger, "count", 0) + worker.rank
+        worker.all_reduce(logger.count)
         worker.emit(b"%d\n" % batch.step)
 
 

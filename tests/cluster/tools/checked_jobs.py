@@ -1,5 +1,6 @@
 """Jobs for `stepmark check`. The arguments are the step count and a defect."""
 
+import logging
 import os
 
 import numpy as np
@@ -13,8 +14,8 @@ def train(worker):
     dataset = stepmark.GeneratedDataset(np.copy, record_count=step_count * worker.world_size)
     loader = stepmark.Loader(dataset, batch_size=1, seed=1)
     for batch in worker.steps(state, loader):
-        os.environ["UNSAVED"] = os.environ.get("UNSAVED", "") + "x"  # No snapshot holds it.
-        process_step_count = len(os.environ["UNSAVED"])
+        logger = logging.getLogger("unsaved")  # It is neither saved nor checked.
+        process_step_count = logger.count = getattr(logger, "count", 0) + 1
         state["model"]["weights"] += worker.all_reduce(state["rng"].random(4) * batch.records[0])
         if defect == "global" and worker.rank == 1:
             state["model"]["bias"] += process_step_count
