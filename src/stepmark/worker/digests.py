@@ -60,6 +60,8 @@ class Reference(msgspec.Struct, array_like=True):
     """The one that ran them. A later generation commits a set of local snapshots."""
     has_released_batch_digests: bool = True
     """Release 0.2.0 computed them, with compute_released_batch_digest."""
+    has_released_checksums: bool = True
+    """Up to release 0.3.0, `sent` covered other `torch.distributed` collectives."""
 
 
 class DigestLog:

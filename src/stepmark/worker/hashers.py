@@ -22,6 +22,9 @@ class StepHashers:
         """Add the input of a collective whose order does not count. Any thread may call it."""
         self._checksums.append(checksum)
 
+    def has_checksums(self) -> bool:
+        return bool(self._checksums)
+
     def add_output(self, data: bytes) -> None:
         if self.is_enabled:
             self._output.update(data)

@@ -77,10 +77,12 @@ class ReplayCheck:
             [],
             session.generation,
             has_released_batch_digests=False,
+            has_released_checksums=False,
         )
         if assignment.reference:
             reference = msgspec.msgpack.decode(assignment.reference, type=Reference)
         self._has_released_batch_digests = reference.has_released_batch_digests
+        self._has_released_checksums = reference.has_released_checksums
         self._snapshot_generation: int | None = None
         if (committing := assignment.checkpoint_generation) is not None:
             # An archive's reference has a generation of the job that the archive was made from.
@@ -151,6 +153,8 @@ class ReplayCheck:
         step, state_digests = machine.step, {}
         actual = StepDigests(step, self._batch_digest, *session.hashers.compute_digests())
         expected, stored = self._log.steps.get(step), self.reference_steps.get(step)
+        if stored and self._has_released_checksums and session.hashers.has_checksums():
+            stored.sent = actual.sent
         if stored and not (self._is_program_changed or session.program.has_changed):
             expected = stored
         elif stored and stored.batch != actual.batch:

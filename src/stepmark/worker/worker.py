@@ -13,6 +13,7 @@ from stepmark.errors import StepmarkError, UsageError
 from stepmark.exchange.group import ExchangeGroup
 from stepmark.state.codec.placeholders import check_placeholder_error
 from stepmark.state.loop_state import LoopState
+from stepmark.state.torch.sharding import reshard_modules
 from stepmark.state.variables.declarations import Declarations
 from stepmark.state.variables.scopes import find_calling_module
 from stepmark.worker.machine import FINISH, HAS_STRIDES, NOT_FINISH, WorkerPhase
@@ -117,6 +118,7 @@ class Worker:
         if session.assignment.start_step is not None:
             prefault_state(state)  # Before the wait for the other ranks.
         disable_script_optimizer()
+        reshard_modules()
         program = "{args} {code}".format_map(session.assignment.environment)
         declarations = Declarations(tuple(process_local), covers_all=not save_variables)
         list_verified = getattr(source, "list_verified_objects", tuple)

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import torch
 import torch.distributed as dist
 from torch.distributed.checkpoint.state_dict import StateDictOptions, set_model_state_dict
+from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 import stepmark
@@ -28,6 +29,9 @@ def use_collectives(worker):
             for result in (total, worker.broadcast(value if is_last else None, 1)):
                 assert result.stride() == value.stride() and torch.equal(result, value)
             assert worker.broadcast(value if is_last else value.contiguous()).is_contiguous()
+            outputs = [torch.zeros(300_000)] * 2  # A common mistake, which Gloo accepts.
+            dist.all_gather(outputs, torch.full([300_000], float(worker.rank)))
+            assert (outputs[0] == 1).all()
         if "resize" in worker.args:
             dist.all_reduce(buffer.resize_(100 * (step + 1)).fill_(1))
             dist.broadcast(buffer, 0)
@@ -89,3 +93,31 @@ def train(worker):
             optimizer.step()
             optimizer.zero_grad()
         worker.emit(f"{[p.double().sum().item() for p in model.parameters()]}\n".encode())
+
+
+def train_sharded(worker):
+    """The root has no parameter. Each window of 4 steps uses the second head only at its start."""
+    variant = worker.args[0]
+    init_process_group(worker)
+    torch.manual_seed(0)
+    model = Network()
+    for layer in (model.backbone, *model.heads, model):
+        fully_shard(layer)
+    optimizer = torch.optim.SGD(model.parameters(), 1e-3)
+    torch.manual_seed(worker.rank)
+    evaluate = torch.no_grad()(lambda: model(torch.ones(8), True).sum())
+    if variant == "evaluation":
+        evaluate()
+    loader = stepmark.Loader(stepmark.GeneratedDataset(abs, record_count=24), batch_size=1)
+    for batch in worker.steps({"model": model, "optimizer": optimizer}, loader):
+        step = batch.step
+        model.set_requires_gradient_sync(variant != "skipped" or step % 4 == 3)
+        loss = model(torch.randn(4, 8), step % 4 == 0).square().mean()
+        loss.backward()
+        if step % 4 == 3:
+            optimizer.step()
+            optimizer.zero_grad()
+        values = [evaluate() if variant == "evaluation" and step == 4 else loss.detach()] * 2
+        if variant == "evaluation":
+            dist.all_gather_object(values, values[0])
+        worker.emit(f"{[value.item() for value in values]}\n".encode())

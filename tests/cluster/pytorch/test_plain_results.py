@@ -21,10 +21,13 @@ def test_collectives_behave_like_those_of_gloo(cluster, case):
     assert cluster.read_output() == b"." * 6
 
 
-@pytest.mark.parametrize("variant", ["script", "hook", "frozen"])
+@pytest.mark.parametrize("variant", ["script", "hook", "frozen", "evaluation", "skipped"])
 def test_recovery_gives_the_bits_of_a_run_without_one(create_cluster, variant):
-    clean = GatedRun(create_cluster("clean"), f"{JOBS}:train", variant, workers=2).start()
-    run = GatedRun(create_cluster(), f"{JOBS}:train", variant, gates={5: 0}, workers=2).start()
+    if variant == "skipped" and torch.__version__ >= "2.16":
+        pytest.skip("this PyTorch cannot load unreduced gradients")
+    job = f"{JOBS}:{'train_sharded' if variant in ('evaluation', 'skipped') else 'train'}"
+    clean = GatedRun(create_cluster("clean"), job, variant, workers=2).start()
+    run = GatedRun(create_cluster(), job, variant, gates={5: 0}, workers=2).start()
     run.wait_for_gate(5)
     os.kill(run.read_pids(0)[-1], signal.SIGKILL)
     assert run.wait_for_result() == clean.wait_for_result()

@@ -4,6 +4,7 @@ import collections
 import enum
 import pathlib
 import types
+from functools import partial
 
 import numpy as np
 import pytest
@@ -211,3 +212,35 @@ def test_new_rate_under_another_schedule_is_refused_and_the_advice_works(
     old = LocalWorker(12).run_job(train, (0.1, 1))
     expected = old[:change_step] + [5 * rate for rate in old[change_step:]]
     assert run_with_change(train, (0.1, 1), (0.1, 5), kill_steps, 12) == expected
+
+
+@pytest.mark.parametrize("wrapper", ["accelerate", "zero"])
+def test_new_rate_under_a_lambda_schedule_reaches_a_wrapped_optimizer(wrapper, request):
+    if wrapper == "zero":
+        torch.distributed.init_process_group(
+            "gloo", store=torch.distributed.HashStore(), rank=0, world_size=1
+        )
+        request.addfinalizer(torch.distributed.destroy_process_group)
+
+    def train(worker, rate):
+        weight = torch.nn.Parameter(torch.zeros((), dtype=torch.float64))
+        if wrapper == "zero":
+            zero_class = pytest.importorskip("torch.distributed.optim").ZeroRedundancyOptimizer
+            optimizer = zero_class([weight], torch.optim.SGD, lr=rate)
+        else:
+            optimizer = torch.optim.SGD([weight], rate)
+        scheduler = schedulers.LambdaLR(optimizer, lambda step: 1 - step / 8)
+        if wrapper == "accelerate":
+            accelerator = pytest.importorskip("accelerate").Accelerator(cpu=True)
+            request.addfinalizer(partial(accelerator.state._reset_state, True))
+            optimizer, scheduler = accelerator.prepare(optimizer, scheduler)
+        state = {"weight": weight, "optimizer": optimizer, "scheduler": scheduler, "updates": []}
+        for _ in worker.steps(state, save_variables=False):
+            weight.grad = -torch.ones_like(weight.detach().zero_())
+            optimizer.step()
+            scheduler.step()
+            state["updates"].append(weight.item())
+        return state["updates"]
+
+    expected = [rate * (1 - step / 8) for step, rate in enumerate([1, 1, 1, 4, 4, 4])]
+    assert run_with_change(train, 1.0, 4.0, [3, 4], 6) == expected

@@ -132,6 +132,37 @@ def test_ddp_rounds_a_restored_gradient_like_a_view_of_its_bucket(process_group)
     check_resume(create_job)
 
 
+@pytest.mark.parametrize("has_hook", [False, True])
+@pytest.mark.parametrize("is_view", [False, True])
+@pytest.mark.parametrize("snapshot_step", [1, 2, 3])
+def test_ddp_with_a_static_graph_resumes_under_no_sync(
+    process_group, snapshot_step, is_view, has_hook
+):
+    def scale_bucket(_state, bucket):
+        future = torch.futures.Future()
+        future.set_result(bucket.buffer() * bucket.buffer().cumsum(0))
+        return future
+
+    def create_job():
+        torch.manual_seed(0)
+        module = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 1))
+        module.unused = nn.Parameter(torch.ones(1))
+        model = create_wrapper(module, static_graph=True, gradient_as_bucket_view=is_view)
+        if has_hook:
+            model.register_comm_hook(None, scale_bucket)
+
+        def run_step(step):
+            if step % 3 == 1:
+                model.zero_grad()
+            model.require_backward_grad_sync = step % 3 == 0
+            model(torch.rand(2)).backward()
+            return [p.grad.tolist() for p in model.parameters() if p.grad is not None]
+
+        return [model], run_step
+
+    check_resume(create_job, snapshot_step=snapshot_step, step_count=10)
+
+
 def test_uninitialized_lazy_module_is_refused_with_the_remedy():
     with pytest.raises(UsageError, match=r"\['weight'\].*run one forward pass"):
         take_snapshot([nn.LazyLinear(2)])

@@ -5,8 +5,8 @@ another step. The checksum is therefore a sum of the elements' bits, which no gr
 """
 
 import sys
+import traceback
 from collections.abc import Iterable
-from types import FrameType
 
 import numpy as np
 import torch
@@ -14,6 +14,8 @@ import torch
 from stepmark.exchange.arrays import view_tensor_memory
 
 _WORD_TYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32}
+_DISTRIBUTED_MODULES = ("torch.distributed.distributed_c10d", "torch.distributed.c10d_logger")
+_WRAPPER_PREFIXES = ("stepmark.integrations.torch.", "torch._dynamo.", "torch._compile")
 
 
 def compute_checksum(tensors: Iterable[torch.Tensor | None]) -> int:
@@ -36,13 +38,13 @@ def is_repeatable(tensors: Iterable[torch.Tensor | None]) -> bool:
     A pickle holds addresses. The int32 tensors that DistributedDataParallel sends from C++ describe
     its buckets.
     """
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_globals.get("__package__") == __package__:
-        frame = frame.f_back
     functions = []
-    while frame and frame.f_globals.get("__package__") == "torch.distributed":
-        functions.append(frame.f_code.co_name)
-        frame = frame.f_back
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        module_name = str(frame.f_globals.get("__name__"))
+        if module_name in _DISTRIBUTED_MODULES:
+            functions.append(frame.f_code.co_name)
+        elif not module_name.startswith(_WRAPPER_PREFIXES):
+            break
     if functions:
         return not any("_object" in name for name in functions)
     return all(tensor is None or tensor.dtype != torch.int32 for tensor in tensors)

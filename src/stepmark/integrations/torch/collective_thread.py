@@ -96,7 +96,8 @@ class CollectiveThread:
         """Start collective, which sends inputs. The returned work's future then holds result."""
         self._session.check_fence()
         checksum: Future[int] | None = None
-        if self._session.hashers.is_enabled and is_repeatable(inputs):
+        if self._session.hashers.is_enabled:
+            inputs = inputs if is_repeatable(inputs) else ()
             self._session.hashers.add_checksum(checksum := Future())
         outcome: Any = torch.futures.Future()
         collectives = TensorCollectives(self.group, self._session.step)

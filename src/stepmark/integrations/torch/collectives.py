@@ -85,6 +85,11 @@ class TensorCollectives:
 
     def all_gather(self, outputs: Sequence[torch.Tensor], tensor: torch.Tensor) -> None:
         self._check_count(outputs)
+        if len({output.data_ptr() for output in outputs}) < len(outputs) and tensor.numel():
+            # A received share would overwrite the one that is being sent. Gloo keeps the last.
+            for output, value in zip(outputs, self._gather_values(tensor), strict=True):
+                write_tensor(output, value)
+            return
         write_tensor(outputs[self._group.rank], tensor)
         torch.autograd.graph.increment_version(outputs[self._group.rank])  # As Gloo does.
         with _open_outputs(outputs) as dense:

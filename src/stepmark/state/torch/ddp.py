@@ -11,6 +11,9 @@ import torch
 from torch._C._distributed_c10d import BuiltinCommHookType, ProcessGroup
 from torch.autograd.graph import get_gradient_edge
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils._pytree import tree_leaves
+
+from stepmark.errors import UsageError
 
 _records: weakref.WeakKeyDictionary[Any, SimpleNamespace | None] = weakref.WeakKeyDictionary()
 
@@ -26,6 +29,8 @@ def prepare_wrapper(owner: Any) -> SimpleNamespace | None:
             # DDP regroups only once, so doing it now gives every step the same buckets.
             owner.reducer._push_all_rebuilt_params()
             owner.reducer._rebuild_buckets()
+        if owner.static_graph:
+            owner.register_forward_hook(_prepare_first_iteration)
         is_dynamic = owner.find_unused_parameters and not owner.static_graph
         _records[owner] = _track_usage(owner) if is_dynamic else None
     return _records[owner]
@@ -42,6 +47,43 @@ def replay_usage(owner: Any) -> None:
     if record := prepare_wrapper(owner):
         for index in record.used_indexes:
             owner.reducer._autograd_hook(index)
+
+
+def _prepare_first_iteration(wrapper: Any, _arguments: object, output: object) -> None:
+    """A static graph's first backward pass in a process reduces, even under `no_sync`.
+
+    A resumed job may begin there, so that reduction gets zeros in place of the gradients.
+    """
+    if wrapper.require_backward_grad_sync or wrapper._static_graph_delay_allreduce_enqueued:
+        return
+    queue_callback = torch.autograd.Variable._execution_engine.queue_callback
+    gradients: dict[Any, torch.Tensor | None] = {}
+
+    def hide_gradients() -> None:
+        if get_hook_state(wrapper) is not None:  # The additional reduction would change it.
+            raise UsageError(
+                "DDP with static_graph=True and a communication hook that has a state cannot begin "
+                "or resume under no_sync; pass static_graph=False"
+            )
+        for parameter in wrapper.parameters():
+            gradients[parameter] = gradient = parameter.grad
+            parameter.grad = None if gradient is None else torch.zeros_like(gradient)
+        wrapper.reducer.prepare_for_forward()
+        wrapper.reducer.prepare_for_backward([])
+        queue_callback(restore_gradients)  # It follows DDP's own callback.
+
+    def restore_gradients() -> None:
+        for parameter, gradient in gradients.items():
+            parameter.grad = gradient
+
+    def begin_pass(_gradients: object) -> None:
+        if not wrapper._static_graph_delay_allreduce_enqueued:
+            queue_callback(hide_gradients)
+
+    # DDP passes all outputs through one node, which queues its callback and sets the flag.
+    nodes = (getattr(leaf, "grad_fn", None) for leaf in tree_leaves(output))
+    if node := next(filter(None, nodes), None):
+        node.register_prehook(begin_pass)
 
 
 def _unify_division(wrapper: Any) -> None:

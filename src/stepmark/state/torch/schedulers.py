@@ -6,6 +6,7 @@ from typing import Any
 from stepmark.errors import MismatchError
 from stepmark.state.codec.containers import find_class
 from stepmark.state.snapshot.settings import Conflict
+from stepmark.state.torch.sharding import is_zero_optimizer
 
 _RATE_PATH = re.compile(r"(.*?)(<attributes>)?/(param_groups\[\d+\]/lr|_last_lr\[\d+\])")
 
@@ -37,15 +38,29 @@ def resolve_conflicts(conflicts: list[Conflict], objects: dict[str, Any]) -> Non
 
 def _find_lambda_scheduler(owner: Any, objects: dict[str, Any]) -> Any:
     """Return the only scheduler of the optimizer, if it is a LambdaLR that has set its rates."""
-    optimizer = getattr(owner, "optimizer", owner)
+    optimizer = _find_scheduled_optimizer(owner, objects)
     base_class = find_class("torch.optim.lr_scheduler:LRScheduler")
     schedulers = {
         id(value): value
         for value in objects.values()
-        if base_class in type(value).__mro__ and getattr(value, "optimizer", None) is optimizer
+        if base_class in type(value).__mro__
+        and _find_scheduled_optimizer(value, objects) is optimizer
     }
     if list(map(type, schedulers.values())) != [find_class("torch.optim.lr_scheduler:LambdaLR")]:
         return None
     (scheduler,) = schedulers.values()
     rates = [group["lr"] for group in optimizer.param_groups]
     return scheduler if rates == scheduler.get_last_lr() else None
+
+
+def _find_scheduled_optimizer(owner: Any, objects: dict[str, Any]) -> Any:
+    """Look through schedulers, and through wrappers such as Accelerate's.
+
+    ZeRO copies its own rates to its local optimizer before each update.
+    """
+    if not hasattr(owner, "param_groups"):
+        owner = getattr(owner, "scheduler", owner)
+    for _ in range(2):  # A scheduler's optimizer may be a wrapper.
+        owner = getattr(owner, "optimizer", owner)
+    parents = (v for v in objects.values() if is_zero_optimizer(v) and v.optim is owner)
+    return next(parents, owner)

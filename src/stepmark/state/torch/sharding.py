@@ -1,6 +1,7 @@
 """What FSDP2 and ZeroRedundancyOptimizer keep outside `state_dict`. It runs no collective."""
 
 import sys
+from functools import partial
 from typing import Any
 
 from stepmark.errors import UsageError
@@ -22,14 +23,17 @@ _UNREDUCED_ERROR = (
 
 
 def reshard_modules() -> None:
-    """Call after each step. A forward pass without a backward pass leaves parameters gathered.
+    """Call before each step. A forward pass without a backward pass leaves parameters gathered.
 
     `state_dict` frees them, so the next step's collectives would otherwise depend on snapshots.
+    They would also depend on the recorded order of that pass, by which a backward pass prefetches.
     """
     if registry := sys.modules.get("torch.distributed._composable_state"):
         for module in list(registry._module_state_mapping):
             for group in _list_parameter_groups(module):
                 group._to_sharded()
+                group._post_forward_indices.clear()
+                getattr(group.comm_ctx, "post_forward_order", []).clear()  # It is created lazily.
 
 
 def split_fsdp_module(module: Any) -> list[dict[str, Any]]:
@@ -55,6 +59,25 @@ def load_fsdp_module(module: Any, saved_groups: list[dict[str, Any]]) -> None:
                 raise UsageError(_UNREDUCED_ERROR)
             elif hasattr(parameter, "_unsharded_param"):
                 parameter._unsharded_param.grad = None
+        if not has_layout:
+            group.post_backward = partial(_run_first_post_backward, group)
+
+
+def _run_first_post_backward(group: Any, *arguments: Any) -> None:
+    """It runs for skipped modules too, and needs the objects that a first all-gather creates.
+
+    Their dtypes are unknown until the root's first forward pass.
+    """
+    del group.post_backward
+    shard_count = getattr(group.mesh_info, "shard_mesh_size", 1)
+    for parameter in group.fsdp_params:
+        if not hasattr(parameter, "_unsharded_param"):
+            inputs = parameter.all_gather_inputs
+            sizes, dtypes = [part.numel() for part in inputs], [part.dtype for part in inputs]
+            parameter.init_all_gather_outputs(sizes, dtypes, shard_count, group.device)
+            parameter.init_unsharded_param()
+            parameter.free_unsharded_param()
+    group.post_backward(*arguments)
 
 
 def is_zero_optimizer(optimizer: Any) -> bool:
