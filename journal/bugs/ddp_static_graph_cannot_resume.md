@@ -1,19 +1,14 @@
-Status: open, not attempted.
+# A DDP job with `static_graph=True` could not resume under `no_sync`
 
-# A DDP job with `static_graph=True` cannot resume at a step under `no_sync`
+**Found by** the client tester, a model. Each attempt raised `expect_autograd_hooks_ INTERNAL ASSERT FAILED`.
 
-**Trigger:** `DistributedDataParallel(static_graph=True)` with gradient accumulation under `no_sync`. Step 0 reduces (`step % 4 == 0`), which PyTorch requires. The newest checkpoint precedes a `no_sync` step, as 3 of 4 do, and a worker is killed.
+**Cause.** A static graph's first backward pass in a process records the graph and always reduces.
 
-**Expected:** an exact resume. The run without a failure exits 0.
+**Fix.** If that pass runs under `no_sync`, its reduction gets zeros, and the gradients are put back afterwards.
+Deferring the recording with `Reducer._reset_state` failed, because that keeps the counts of the hooks.
 
-**Observed:** each attempt raises `expect_autograd_hooks_ INTERNAL ASSERT FAILED` in `backward`, and the job exits 1.
+**Left.** The additional reduction would change the state of a communication hook, so that combination gets a `UsageError`.
 
-**Cause:** a static graph's first iteration is special and must reduce. In a new process that iteration is the resumed step. `state/torch/attributes.py` excludes `_static_graph_delay_allreduce_enqueued`, and `state/torch/ddp.py` neither prepares nor refuses such a wrapper.
+**Test.** `test_ddp_with_a_static_graph_resumes_under_no_sync` in `tests/unit/state/test_library_objects.py`. The script holds.
 
-**Repeated:** 3 of 3.
-
-**Control:** `static_graph=False` resumes exactly, and so did `static_graph=True` without `no_sync`.
-
-**Elsewhere:** by reading, the trial restore, and `stop` followed by a resume.
-
-**Found by** the client tester, a model. **Test:** `ddp_static_graph_cannot_resume.py` below `tests/known_bugs`, which is expected to fail.
+**Cost.** One reduction and one copy of the gradients in such a resume.

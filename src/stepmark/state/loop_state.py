@@ -25,6 +25,7 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.variables.block_users import BlockUsers
+from stepmark.state.torch.gradient_flags import GradientFlags
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.code_names import import_submodules
 from stepmark.state.variables.declarations import Declarations, format_declaration
@@ -79,6 +80,7 @@ class LoopState:
         job = JobContext(is_job_module, declarations, list_verified_objects)
         self._origins = origins = Origins(state, program, job)
         self._job = job
+        self._gradient_flags = GradientFlags(origins.objects)
         self._check = VariableCheck(state, origins, _add_loop_package(job, loop_module))
         self._saved_check = self._check
         """The one that computes the digests of the restored snapshot's version."""
@@ -117,6 +119,8 @@ class LoopState:
             self._match_variables,
         )
         structure = restore.structure
+        if structure.program != origins.program:
+            restore.replaced_keys += self._gradient_flags.apply_changes(structure, origins.objects)
         if restore.replaced_keys:
             print(
                 "the changed arguments or code replace the saved value of "
@@ -168,6 +172,7 @@ class LoopState:
         structure.function_digests = self._origins.select_function_digests(
             structure.origins.values()
         )
+        structure.trainable_nodes = self._gradient_flags.list_trainable_nodes(structure)
         structure.variable_origins = self._variable_origins
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)

@@ -244,3 +244,32 @@ def test_new_rate_under_a_lambda_schedule_reaches_a_wrapped_optimizer(wrapper, r
 
     expected = [rate * (1 - step / 8) for step, rate in enumerate([1, 1, 1, 4, 4, 4])]
     assert run_with_change(train, 1.0, 4.0, [3, 4], 6) == expected
+
+
+@pytest.mark.parametrize("keeps_gradients", [False, True])
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_changed_program_freezes_or_unfreezes_a_parameter(is_trained, keeps_gradients, capsys):
+    def train(worker, is_trained):
+        model = torch.nn.ParameterList(torch.zeros(()) for _ in range(3))
+        model[0].requires_grad_(is_trained)
+        optimizer = torch.optim.SGD(model.parameters(), 1)
+        for step in worker.steps({"model": model, "optimizer": optimizer}):
+            if step == 0:
+                model[1].requires_grad_(False)
+            optimizer.zero_grad(set_to_none=not keeps_gradients)
+            (-sum(model)).backward()
+            optimizer.step()
+        return [(parameter.item(), parameter.grad is not None) for parameter in model]
+
+    first = (2, True) if is_trained else (1, False)
+    assert run_with_change(train, not is_trained, is_trained) == [first, (0, False), (3, True)]
+    assert "requires_grad" in capsys.readouterr().err
+
+
+def test_changed_program_puts_a_module_into_evaluation_mode():
+    def train(worker, is_training):
+        for _ in worker.steps({"model": (model := torch.nn.Dropout().train(is_training))}):
+            pass
+        return model.training
+
+    assert not run_with_change(train, True, False)

@@ -139,6 +139,8 @@ class Structure(_CommonFields):
     library_settings: dict[str, bool | int | str] = {}
     # For each mapped file that the loop has written, the offset and initial digest of one block.
     mapped_writes: dict[str, tuple[Index, int]] = {}
+    # The nodes of the initial tensors that required a gradient before the first step.
+    trainable_nodes: list[Index] | None = None
 
 
 class StructureV1(_CommonFields):
