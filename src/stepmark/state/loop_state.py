@@ -24,8 +24,8 @@ from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
-from stepmark.state.variables.block_users import BlockUsers
 from stepmark.state.torch.gradient_flags import GradientFlags
+from stepmark.state.variables.block_users import BlockUsers
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.code_names import import_submodules
 from stepmark.state.variables.declarations import Declarations, format_declaration
