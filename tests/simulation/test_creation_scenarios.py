@@ -7,6 +7,8 @@ from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
+    assert_no_commit,
+    drop_writes_to,
     heal_network,
     start_cluster,
     stop_and_shut_down,
@@ -22,7 +24,7 @@ def test_disk_that_cannot_be_written_does_not_block_the_creation():
 
 
 def test_empty_machines_wait_for_the_other_hosts_of_join():
-    cluster = start_cluster()
+    cluster = start_cluster(has_witnesses=False)
     stop_and_shut_down(cluster)
     late = [host for host in cluster.hosts if host is not cluster.list_hosts("coordinator")[0]]
     cluster.add_hosts([("storage",)] * 3)
@@ -148,3 +150,48 @@ def test_two_replaced_racks_with_every_coordinator_create_no_job():
     cluster.config = replace(cluster.config, create=True)
     cluster.start(*racks)
     cluster.run_for(LONG_WAIT_SECONDS)
+
+
+def test_added_storage_machines_wait_for_those_that_the_witnesses_name():
+    cluster = start_cluster()
+    stop_and_shut_down(cluster)
+    late = cluster.list_hosts("storage")
+    cluster.add_hosts([("storage",)] * 3)
+    cluster.relaunch_job()
+    cluster.cut_power(*late)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    for status in cluster.list_statuses():
+        assert status.state == "waiting" and f"{late[0].name}-storage" in status.message
+    cluster.start(*late)
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize("lost_index", [0, 2])
+@pytest.mark.parametrize("unwritten_indexes", [(), (1,)])
+def test_founder_that_dies_during_the_first_write_is_not_needed(lost_index, unwritten_indexes):
+    """The first host has the coordinator that creates the job."""
+    cluster = Cluster(Settings(colocated=True, coordinators=3, spares=1, step_count=8))
+    unwritten = [cluster.hosts[index] for index in (lost_index, *unwritten_indexes)]
+    drop_writes_to(cluster, unwritten)
+    written = [host for host in cluster.hosts if host not in unwritten]
+    cluster.run_until(lambda: all(host.disk.state.job_id for host in written))
+    cluster.destroy_host(unwritten[0])
+    heal_network(cluster)
+    cluster.run_to_end()
+
+
+def test_founder_that_has_restarted_may_be_an_old_image():
+    cluster = Cluster(Settings(has_witnesses=False))
+    first, rolled_back, lagging = cluster.list_hosts("storage")
+    image = rolled_back.disk.create_image()
+    cluster.run_until(lambda: lagging.disk.state.job_id)
+    drop_writes_to(cluster, [lagging])
+    cluster.run_until_step(4)
+    cluster.cut_power(*(host for host in cluster.hosts if host is not lagging))
+    image.fragments |= rolled_back.disk.fragments
+    cluster.replace_disk(rolled_back, image)
+    heal_network(cluster)
+    cluster.start(*(host for host in cluster.hosts if host is not first))
+    assert_no_commit(cluster)
+    cluster.start(first)
+    cluster.run_to_end()

@@ -19,6 +19,7 @@ from stepmark.quorum.shutdown import find_wiped_members
 BARE_MAJORITY_ADVICE = (
     "if no disk was restored from an older copy, rerun with --accept-bare-majority"
 )
+NEW_JOB_ADVICE = "For a new job, empty the --dir of every machine"
 
 
 class Campaign:
@@ -144,6 +145,10 @@ class Campaign:
         storage = self._registry.storage
         if self._registry.excluded or any(r.accepted != NO_VERSION for r in storage.values()):
             self._may_create = False
+        elif len(storage) >= self._config.storage_nodes and (
+            witnesses := self._list_witnesses_with_record()
+        ):
+            return self._find_lost_voters(now, witnesses)
         elif (problem := self._prepare_creation(storage)) or not self._proposer.known:
             return problem
         record = self._proposer.fetch_highest_record(now, nodes)
@@ -168,6 +173,25 @@ class Campaign:
         highest = max(report.promised_generation for report in nodes.values())
         self._proposer.start_generation(max(highest, self._proposer.generation) + 1)
         self._contested_time = None
+
+    def _list_witnesses_with_record(self) -> LiveNodes:
+        """Leave out those of the archive's origin, whose successor may be created."""
+        ignored_ids = (0, self._archived and self._archived.job_id)
+        return {n: r for n, r in self._registry.witnesses.items() if r.job_id not in ignored_ids}
+
+    def _find_lost_voters(self, now: float, witnesses: LiveNodes) -> str | None:
+        """No storage node holds a job. Its voters are lost only if empty nodes have their names."""
+        storage = self._registry.storage
+        self.message = problem = f"none of the {len(storage)} storage nodes holds a job"
+        if (record := self._proposer.fetch_highest_record(now, witnesses)) is None:
+            return None
+        voters = {*record.voters, *record.next_voters}
+        if missing := voters - find_wiped_members(record, storage) - storage.keys():
+            names = join_names(record.node_names[node] for node in missing)
+            machines = join_names({report.info.machine for report in witnesses.values()})
+            self.message += f"; waiting for the other nodes of the job on {machines}: {names}"
+            return None
+        return f"{problem}: their data is lost. {NEW_JOB_ADVICE}"
 
     def _prepare_creation(self, nodes: LiveNodes) -> str | None:
         config = self._config
@@ -211,7 +235,10 @@ class Campaign:
         if is_blocked:
             return f"cannot create the job: {self._archive_error}"
         if has_job:
-            return f"{problem}: their data is lost. For a new job, empty the --dir of every machine"
+            return (
+                f"{problem}: their data is lost, unless its machines have not started. "
+                f"{NEW_JOB_ADVICE}"
+            )
         return (
             f"{problem}: their data is lost, "
             "or this is a new job on many machines, which needs --create"

@@ -28,7 +28,7 @@ class Acceptor:
         self.durable = state
         self.confirmed = False
         """False until a leader has shown that this process is not running on an old disk."""
-        self.probe = 0
+        self.probe = self.founded_job_id = 0
         self._process_id = process_id
 
     def accepts_generation(self, job_id: int, generation: int) -> bool:
@@ -41,6 +41,8 @@ class Acceptor:
         if directive.coordinator_id != self.state.promised_to:
             return False
         self.probe = max(self.probe, directive.probe)
+        if directive.founder_process_id == self._process_id:
+            self.founded_job_id = directive.job_id
         if (
             directive.confirmed_process_id == self._process_id
             and self.durable.accepted >= directive.committed

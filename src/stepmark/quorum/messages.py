@@ -62,6 +62,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     """The record of `accepted` has an outcome, and the node knows it to be committed."""
     voter_count: int = 0
     """Of the record of `lineage`, if the node is one of its voters."""
+    founded_job_id: int = 0
+    """This process ran before that job's first write, so it has no old image of the job."""
 
     @property
     def disk_is_healthy(self) -> bool:
@@ -80,6 +82,8 @@ class StorageDirective(Struct, frozen=True, tag=True):
     committed: Version = NO_VERSION
     confirmed_process_id: int = 0
     coordinators: tuple[Address, ...] = ()
+    founder_process_id: int = 0
+    """The recipient, while no node has been sent a record of job_id."""
 
 
 class WriteRecord(Struct, frozen=True, tag=True):

@@ -117,7 +117,10 @@ class Proposer:
         is_current = bool(self._shutdown_quorum) and self._shutdown_quorum.issubset(
             report.info.process_id for report in nodes.values()
         )
-        votes = {node: report.confirmed or is_current for node, report in nodes.items()}
+        votes = {
+            node: report.confirmed or is_current or report.founded_job_id == record.job_id
+            for node, report in nodes.items()
+        }
         if not self._wiped_members:
             return has_quorum(record, votes)
         confirmed = {node for node, report in nodes.items() if report.confirmed}
@@ -298,6 +301,8 @@ class Proposer:
             process_id, directive = report.info.process_id, common
             if process_id in self._confirmable and report.accepted >= committed:
                 directive = replace(common, confirmed_process_id=process_id)
+            if record.version == NO_VERSION:
+                directive = replace(common, founder_process_id=process_id)
             sent = previously_sent.get(process_id)
             if sent is None or sent[1] != directive or now - sent[0] >= self._retry_seconds:
                 self._send(process_id, directive)

@@ -310,6 +310,7 @@ class StorageMachine:
                 wiped_fragments=self._wiped_fragments,
                 lineage=self._lineage,
                 voter_count=self._voter_count,
+                founded_job_id=acceptor.founded_job_id,
                 has_committed_outcome=durable.accepted == self._outcome_version != NO_VERSION,
             )
         )
