@@ -154,6 +154,10 @@ class Transfers:
 
     def _spool_sources(self, rewrite: Rewrite, transfer: Transfer) -> tuple[BlockView, bytes]:
         """Concatenate the sources in a temporary file. Return it with the digest it must have."""
+
+        def report_progress(size: int) -> None:
+            transfer.total_bytes += size
+
         spool = Spool(self._data_dir)
         buffer = spool.allocate_buffer(sum(source.size for source in rewrite.sources))
         offset, hasher = 0, BlockHasher()
@@ -161,7 +165,9 @@ class Transfers:
             target = buffer[offset : offset + source.size]
             view = SpoolView(spool, target)
             if rewrite.archive_url and not source.holders:  # An import has one source.
-                read_archive_object(rewrite.archive_url, source, view, rewrite.output_offset)
+                read_archive_object(
+                    rewrite.archive_url, source, view, rewrite.output_offset, report_progress
+                )
                 return view, source.digest
             digests = download_object(self.source, source, view, transfer, spool)
             if rewrite.sizes == (source.size,):

@@ -117,7 +117,11 @@ class Archive:
         return self.read_ranges(stored, [_FileRange(stored, 0, view.size)], view)
 
     def read_ranges(
-        self, stored: StoredObject, sources: Iterable[_FileRange], view: BlockView
+        self,
+        stored: StoredObject,
+        sources: Iterable[_FileRange],
+        view: BlockView,
+        report_progress: Callable[[int], None] = lambda size: None,
     ) -> list[bytes]:
         """Fill view with the concatenation of sources, which must have the digest of stored."""
         offset = 0
@@ -130,6 +134,7 @@ class Archive:
                 for target in ranges if len(ranges) > 1 else ():
                     target[:], buffer = buffer[: len(target)], buffer[len(target) :]
                 offset += size
+                report_progress(size)
         digests = view.compute_block_digests()
         self._check_digests(stored, digests)
         return digests
@@ -210,7 +215,11 @@ def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
 
 
 def read_archive_object(
-    url: str, stored: StoredObject, view: BlockView, output_offset: int = 0
+    url: str,
+    stored: StoredObject,
+    view: BlockView,
+    output_offset: int = 0,
+    report_progress: Callable[[int], None] = lambda size: None,
 ) -> None:
     """Raises OSError or CorruptionError. output_offset is that of an output segment.
 
@@ -220,7 +229,7 @@ def read_archive_object(
     sources, errors = [_FileRange(stored, 0, stored.size)], list[CorruptionError]()
     while sources and len(errors) < MAX_LISTING_ATTEMPTS:
         try:
-            archive.read_ranges(stored, sources, view)
+            archive.read_ranges(stored, sources, view, report_progress)
         except CorruptionError as error:
             errors.append(error)
         else:
