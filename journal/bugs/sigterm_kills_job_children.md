@@ -1,32 +1,33 @@
-# SIGTERM to all processes committed nothing if the job had child processes
+Status: open. It is fixed for the time limit of `deploy/slurm.sbatch`, and a general fix was undone.
 
-**Found by** the operations tester, a model. Loader and pool processes died, so the step raised or hung, and all steps since
-the last checkpoint were lost.
+# SIGTERM to all processes commits nothing new if the steps need child processes
 
-**Cause.** Only nodes and workers survived SIGTERM.
+**Found by** the operations tester, a model. Loader and pool processes die, so the step raises or hangs. The job stops at its last
+checkpoint or complete set of local snapshots. With `multiprocessing.Pool` it hangs until its timeout or the scheduler's SIGKILL.
 
-**Fix.** `worker/child_signals.py`. A `multiprocessing` child of any start method blocks SIGTERM. A thread reads the sender,
-and delivers the signal unless it came from outside the job and reached the agent within 2 s. `deploy/slurm.sbatch` asks for
-SIGURG, which other programs ignore, and sends SIGTERM only to `stepmark`.
+**Cause.** Only nodes and workers survive SIGTERM.
 
-| Trap | Answer |
+**What is fixed.** The Slurm script asks for SIGURG, which programs ignore, and sends SIGTERM only to `stepmark`. On Slurm 22.05, a
+job whose steps run a program stopped at its current step, and was requeued. Kubernetes signals only the first process. Slurm's
+preemption and systemd's default `KillMode` still signal all.
+
+**The attempt.** Each `multiprocessing` child blocked SIGTERM, and a thread delivered it unless it came from outside the job and had
+reached the agent too. The script held in all three variants. The signals tester, a model, then found five faults in it:
+
+| Script | Effect |
 |---|---|
-| `SIG_IGN` or an empty handler | PyTorch replaces it, and `terminate()` would hang. |
-| A program that the child executes inherits the mask. | `subprocess` and the `os` functions unblock the signal around the call. They are wrapped before the job's import, and under the names that pickle uses. |
-| The thread needs the GIL, which native code may hold for good. | `os.kill`, which `terminate()` and psutil call, sends SIGKILL after 0.5 s to a filtering child without a handler. |
-| The child installs a handler, changes its mask or raises SIGTERM. | The filter ends, so the child behaves as in plain Python. The resource tracker's change of the mask does not count. |
-| PyTorch's handler exits with code 0 only if the parent is the sender. | The thread does so in its place. |
+| `child_signal_mask_ignored` | A child that had blocked SIGTERM died, and left a truncated file with exit code 0. |
+| `child_reraising_sigterm_never_exits` | A handler's `raise_signal` stayed pending. |
+| `child_in_native_code_ignores_sigterm` | The thread never got the GIL. |
+| `program_inherits_blocked_sigterm` | `timeout` had no effect under `pool.map(os.system, ...)`. |
+| `shared_memory_child_dies_of_sigterm` | The resource tracker unblocked the signal, so the protection ended. |
 
-The first version forwarded the signal to the child's own handler, and wrapped functions only in the child. The signals tester, a
-model, showed five faults in it: `child_reraising_sigterm_never_exits`, `child_signal_mask_ignored`,
-`child_in_native_code_ignores_sigterm`, `program_inherits_blocked_sigterm` and `shared_memory_child_dies_of_sigterm`. Each is now a
-case of the unit test, and their scripts hold. A native `SA_SIGINFO` handler would need no mask, but Stepmark has no compiled code.
+A second version passed those scripts by wrapping 12 functions of `os`, `signal`, `subprocess` and `multiprocessing`. Native code
+could still pass the mask on, and `subprocess`, joblib and `multiprocess` stayed unprotected. The bug costs repeated steps, while the
+fix could change a result, so children see signals as in 0.3.0 again. `git log -- src/stepmark/worker/child_signals.py` has both versions.
 
-**Remaining case.** A program that `subprocess`, joblib or the `multiprocess` package starts dies of a SIGTERM that reaches it. Stepmark cannot change that
-without breaking `terminate()` for those programs.
+A native `SA_SIGINFO` handler would need no mask, but Stepmark has no compiled code, and PyTorch replaces the handler in its loader
+processes. `SIG_IGN` hangs `terminate()`.
 
-**Tests.** `tests/cluster/faults/test_child_processes.py`, and `tests/unit/worker/test_child_signals.py` for the traps. The
-script holds, also with `--pool` and `--executor`.
-
-**Cost.** One thread in each child. A SIGTERM from outside to one child alone takes effect 2 s later. It also waits for the
-child's GIL. A program that native code starts in a child inherits the mask.
+**Test.** `test_child_of_a_step_survives_sigterm_to_all_processes` in `tests/cluster/faults/test_child_processes.py`, which is
+expected to fail.

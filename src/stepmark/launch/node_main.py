@@ -123,7 +123,6 @@ def main() -> None:
     launcher = socket.socket(fileno=sys.stdin.fileno())
 
     def report_sigterm(*_: object) -> None:
-        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The job's children look for this.
         with suppress(OSError):
             launcher.send(SIGTERM_REPORT, socket.MSG_DONTWAIT)
 

@@ -13,7 +13,4 @@ if __name__ == "__main__":
     module.main()
 elif __name__ == "__mp_main__":
     # multiprocessing runs this in each child of a worker that it spawns, before it unpickles.
-    child_signals = importlib.import_module("stepmark.worker.child_signals")
-    child_signals.filter_sigterm()
-    child_signals.protect_children()
     importlib.import_module("stepmark.worker.user_code").prepare_child_process()

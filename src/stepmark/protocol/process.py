@@ -7,7 +7,6 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
 
 PYTHON_COMMAND = (sys.executable, "-u", "-P", "-m", "stepmark.protocol.entry_point")
 """Takes the name of a module that has a main(), and its arguments."""
@@ -72,17 +71,6 @@ def list_children(pid: int) -> list[int]:
 def read_stat_fields(pid: int) -> list[bytes]:
     """Return the fields of /proc/PID/stat from the state on. The name before it may hold spaces."""
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
-
-
-def get_sigterm_action(pid: int) -> Literal["default", "ignored", "caught"] | None:
-    """Return None if the process is gone."""
-    try:
-        ignored, caught = (
-            int(mask) >> signal.SIGTERM - 1 & 1 for mask in read_stat_fields(pid)[30:32]
-        )
-    except (FileNotFoundError, ProcessLookupError):
-        return None
-    return "ignored" if ignored else "caught" if caught else "default"
 
 
 def is_suspended(pid: int) -> bool:

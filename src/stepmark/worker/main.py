@@ -32,7 +32,6 @@ from stepmark.protocol.progress import NOT_WAITING
 from stepmark.protocol.worker import ProgressMessage, WorkerDirective, WorkerLoaded, WorkerSetup
 from stepmark.transport.sockets import preload_encryption, receive_message
 from stepmark.worker.agent_link import AgentLink
-from stepmark.worker.child_signals import protect_children
 from stepmark.worker.error_text import describe_error, is_usage_exit
 from stepmark.worker.file_lists import LaunchFileLists
 from stepmark.worker.finalization import finalize_globals_at_exit
@@ -59,7 +58,6 @@ def main() -> None:
     for descriptor in (connection.fileno(), *setup.list_descriptors()):
         os.set_inheritable(descriptor, False)
     close_in_forked_children(setup.config.listener_descriptor)
-    protect_children()
     buffers = [SharedBuffer(descriptor) for descriptor in setup.memory.buffers]
     job, link = setup.config.job, AgentLink(connection)
     file_lists = LaunchFileLists(link, setup.config.machine)

@@ -5,27 +5,22 @@ import os
 import subprocess
 import sys
 import time
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack
 from pathlib import Path
 
 
-def train_with_pools(worker):
-    with ExitStack() as resources:
-        contexts = list(map(multiprocessing.get_context, ("fork", "spawn", "forkserver")))
-        pools = [resources.enter_context(contexts[0].Pool(1))]
-        pools += [resources.enter_context(ProcessPoolExecutor(1, c)) for c in contexts]
-        for step in worker.steps({}, range(10**6), process_local=["pools", "resources"]):
-            worker.emit(b"%d\n" % sum(sum(pool.map(abs, [-step])) for pool in pools))
-            Path(sys.argv[1], "ready").touch()
-            time.sleep(0.02)
+def wait_for_file(directory):
+    Path(directory, "ready").touch()
+    while not Path(directory, "go").exists():
+        time.sleep(0.02)
 
 
-def train_with_program(worker):
-    script = 'touch "$0/ready"; while [ ! -e "$0/go" ]; do sleep 0.05; done'
+def train_with_child(worker):
     for _ in worker.steps({}, range(10**6)):
+        child = multiprocessing.get_context("fork").Process(target=wait_for_file, args=sys.argv[1:])
+        child.start()
+        child.join()
         with Path(sys.argv[1], "exit-codes").open("a") as file:
-            print(subprocess.call(["sh", "-c", script, sys.argv[1]]), file=file)
+            print(child.exitcode, file=file)
 
 
 def train_with_helpers(worker):

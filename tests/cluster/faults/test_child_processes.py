@@ -1,4 +1,4 @@
-"""The job's child processes survive a SIGTERM to all processes, and nothing else."""
+"""What ends the job's child processes."""
 
 import signal
 from contextlib import suppress
@@ -21,22 +21,12 @@ def terminate_all(cluster):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_program_of_a_step_survives_sigterm_to_all_processes(cluster, tmp_path):
-    cluster.start(f"{JOB_PATH}:train_with_program", tmp_path, **OPTIONS)
+def test_child_of_a_step_survives_sigterm_to_all_processes(cluster, tmp_path):
+    cluster.start(f"{JOB_PATH}:train_with_child", tmp_path, **OPTIONS)
     wait_until((tmp_path / "ready").exists, cluster.read_log)
     terminate_all(cluster)
     (tmp_path / "go").touch()
     assert wait_until((tmp_path / "exit-codes").read_text).split()[0] == "0"
-
-
-def test_sigterm_to_all_processes_commits_although_the_steps_use_pools(cluster, tmp_path):
-    cluster.start(f"{JOB_PATH}:train_with_pools", tmp_path, **OPTIONS)
-    wait_until((tmp_path / "ready").exists, cluster.read_log)
-    step = cluster.wait_for_status(lambda status: status.state == "running" and status.step).step
-    terminate_all(cluster)
-    committed_step = cluster.wait(75).get_status().committed_step
-    assert committed_step >= step and cluster.read_events("failure") == []
-    assert cluster.read_output().split() == [b"%d" % (4 * s) for s in range(committed_step)]
 
 
 @pytest.fixture
