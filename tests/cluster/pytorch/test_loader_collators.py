@@ -93,3 +93,41 @@ def test_collator_that_only_holds_the_model_resumes_once_declared():
 def test_collator_in_loader_processes_may_hold_the_model():
     expected, actual = resume_with_model(Collator)
     assert actual == expected
+
+
+class ShiftingModel(transformers.T5ForConditionalGeneration):
+    def _shift_right(self, labels):
+        return labels + self.shared.weight.sum() * (labels >= 7)
+
+
+def resume_with_seq2seq_collator(model_class, has_other_reference=False):
+    def create_run(*arguments):
+        torch.manual_seed(0)
+        sizes = {"vocab_size": 2, "d_model": 2, "d_ff": 2, "d_kv": 2, "num_layers": 1}
+        config = transformers.T5Config(**sizes, decoder_start_token_id=1, pad_token_id=0)
+        model = model_class(config).requires_grad_(False).eval()
+        padder = transformers.DataCollatorForSeq2Seq(create_tokenizer(), model)
+        other = Collator(inner=Collator(model=model)) if has_other_reference else None
+
+        def collate(records):
+            features = [{"input_ids": [1], "labels": [record, 0]} for record in records]
+            values = padder(features)["decoder_input_ids"].flatten().tolist()
+            return [other.inner.model.shared.weight.sum()] if other and records[0] >= 14 else values
+
+        options = {"dataset": range(99), "collate_fn": collate, "num_workers": 1}
+        return Run(options, *arguments, state={"model": model}), model
+
+    return resume_run(create_run, lambda model: model.train().shared.weight.add_(1))
+
+
+def test_seq2seq_collator_in_loader_processes_may_hold_the_model():
+    expected, actual = resume_with_seq2seq_collator(transformers.T5ForConditionalGeneration)
+    assert actual == expected
+
+
+@pytest.mark.parametrize(
+    "arguments", [(ShiftingModel, False), (transformers.T5ForConditionalGeneration, True)]
+)
+def test_model_of_a_seq2seq_collator_is_named_if_other_code_can_read_it(arguments):
+    with pytest.raises(MismatchError, match=r"\.model"):
+        resume_with_seq2seq_collator(*arguments)

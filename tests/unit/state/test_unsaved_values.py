@@ -1,5 +1,6 @@
 """Estimators resume whole. What a snapshot omits, a credential included, is named there."""
 
+import copy
 import types
 
 import numpy as np
@@ -91,7 +92,6 @@ def send_reports(worker, name, create_value, saved_names=(), process_local=()):
         ("headers", lambda: {"Authorization": f"Bearer {TOKEN}"}),
         ("session", lambda: types.SimpleNamespace(api_key=TOKEN)),
         ("options", lambda: {"http": types.SimpleNamespace(headers={"Authorization": TOKEN})}),
-        ("accounts", lambda: [{"password": TOKEN}]),
     ],
 )
 def test_credential_that_state_dict_omits_is_named_and_not_stored(name, create_value):
@@ -104,10 +104,17 @@ def test_credential_that_state_dict_omits_is_named_and_not_stored(name, create_v
 
 @pytest.mark.parametrize(
     ("name", "value", "saved_names"),
-    [("access_token", TOKEN, ["access_token"]), ("token", "word", []), ("eos_token", TOKEN, [])],
+    [
+        ("access_token", TOKEN, ["access_token"]),
+        ("token", "word", []),
+        ("eos_token", TOKEN, []),
+        ("token", [TOKEN], []),
+        ("recent", [{"token": TOKEN, "password": TOKEN}], []),
+        ("statistics", {"longest": {"token": TOKEN}, "tags": {"secret": "noun"}}, []),
+    ],
 )
 def test_other_strings_are_restored(name, value, saved_names):
-    check_job(send_reports, name, lambda: value, saved_names, step_count=2)
+    check_job(send_reports, name, lambda: copy.deepcopy(value), saved_names, step_count=2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_token_is_archived")

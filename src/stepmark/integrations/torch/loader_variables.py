@@ -22,6 +22,7 @@ import torch
 from torch.utils.data import Dataset, Sampler
 
 from stepmark.data.source import FindOrigin
+from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.generators import list_global_generators
 from stepmark.state.codec.instances import get_package
 from stepmark.state.variables.digest import Digester
@@ -53,6 +54,7 @@ SEEK_VARIABLES: dict[str, set[str]] = {
 These hold the start of the pass or the internal keys of records. A missing name costs only time.
 """
 
+_MODEL_CONFIG_NAME = "<model config>"
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
 _COMPONENT_METHODS = ("__call__", "__iter__", "__next__", "__getitem__")
 _CONTAINER_TYPES = frozenset({dict, list, tuple})
@@ -163,6 +165,8 @@ class LoaderVariableReader:
             if name.endswith("._tokenizer") and is_tokenizer_backend(value):
                 self.uncompared_names.add(name)
                 self.digests[f"{name}<size>"] = value.get_vocab_size()
+            if name.endswith(f".{_MODEL_CONFIG_NAME}"):  # Earlier releases digested the model.
+                self.uncompared_names.add(f"{name.removesuffix(_MODEL_CONFIG_NAME)}model")
         return name
 
     def _find_name(self, value: Any) -> str | None:
@@ -267,7 +271,16 @@ class LoaderVariableReader:
 
 
 def _read_instance(instance: object) -> dict[str, Any]:
-    return _omit_seek_variables(read_instance_attributes(instance), get_package(type(instance)))
+    values = _omit_seek_variables(read_instance_attributes(instance), get_package(type(instance)))
+    if type(instance) is find_class("transformers.data.data_collator:DataCollatorForSeq2Seq"):
+        # It calls only this method, which reads only settings in every model of that library.
+        method = getattr(values.get("model"), "prepare_decoder_input_ids_from_labels", None)
+        owner = getattr(method, "__self__", None)
+        if method is None or str(type(owner).__module__).startswith("transformers.models."):
+            values.pop("model", None)
+            settings = vars(owner.config).items() if owner is not None else ()
+            values[_MODEL_CONFIG_NAME] = tuple(sorted(s for s in settings if "token_id" in s[0]))
+    return values
 
 
 def _omit_seek_variables(values: dict[str, Any], package: str) -> dict[str, Any]:

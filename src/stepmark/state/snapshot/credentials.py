@@ -34,25 +34,25 @@ def has_unsaved_credential(graph: Graph, name: object, value: object) -> bool:
 
 
 def _list_credentials(graph: Graph, name: object, value: Any) -> Iterator[str | bytes]:
-    pending, visited = [(name, value)], set()
-    for key, item in pending:
+    """A list holds data, and so may a deeply nested dict, which needs a clearer match."""
+    pending, visited = [(name, value, 0)], set()
+    for key, item, depth in pending:
         if type(item) in (str, bytes):
-            match = type(key) is str and _CREDENTIAL_NAME.search(key)
-            if match and len(item) >= (_MINIMUM_TOKEN_LENGTH if match["ambiguous"] else 1):
-                yield item
+            if match := type(key) is str and _CREDENTIAL_NAME.search(key):
+                hint_count = (not match["ambiguous"]) + (len(item) >= _MINIMUM_TOKEN_LENGTH)
+                if item and hint_count >= (1 if depth < 2 else 2):
+                    yield item
         elif id(item) not in visited and len(pending) < _MAXIMUM_VALUE_COUNT:
             visited.add(id(item))
-            pending += _list_fields(graph, key, item, is_nested=item is not value)
+            pending += ((n, v, depth + 1) for n, v in _list_fields(graph, item, depth > 0))
 
 
-def _list_fields(graph: Graph, name: object, value: Any, is_nested: bool) -> list[tuple[Any, Any]]:
+def _list_fields(graph: Graph, value: Any, is_nested: bool) -> list[tuple[Any, Any]]:
     """The fields of an initial instance are attributes of their own.
 
     A nested object of another class may be a library's client, of which a snapshot saves nothing.
     """
     cls = type(value)
-    if cls in (list, tuple):
-        return [(name, item) for item in value] if len(value) <= _MAXIMUM_FIELD_COUNT else []
     fields = value if issubclass(cls, dict) else {}
     is_searched = not is_nested or cls is SimpleNamespace or is_dataclass(cls)
     if is_searched and cls.__dictoffset__ and not fields and not graph.is_initial(value):

@@ -1,0 +1,16 @@
+Status: open
+
+# `torch.compile` gives other bits after a resume if input shapes vary
+
+**Found by** the fixer of the PyTorch integration, a model, from a tester's lead. With two threads, a job failed the replay
+check at its first recovery. A resume without that check, or a shape that first occurs later, would differ silently.
+
+**Cause.** A process compiles its first shape statically and its second dynamically. Inductor chooses unrolling,
+vectorization and parallel sums by the sizes that it saw then. A resumed process sees other shapes first.
+
+**Attempts.** One thread is not enough: in plain PyTorch, a sum of 7 columns still had other bits as a process's first shape
+than as its third. `dynamic=False` is exact, and is the script's control. It is no default, because it compiles once for each
+shape, and beyond Dynamo's limit falls back to eager code for the shapes that a process sees last. A fix must store and
+repeat the order of the compilations.
+
+**Test.** `clients/compiled_kernels_depend_on_earlier_shapes.py` below `tests/known_bugs`, which is expected to fail.
