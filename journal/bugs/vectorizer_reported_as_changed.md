@@ -8,5 +8,6 @@
 and never fitted is still named, because its first call sets `vocabulary_`.
 
 **Test.** The case `vectorizer` of `test_constant_that_is_read_is_not_named` in `tests/unit/state/test_constants.py`.
+The program `sklearn_online_topics_after_loop` needs no correction now.
 
 **Cost.** None.

@@ -1,7 +1,5 @@
 """Online LDA and k-means on hashed text, whose components are written after the loop."""
 
-# changed_names = ["vectorizer"]
-
 import numpy as np
 from project.regression import emit_values
 from sklearn.cluster import MiniBatchKMeans
