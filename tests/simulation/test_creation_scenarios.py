@@ -195,3 +195,17 @@ def test_founder_that_has_restarted_may_be_an_old_image():
     assert_no_commit(cluster)
     cluster.start(first)
     cluster.run_to_end()
+
+
+def test_empty_machines_with_one_of_three_coordinators_create_no_job():
+    cluster = start_cluster(colocated=True, storage_nodes=5, coordinators=3, workers=1)
+    first, *late = cluster.hosts
+    cluster.cut_power(*cluster.hosts)
+    cluster.replace_disk(first)
+    cluster.config = replace(cluster.config, create=True, storage_nodes=3)
+    cluster.add_hosts([("storage",)] * 2)
+    cluster.start(first)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert "1 of 3 coordinators are up" in cluster.list_statuses()[0].message
+    cluster.start(*late)
+    cluster.run_to_end()

@@ -214,16 +214,18 @@ class Campaign:
         job_ids = self._registry.list_job_ids() - {self._archived and self._archived.job_id}
         has_job = bool(job_ids) or any(r.job_id for r in self._registry.agents.values())
         is_blocked = self._priority == 0 and self._archive_error
-        if self._may_create and not has_job and not is_blocked:
+        coordinator_count = 1 + len(self._registry.coordinators)
+        is_minority = 2 * coordinator_count < self._coordinator_count  # The others may have a job.
+        if self._may_create and not (has_job or is_blocked or is_minority):
             if self._priority == 0:
                 self._proposer.known = record = self._create_record(founders)
                 self.created_job_id = record.job_id
             return None
         problem = f"none of the {len(nodes)} storage nodes holds a job"
-        if (count := 1 + len(self._registry.coordinators)) < self._coordinator_count:
+        if coordinator_count < self._coordinator_count:
             self.message = (
                 f"{problem}; waiting for the other hosts of --join: "
-                f"{count} of {self._coordinator_count} coordinators are up"
+                f"{coordinator_count} of {self._coordinator_count} coordinators are up"
             )
             return None
         if (count := len(self._registry.agents)) < config.workers:

@@ -51,7 +51,7 @@ class OtherJobs:
         origin_id = record.archive.origin[0] if record.archive.origin else 0
         reports = [report for report in self._list_reports() if get_job_id(report) != origin_id]
         has_committed = any(checkpoint.generation for checkpoint in record.checkpoints)
-        rivals = _list_rivals(reports if has_committed else self._list_reports(), has_committed)
+        rivals = _list_rivals(self._list_reports(), has_committed)
         missing_count = record.world_size - len(self._registry.agents)
         is_short = 0 < missing_count <= sum(isinstance(r, AgentReport) for r in reports)
         is_short &= not has_committed

@@ -87,12 +87,13 @@ def test_create_is_refused_if_only_the_workers_have_their_directories(machines, 
 
 
 def test_job_that_empty_machines_created_yields_to_the_intact_one(machines):
-    first_id = run_until_commit(machines, range(4), "--storage-nodes", 4)["job_id"]
+    first_id = run_until_commit(machines, range(5), "--storage-nodes", 5)["job_id"]
     machines.kill()
-    shutil.rmtree(get_directory(machines, 0))
-    assert run_until_commit(machines, [0, 4, 5])["job_id"] != first_id
-    machines.start([1, 2, 3], *OPTIONS, "--accept-bare-majority", workers=1)
-    machines.wait(1, [0, 4, 5])
+    for index in (0, 1):
+        shutil.rmtree(get_directory(machines, index))
+    assert run_until_commit(machines, [0, 1, 5])["job_id"] != first_id
+    machines.start([2, 3, 4], *OPTIONS, "--accept-bare-majority", workers=1)
+    machines.wait(1, [0, 1, 5])
     assert "belong to an earlier one" in machines.read_logs()
     assert wait_for_commit(machines)["job_id"] == first_id
     machines.hold_at(None)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.other_jobs import OtherJobs
 from stepmark.coordinator.registry import Registry
+from stepmark.protocol.control import CoordinatorReport
 from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.messages import NodeInfo
@@ -42,3 +43,12 @@ def test_new_job_yields_to_a_majority_of_an_earlier_one(record, node_ids, has_co
         assert other_jobs.filter_report(1.0, publish.message)
     conflict = other_jobs.find_conflict(1.0, record, is_creator=True)
     assert ("belong to an earlier one" in conflict) == has_conflict
+
+
+def test_job_from_an_archive_yields_to_its_running_origin_after_its_own_commit():
+    registry = Registry(1.0)
+    registry.job_id, registry.is_bound = CONTINUED.job_id, True
+    other_jobs = OtherJobs(create_info(11), registry, 1.0)
+    leader = CoordinatorReport(create_info(1), 1, 1, EARLIER.job_id, has_quorum=True)
+    assert other_jobs.filter_report(1.0, leader)
+    assert "host1 with the same --join" in other_jobs.find_conflict(1.0, CONTINUED, is_creator=True)
