@@ -50,6 +50,13 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 - Not run again: three programs that 0.2.0 interrupted differ in unused bytes or as they declare, and 26 are refused, most because that
   release did not save a value ([upgraded-programs.md](../upgraded-programs.md)).
 
+## PyTorch
+
+- If changed code edits only a `LambdaLR`'s function, the old rate stays until the next `scheduler.step()`, as after
+  PyTorch's `load_state_dict`. Recomputing it would change the bits of an unchanged function that reads `state`.
+- `export --weights` of an `AveragedModel` keeps `module.`, and SHiRA and top-k VB-LoRA exports fail with raw exception text.
+- A small float8 `broadcast` raises only on the root. An unused prepared loader was once named as a changed variable.
+
 ## Tests
 
 - `test_lost_time_is_right_after_the_loss_of_two_leaders` is outside its tolerance for about 1 of 6 other seeds.

@@ -342,3 +342,24 @@ def test_change_that_a_resume_refuses_is_reported_once_at_the_snapshot(capsys):
 
     read_output = capsys.readouterr
     assert LocalWorker(4, [9]).run_job(train) == [False, False, True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="ddp_static_graph_cannot_resume")
+def test_ddp_with_a_static_graph_and_a_hook_state_resumes_under_no_sync(process_group):
+    def count_bucket(counts, bucket):
+        counts[0] += 1
+        (future := torch.futures.Future()).set_result(bucket.buffer())
+        return future
+
+    def create_job():
+        model, counts = create_wrapper(nn.Linear(1, 1), static_graph=True), [0]
+        model.register_comm_hook(counts, count_bucket)
+
+        def run_step(step):
+            model.require_backward_grad_sync = step % 2 == 0
+            model(torch.ones(1)).backward()
+            return counts[0]
+
+        return [model], run_step
+
+    check_resume(create_job)
