@@ -5,7 +5,9 @@ from its environment. Both were in the rank logs, the event log, every control r
 
 **Cause.** Only the passwords and queries of URLs were removed.
 
-**Fix.** The worker replaces the value of each option and environment variable that is named like a credential.
+**Fix.** The worker replaces the value of each option and environment variable that is named like a credential. The tester
+of signals, a model, then found `--github-token` and a password that `repr` had escaped. So a long value of any name that
+ends in `token` or `key` counts too, as do a value's spellings in literals, URLs and shell commands.
 
 **Left.** A secret from a file or a service, or one that the job prints itself. Nothing tells it from other text, and
 without the text a failure cannot be diagnosed. Those files have the run directory's mode 0700.

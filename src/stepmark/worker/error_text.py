@@ -1,10 +1,13 @@
 """Describes an exception of the user's code for the job's status and log."""
 
 import argparse
+import json
 import os
+import shlex
 import sys
 import traceback
 from itertools import pairwise
+from urllib.parse import quote, quote_plus
 
 from stepmark.errors import redact_credentials
 from stepmark.protocol.limits import describe_limit
@@ -15,6 +18,8 @@ USAGE_EXIT_CODE = 2
 """What argparse, optparse and Click exit with when they refuse an argument."""
 _MINIMUM_SECRET_CHARACTERS = 6
 """A shorter value, such as `false`, is too common in other text."""
+_MINIMUM_KEY_CHARACTERS = 16
+"""A shorter value of an option such as `--eos-token` or `--sort-key` is no credential."""
 
 
 def is_usage_exit(error: BaseException) -> bool:
@@ -32,16 +37,25 @@ def _redact_settings(text: str) -> str:
     """Hide the value of each environment variable and option that is named like a credential."""
     options = [argument.partition("=")[::2] for argument in sys.argv[1:]]
     options += (pair for pair in pairwise(sys.argv[1:]) if pair[0].startswith("-"))
-    values = {value for name, value in options if is_credential_name(name.lstrip("-"))}
-    values |= {
-        value
-        for name, value in os.environ.items()
-        if is_credential_name(name) or name.endswith("_TOKEN")
-    }
-    for value in sorted(values, key=len, reverse=True):
-        if len(value) >= _MINIMUM_SECRET_CHARACTERS:
-            text = text.replace(value, "***")
+    secrets = {value for name, value in (*options, *os.environ.items()) if _is_secret(name, value)}
+    spellings = {spelling for secret in secrets for spelling in _list_spellings(secret)}
+    for spelling in sorted(spellings, key=len, reverse=True):
+        text = text.replace(spelling, "***")
     return text
+
+
+def _is_secret(name: str, value: str) -> bool:
+    if is_credential_name(name.lstrip("-")) or name.endswith("_TOKEN"):
+        return len(value) >= _MINIMUM_SECRET_CHARACTERS
+    return name.lower().endswith(("token", "key")) and len(value) >= _MINIMUM_KEY_CHARACTERS
+
+
+def _list_spellings(secret: str) -> list[str]:
+    """Return it as it is, and as it appears inside a literal, a URL or a shell command."""
+    data = os.fsencode(secret)
+    literals = repr(secret), repr(f'{secret}"')[:-1], repr(data)[1:], json.dumps(secret)
+    urls = quote(data), quote(data, safe=""), quote_plus(data)
+    return [secret, *(literal[1:-1] for literal in literals), *urls, shlex.quote(secret)]
 
 
 def _find_parser_message(error: BaseException) -> str | None:

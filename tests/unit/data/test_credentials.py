@@ -1,7 +1,10 @@
 """The credentials of a dataset's store stay out of errors, logs and the job's status."""
 
+import json
+import shlex
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import quote_plus
 
 import pytest
 
@@ -65,6 +68,16 @@ def test_exception_text_hides_credentials_of_the_job(monkeypatch, arguments, var
     monkeypatch.setenv(variable, SECRET)
     expected = f"PermissionError: {'***' if is_hidden else SECRET} was refused"
     assert describe_error(PermissionError(f"{SECRET} was refused")) == expected
+
+
+@pytest.mark.parametrize("option", ["--github-token", "--wandb_key", "--password"])
+@pytest.mark.parametrize("encode", [repr, json.dumps, quote_plus, shlex.quote, str.encode])
+@pytest.mark.parametrize("characters", ["\\", "'", "'\"", "\u00e9 /"])
+def test_exception_text_hides_an_escaped_credential(monkeypatch, option, encode, characters):
+    secret = f"{SECRET}{characters}{SECRET}{SECRET}"
+    monkeypatch.setattr("sys.argv", ["job.py", option, secret])
+    text = describe_error(PermissionError(f"{encode(secret)} was refused"))
+    assert "***" in text and SECRET not in text
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="exception_text_holds_secret")
