@@ -1,4 +1,4 @@
-Status: open in part. A comprehension or wrapper of the job's own, and a pool that iterates in another thread, are not detected.
+Status: open in part. A `for` statement or comprehension of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
 
 # `list(worker.steps(state, range(n)))` finished the job with the initial state
 
@@ -9,9 +9,10 @@ Status: open in part. A comprehension or wrapper of the job's own, and a pool th
   a recovery and a second launch, and it [failed correct jobs](search_without_matches_fails.md), so it was removed.
 - **Fix.** For the first batch of each process, a trace function waits for the first line of code outside the standard
   library and progress bars (`worker/read_ahead.py`). If the next request comes first, the batch was not applied, and the
-  job fails before it commits a step. Unlike `__length_hint__`, this covers `enumerate`, `pairwise` and `Executor.map`, and
-  accepts Rich's `track`.
+  job fails before it commits a step. Unlike `__length_hint__`, this covers `enumerate` and `Executor.map`, and
+  accepts Rich's `track`. A `for` statement is not traced: the first version did that, and the event's copy of the locals
+  kept the first batch alive, which failed `test_allowed_change_does_not_cover_the_next_launch`.
 - **Test.** `tests/unit/worker/test_read_ahead.py`, with the expected failure, and `collect_range` in
   `tests/cluster/acceptance/test_errors.py`. The script holds.
-- **Cost.** One traced line in each process. A loop with no Python code at all, such as `list(map(c_function, steps))`, is
+- **Cost.** One traced line in each process that calls `next` itself. A loop with no Python code at all, such as `list(map(c_function, steps))`, is
   refused.

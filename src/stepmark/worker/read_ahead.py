@@ -4,11 +4,13 @@ An integer cannot record that it was read. But if none of the job's code has run
 requests, the first batch cannot have been applied.
 """
 
+import dis
 import sys
 import threading
 from types import FrameType
 from typing import Any
 
+from stepmark.state.variables.scopes import read_locals
 from stepmark.worker.user_code import is_job_module
 
 _ITERATOR_MODULES = ("stepmark.worker.step_loop", "stepmark.state.loop_state", __name__)
@@ -20,31 +22,47 @@ class ConsumerTrace:
     """Traces this thread from its creation until the first line of code that can apply a batch."""
 
     def __init__(self) -> None:
-        self._frames: list[FrameType] = []
+        frames = []
+        frame: FrameType | None = sys._getframe(1)
+        while frame:
+            frames.append(frame)
+            frame = frame.f_back
+        self._frames = list(filter(_can_apply_batch, frames))
         # A debugger may own the trace function, and the job's thread may apply another's batches.
         is_main_thread = threading.current_thread() is threading.main_thread()
-        self._is_tracing = is_main_thread and sys.gettrace() is None
-        frame = sys._getframe(1) if self._is_tracing else None
-        while frame:
-            if _can_apply_batch(frame):
-                self._frames.append(frame)
-                frame.f_trace = self._handle_event
-            frame = frame.f_back
-        if self._is_tracing:
-            sys.settrace(self._handle_event)
+        is_possible = is_main_thread and sys.gettrace() is None
+        self._is_tracing = is_possible and not any(map(_is_in_for_statement, self._frames[:1]))
+        if not self._is_tracing:
+            self._frames.clear()
+            return
+        for frame in self._frames:
+            frame.f_trace = self._handle_event
+        sys.settrace(self._handle_event)
 
     def stop_tracing(self) -> bool:
         """Return whether it is certain that no such code has run."""
-        was_tracing, self._is_tracing = self._is_tracing, False
-        if was_tracing:
-            sys.settrace(None)
+        was_tracing = self._is_tracing
+        self._remove_trace_functions()
         while self._frames:
-            self._frames.pop().f_trace = None
+            read_locals(self._frames.pop())  # It frees the copy of the locals that an event makes.
         return was_tracing
+
+    def _remove_trace_functions(self) -> None:
+        if self._is_tracing:
+            self._is_tracing = False
+            sys.settrace(None)
+            for frame in self._frames:
+                frame.f_trace = None
 
     def _handle_event(self, frame: FrameType, event: str, argument: Any) -> None:
         if _can_apply_batch(frame):
-            self.stop_tracing()
+            self._remove_trace_functions()
+
+
+def _is_in_for_statement(frame: FrameType) -> bool:
+    """An ordinary loop is not traced: before Python 3.13, that would keep its locals alive."""
+    operations = frame.f_code.co_code[frame.f_lasti :: -2]
+    return dis.opname[next(filter(None, operations))] in ("FOR_ITER", "SEND")  # 0 is a cache entry.
 
 
 def _can_apply_batch(frame: FrameType) -> bool:

@@ -2,16 +2,17 @@
 
 import contextlib
 import functools
-import itertools
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
+import numpy as np
 import pytest
 from rich.progress import track
 
 from stepmark.cli.display import format_duration
 from stepmark.data.step_range import RangeSource
+from stepmark.state.variables.scopes import read_locals
 from stepmark.worker import read_ahead
 
 STEPS_SOURCE = """
@@ -42,11 +43,6 @@ def map_in_threads(steps):
         executor.map(abs, steps)
 
 
-def iterate_pairs(steps):
-    for _ in itertools.pairwise(steps):
-        pass
-
-
 @pytest.mark.parametrize(
     "consume",
     [
@@ -55,7 +51,6 @@ def iterate_pairs(steps):
         lambda steps: [*enumerate(steps)],
         lambda steps: tuple(track(steps, disable=True)),
         map_in_threads,
-        iterate_pairs,
     ],
 )
 def test_collected_steps_are_refused(consume):
@@ -84,6 +79,17 @@ def request_explicitly(steps):
 )
 def test_steps_that_the_job_can_apply_are_accepted(consume):
     assert not is_refused(consume)
+
+
+def resize_array(steps):
+    array = np.zeros(1)
+    read_locals(sys._getframe())  # As the check of the variables does.
+    for step in steps:
+        array.resize(step + 2)  # It fails if anything else refers to the array.
+
+
+def test_ordinary_loop_gets_no_reference_to_its_locals():
+    assert not is_refused(resize_array)
 
 
 @pytest.mark.xfail(reason="a known issue: the job's own code has run")
