@@ -4,6 +4,7 @@ import ctypes
 import os
 import signal
 import sys
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -23,7 +24,19 @@ def bind_to_parent() -> None:
     """
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     signal.signal(signal.SIGTERM, lambda *_: None)
+    forking_thread = threading.local()
+
+    def block_sigterm() -> None:
+        """Until the child has the default action, it would run this process's handler."""
+        forking_thread.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+    def restore_mask() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, forking_thread.mask)
+
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    os.register_at_fork(
+        before=block_sigterm, after_in_parent=restore_mask, after_in_child=restore_mask
+    )
 
 
 def call_at_parent_exit(clean_up: Callable[[], None]) -> None:

@@ -22,6 +22,7 @@ def terminate_all(cluster):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_child_of_a_step_survives_sigterm_to_all_processes(cluster, tmp_path):
+    (tmp_path / "exit-codes").touch()
     cluster.start(f"{JOB_PATH}:train_with_child", tmp_path, **OPTIONS)
     wait_until((tmp_path / "ready").exists, cluster.read_log)
     terminate_all(cluster)
