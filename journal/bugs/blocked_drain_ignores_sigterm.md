@@ -7,5 +7,7 @@
 **Fix.** The status has `drain_error` once the machine has no rank and a repair fails. After three failure timeouts of that, the
 command exits 75 and says that its directory is needed.
 
-**Test.** `tests/simulation/test_stop_scenarios.py` for the status. **Cost.** One failed repair, followed by a retry of over 15 s,
+**Test.** `tests/simulation/test_stop_scenarios.py` and `tests/unit/launch/test_blocked_drain.py`.
+
+**Cost.** One failed repair, followed by a retry of over 15 s,
 also ends the command undrained.
