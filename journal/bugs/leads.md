@@ -33,10 +33,14 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 
 ## Input and state
 
-- `launch_file_lists` grows with each new dataset path. `out/*/*` may read Spark's `_temporary/0`.
-- Not covered: a damaged
-  copy behind an index that one rank built alone, and stores that differ only in credentials.
-- Tar members in hidden directories are records.
+- By reading: `launch_file_lists` still grows with each new dataset that the job has not written to a local disk, and datasets
+  whose stores differ only in credentials share an index.
+- A mistyped S3 endpoint is waited for like an outage, since the two look alike. `status` named the endpoint, and `stop` took 6 s.
+- Tar members in hidden directories are records. They are in WebDataset's own reader too (run once), so the manual now says so.
+- Not reproduced: a wrapper that copies `batch.records` ahead, in a generator's deque or local or through a thread's queue. The
+  check of variables named the buffer in all three, and refused the recovery. Listing it in `process_local` would skip records.
+- By reading: a scheduler that repeats `--allow-change dataset` accepts a second change. Its command equals that of a user who
+  intends one, so a fix needs an option that names the accepted fingerprint.
 - A `drain` ends a job that has an undeclared variable.
 - Reproduced in one process, and left: `np.longlong` is restored as `np.int64`, an array's record dtype as a plain one, and a new
   `StringDType` array as writeable and in C order. A key of over 4,300 digits and 300 nested tuples fail the snapshot.

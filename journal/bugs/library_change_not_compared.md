@@ -10,5 +10,5 @@ Status: open in part. A library that only another library imports is not compare
 - **Rejected.** Comparing every loaded distribution. A rank that moves to a machine with another `certifi` would end the job.
 - **Test.** `test_version_of_any_library_that_the_job_imports_is_compared` in `tests/unit/worker/test_program.py`. The test
   after it is the expected failure. The script holds.
-- **Cost.** A recovery onto a machine with another version of such a library fails the job, also if that library cannot
-  affect the result. The time was not measured.
+- **Cost.** A recovery onto a machine with another version of such a library moves the rank again, also if that
+  library cannot affect the result. Ranks that start with different versions are not compared. The time was not measured.

@@ -1,4 +1,4 @@
-Status: open in part. Files that the dataset reads on demand, tables, and most of a large mapped array are not compared.
+Status: open in part. Files that the dataset reads on demand, tables, most of a large mapped array, and in a recovery any mapped array, are not compared.
 
 # A `TorchLoader` resumed on rewritten data
 
@@ -12,5 +12,5 @@ Status: open in part. Files that the dataset reads on demand, tables, and most o
   effects and take an epoch at each recovery.
 - **Test.** `tests/cluster/pytorch/test_loader_records.py`, whose case `file` is the expected failure. The script holds,
   also with `--in-memory`.
-- **Cost.** Each snapshot reads up to 16 MiB of mapped arrays; not timed. An uninitialized array that nothing has written
-  yet refuses a resume until it is listed in `process_local`.
+- **Cost.** Each snapshot reads up to 16 MiB of mapped arrays; not timed. An array as long as the dataset that differs between
+  processes, such as an uninitialized one that nothing has written yet, refuses a resume until it is listed in `process_local`.

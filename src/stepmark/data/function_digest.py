@@ -4,6 +4,7 @@ The digest covers the job's functions that it can call, and the values that they
 module or dict of settings, only the named entries count: `args.seed`, but not `args.epochs`.
 """
 
+import dis
 import gc
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -56,7 +57,10 @@ class _ValueReader:
             # Whether the compiler shares equal constants depends on the rest of the module.
             elif cls in (tuple, frozenset) or id(value) not in visited:
                 visited[id(value)] = value
-                description, children = self._split_value(value)
+                try:
+                    description, children = self._split_value(value)
+                except Exception:  # Such as a parameter of a lazy module, which has no size yet.
+                    description, children = get_class_name(cls), ()
                 yield description
                 pending += children
 
@@ -106,8 +110,10 @@ class _ValueReader:
         if not self._is_job_module(str(function.__globals__.get("__name__"))):
             return function.__qualname__, self._select_fields(vars(function))[1]
         code, namespace = function.__code__, function.__globals__
+        if code.co_consts[:1] == (function.__doc__ or "",):
+            code = code.replace(co_consts=("", *code.co_consts[1:]))
         cells = gc.get_referents(*function.__closure__ or ())
-        variables = [namespace[name] for name in _list_names(code) if name in namespace]
+        variables = [namespace[name] for name in _list_global_names(code) if name in namespace]
         defaults = (function.__defaults__, *(function.__kwdefaults__ or {}).values())
         return "function", (code, *defaults, *cells, *variables)
 
@@ -116,8 +122,9 @@ class _ValueReader:
         return names, [fields[name] for name in names]
 
 
-def _list_names(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for constant in code.co_consts:
-        if type(constant) is CodeType:
-            yield from _list_names(constant)
+def _list_global_names(code: CodeType) -> Iterator[str]:
+    for instruction in dis.get_instructions(code):
+        if instruction.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
+            yield instruction.argval
+        elif type(instruction.argval) is CodeType:
+            yield from _list_global_names(instruction.argval)

@@ -50,6 +50,7 @@ class InputContext:
         job_ranks: The job's rank for each `rank`, if only some of its ranks take part.
         file_lists: None outside a worker.
         is_job_module: Tells the job's modules from libraries, by their names.
+        is_own_checkpoint: This launch has committed the checkpoint.
     """
 
     rank: int
@@ -69,6 +70,7 @@ class InputContext:
     job_ranks: tuple[int, ...] = ()
     file_lists: FileListStore | None = None
     is_job_module: Callable[[str], bool] = lambda name: not is_installed_module(name)
+    is_own_checkpoint: bool = False
 
 
 class BatchSource(Protocol[BatchT]):

@@ -25,7 +25,8 @@ def list_imported_packages(source: bytes) -> set[str]:
 @functools.cache
 def find_version(package: str, is_job_code: Callable[[str, str], bool]) -> str | None:
     """Return None unless it is an installed library. Several may share a namespace package."""
-    specification = PathFinder.find_spec(package)
+    specification = getattr(sys.modules.get(package), "__dict__", {}).get("__spec__")
+    specification = specification or PathFinder.find_spec(package)
     if specification is None or is_job_code(package, specification.origin or ""):
         return None
     locations = specification.submodule_search_locations or [specification.origin or ""]

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import xxhash
 
-from stepmark.errors import MismatchError
+from stepmark.errors import DataError, MismatchError
 from stepmark.protocol.config import split_target
 from stepmark.protocol.fingerprint import (
     ARITHMETIC_SETTING,
@@ -20,7 +20,7 @@ from stepmark.state.sources import get_module_file, resolve_uninstalled_source
 from stepmark.system_calls import create_memory_file
 from stepmark.worker import user_code
 from stepmark.worker.arithmetic import compute_arithmetic_digest
-from stepmark.worker.user_code import LIBRARIES, Import, get_library_name, predict_import
+from stepmark.worker.user_code import GENERATED, LIBRARIES, Import, get_library_name, predict_import
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
 _HASH_SEED = os.environ.get(HASH_SEED_SETTING) or "random"
@@ -49,6 +49,7 @@ class Program:
         self.has_changed = False
         """Whether an import differs from the checkpoint's, and --allow-change accepted that."""
         self.allowed_changes = allowed_changes
+        self.is_recovery = False
         self._imports: dict[str, Import] = {}
         """Of this process and its children."""
         self._imports_by_path: dict[tuple[str, str], Import] = {}
@@ -65,8 +66,10 @@ class Program:
         self.check_imports()
         saved = {key: Import(*fields) for key, fields in json.loads(record).items()}
         self._saved_imports = saved
+        self._imports |= {key: saved[key] for key in saved if saved[key].fingerprint == GENERATED}
+        known = {key: each for key, each in self._imports.items() if each.fingerprint != GENERATED}
         self._compare_imports(
-            {key: self._imports.get(key) or predict_import(key, saved[key]) for key in saved}
+            {key: known.get(key) or predict_import(key, saved[key]) for key in saved}
         )
 
     def check_imports(self) -> None:
@@ -78,10 +81,13 @@ class Program:
         for key, *fields in map(json.loads, lines):
             actual = Import(*fields)
             if not key:
-                if not (entry := user_code.describe_program_file(fields[1], self._imports)):
-                    continue
-                key, actual = entry
+                entry = user_code.describe_program_file(fields[1])
+                if entry and (entry[0] not in self._imports or entry[1].fingerprint == GENERATED):
+                    self._imports[entry[0]] = entry[1]
+                continue
             self._imports.setdefault(key, actual)
+            if key.startswith(user_code.LIBRARY_PREFIX):
+                continue  # A child may have another sys.path, and so predict another version.
             if self._imports_by_path.setdefault((key, actual.relative_path), actual) != actual:
                 name = get_library_name(key) or actual.get_path()
                 raise MismatchError(
@@ -91,10 +97,11 @@ class Program:
         self._compare_imports(self._imports)
 
     def _compare_imports(self, imports: dict[str, Import]) -> None:
-        differences = []
+        differences, is_machine_fault = [], self.is_recovery
         for key, actual in imports.items():
             expected = self._saved_imports.get(key, actual)
-            if actual.fingerprint == expected.fingerprint:
+            fingerprints = {actual.fingerprint, expected.fingerprint}
+            if len(fingerprints) == 1 or GENERATED in fingerprints:
                 continue
             name, text = "code", f"{actual.get_path()} has changed"
             if library := get_library_name(key):
@@ -105,9 +112,12 @@ class Program:
                 self._saved_imports[key] = actual
             else:
                 differences.append(f"{text} (--allow-change {name} accepts this)")
+                is_machine_fault &= library is not None
         if differences:
             text = "; ".join(dict.fromkeys(differences))  # A file may have two keys.
-            raise MismatchError(f"the program differs from the checkpoint's: {text}")
+            # A DataError moves the rank, and another spare may have the checkpoint's libraries.
+            error_type = DataError if is_machine_fault else MismatchError
+            raise error_type(f"the program differs from the checkpoint's: {text}")
 
 
 def _describe_environment(target: str, args_fingerprint: str, entry_file: Path) -> dict[str, str]:

@@ -67,7 +67,7 @@ class Session:
         self.generation = directive.generation
         self.assignment = assignment = directive.assignment
         self.accepted_changes = assignment.accepted_changes
-        program.allowed_changes = self.accepted_changes
+        program.allowed_changes, program.is_recovery = self.accepted_changes, assignment.is_recovery
         self.digest_descriptor = setup.memory.digests
         self.page = ProgressPage(setup.progress_descriptor)
         self.hashers = StepHashers(config.job.replay_check)
@@ -111,6 +111,7 @@ class Session:
             is_recovery=assignment.has_file_lists,
             file_lists=self._file_lists,
             is_job_module=is_job_module,
+            is_own_checkpoint=assignment.is_recovery,
         )
 
     @cached_property

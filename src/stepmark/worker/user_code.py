@@ -10,7 +10,7 @@ import py_compile
 import runpy
 import sys
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from contextlib import suppress
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from pathlib import Path
@@ -36,6 +36,8 @@ LIBRARIES = ("numpy", "scipy", "torch", "jax")
 """They are logged whichever code imports them."""
 LIBRARY_PREFIX = "library:"
 """Of the key of any other library that a file of the job imports."""
+GENERATED = "generated"
+"""Replaces the digest of another program's file once it has changed while a worker was running."""
 _START_TIME = time.time()
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 _INITIAL_DIRECTORY = Path.cwd()
@@ -110,18 +112,15 @@ def _log_started_programs() -> None:
     runpy.run_path = log_and_run_path
 
 
-def describe_program_file(
-    encoded_path: str, known_keys: Container[str]
-) -> tuple[str, Import] | None:
-    """Return the key and the digest, unless the file is a library's or steps may generate it."""
+def describe_program_file(encoded_path: str) -> tuple[str, Import] | None:
+    """Return the key and the digest, unless the file is a library's or has been deleted."""
     path = Path(os.fsdecode(bytes.fromhex(encoded_path)))
     relative_path = os.path.relpath(path, _get_job_directory().resolve())
-    key = f"./{relative_path}"
     with suppress(OSError):
-        if _is_job_code("", str(path)) and (
-            key in known_keys or path.stat().st_ctime < _START_TIME
-        ):
-            return key, Import(xxhash.xxh3_64_hexdigest(path.read_bytes()), relative_path)
+        if _is_job_code("", str(path)):
+            is_new = path.stat().st_ctime > _START_TIME
+            digest = GENERATED if is_new else xxhash.xxh3_64_hexdigest(path.read_bytes())
+            return f"./{relative_path}", Import(digest, relative_path)
     return None
 
 
@@ -188,7 +187,6 @@ def install_import_hook() -> None:
             _log_import(key or f"./{relative_path}", digest, relative_path)
             if digest:
                 _imported_digests[path.resolve()] = digest
-                _log_libraries(path.read_bytes())
             if key:
                 _searched_files.add(path.resolve())
             if not _prepare_bytecode(self):
@@ -197,6 +195,8 @@ def install_import_hook() -> None:
 
     def execute_and_notify(self: SourceFileLoader, module: ModuleType) -> None:
         exec_module(self, module)
+        if self.name in _job_files:  # Only now, because the file may have extended sys.path.
+            _log_libraries(self)
         for observer in list(import_observers) if self.name in _job_files else ():
             observer.record_import(module)
 
@@ -206,7 +206,10 @@ def install_import_hook() -> None:
         _log_loader_imports(loader_type)
 
 
-def _log_libraries(source: bytes) -> None:
+def _log_libraries(loader: SourceFileLoader) -> None:
+    source = b""
+    with suppress(OSError):  # A generated file may be gone.
+        source = Path(loader.path).read_bytes()
     for package in sorted(list_imported_packages(source).difference(LIBRARIES)):
         if version := find_version(package, _is_job_code):
             _log_import(LIBRARY_PREFIX + package, version, "")

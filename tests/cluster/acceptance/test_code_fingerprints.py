@@ -76,6 +76,16 @@ def test_code_covers_the_installed_package_of_the_target(tmp_path):
     assert load_environment("trainer.train:train", "/usr", directory)["code"] != code
 
 
+@pytest.mark.xfail(reason="a known issue: only a resume or a recovery compares its version")
+def test_machine_with_another_version_of_a_library_is_named_at_the_launch(tmp_path):
+    target, environments = write_project(tmp_path), []
+    for version in ("1.0", "1.1"):
+        directory = tmp_path / version / "site-packages"
+        write_files(directory, {"model.py": "", f"model-{version}.dist-info/RECORD": "model.py,,"})
+        environments.append(load_environment(target, tmp_path, directory))
+    assert environments[0] != environments[1]
+
+
 def test_code_covers_a_project_below_a_directory_named_packages(tmp_path):
     directory = tmp_path / "ml-packages"
     target = write_project(directory)

@@ -17,8 +17,10 @@ from stepmark.worker.worker import get_session
 def depend_on_process(worker):
     [defect] = worker.args
     state = {"model": {"weights": np.zeros(4), "bias": 0}, "count": 0}
-    offset = os.getpid() * (defect == "batch")
-    dataset = stepmark.GeneratedDataset(lambda ids: ids + offset, record_count=24)
+    # The function names no value that differs, so only the replay check can notice its records.
+    dataset = stepmark.GeneratedDataset(
+        lambda ids: ids + os.getpid() * (worker.args == ["batch"]), record_count=24
+    )
     keys = ["model/bias"] if defect == "excluded" else []
     for batch in worker.steps(state, stepmark.Loader(dataset, 1), unverified_keys=keys):
         pass_gate(worker, f"step-{batch.step}")

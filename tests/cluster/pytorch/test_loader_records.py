@@ -1,5 +1,7 @@
 """TorchLoader's resume compares the records that its dataset holds or maps."""
 
+from contextlib import ExitStack
+
 import numpy as np
 import pytest
 
@@ -73,12 +75,13 @@ def test_change_of_records_that_are_not_read_again_is_refused(save_file, monkeyp
 
 
 @pytest.mark.parametrize("num_workers", [0, 1])
-def test_paths_and_the_initial_content_of_a_cache_may_differ(num_workers):
+def test_paths_samples_and_the_initial_content_of_a_cache_may_differ(num_workers):
     def create_options(number):
         cache = np.zeros(len(IDS))
         cache[:2] = 100 + number
         paths = [(f"/scratch-{number}/{index}.png", index) for index in range(len(IDS))]
-        return {"dataset": CachedRecords(IDS, cache=cache, paths=paths), "num_workers": num_workers}
+        dataset = CachedRecords(IDS, cache=cache, paths=paths, sample=IDS[number:][:20].copy())
+        return {"dataset": dataset, "num_workers": num_workers}
 
     snapshot = take_snapshot_at(create_options(0), 25)
     assert Run(create_options(1), 25, snapshot).read_until(26)[0][0] == [0, 1]
@@ -94,3 +97,23 @@ def test_loop_may_write_to_a_file_that_the_dataset_maps(save_file):
     run.read_until(5, write_label)
     resume = Run({"dataset": Records(np.load(path, mmap_mode="r"))}, 5, run.snapshot)
     assert resume.read_until(25)[-1][0] == [48, 4]
+
+
+def test_recovery_accepts_a_mapped_file_that_a_later_step_has_written(save_file):
+    def create_options(ids):
+        return {"dataset": Records(np.load(save_file(ids), mmap_mode="r"))}
+
+    snapshot = take_snapshot_at(create_options(IDS), 5)
+    run = Run(create_options(EDITED_IDS), 5, snapshot, is_own_checkpoint=True)
+    assert run.read_until(25)[-1][0] == [49, 48]
+
+
+def test_file_descriptors_may_differ(save_file):
+    with ExitStack() as stack:
+
+        def create_options():
+            files = [stack.enter_context(save_file(IDS).open()) for _ in IDS]
+            return {"dataset": Records(IDS, descriptors=[file.fileno() for file in files])}
+
+        snapshot = take_snapshot_at(create_options(), 5)
+        assert Run(create_options(), 5, snapshot).read_until(6)[0][0] == [10, 11]

@@ -228,7 +228,7 @@ import numpy as np
 args = argparse.Namespace(seed=1, epochs=2)
 config = {"scale": 3, "max_steps": 4}
 TABLE = np.full(100, 5)
-UNUSED = 6
+T = 6  # It is also an attribute of arrays.
 
 
 class Labels:
@@ -240,8 +240,9 @@ class Labels:
 
 
 def generate(labels, factor, ids):
+    'Version 1'
     values = [labels.add_offset(id, args) * config["scale"] for id in ids]
-    return np.array(values) * factor + TABLE[ids]
+    return np.array(values).T * factor + TABLE[ids]
 
 
 function = functools.partial(generate, Labels(), 9)
@@ -271,7 +272,7 @@ def test_edit_that_reaches_the_function_of_a_generated_dataset_is_refused(old):
 def test_edit_that_does_not_reach_the_function_of_a_generated_dataset_is_accepted():
     job, source = Job(world_size=1), f"\n\n{GENERATOR_SOURCE}"
     job.run_steps(create_generated_mix(GENERATOR_SOURCE), 5, max_steps=2)
-    for old in ("epochs=2", 'max_steps": 4', "UNUSED = 6"):
+    for old in ("epochs=2", 'max_steps": 4', "T = 6", "Version 1"):
         source = source.replace(old, f"{old}0")
     job.run_steps(create_generated_mix(source), 5, ["code", "args"])
     assert job.step == 20

@@ -98,3 +98,12 @@ def test_underscore_above_a_matched_directory_is_no_bookkeeping(root):
 def test_parquet_directory_beside_files_may_have_its_own_pattern(root):
     write_parquet_files(root, ["a.parquet", "sub/b.parquet"])
     assert read_ids(ParquetDataset([root / "*", root / "sub/*"]), root) == [0, 1]
+
+
+@pytest.mark.parametrize("pattern", ["*/*", "**/*.parquet", "*/**/*"])
+def test_wildcards_skip_the_uncommitted_output_of_spark(root, monkeypatch, pattern):
+    write_parquet_files(root, ["day=1/a.parquet", "_temporary/0/task/day=1/a.parquet"])
+    assert read_ids(ParquetDataset(root / pattern), root) == [0]
+    assert read_ids(ParquetDataset(root / "_*/**/*.parquet"), root) == [1]
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "1")
+    assert read_ids(ParquetDataset(root / "**/*.parquet"), root) == [0, 1]

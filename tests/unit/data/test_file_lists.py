@@ -9,7 +9,13 @@ import pytest
 
 from stepmark.data import JsonlDataset, Loader, MixedDataset
 from stepmark.errors import DataError, MismatchError, StepmarkError
-from tests.unit.data.support import ThreadGroup, create_context, write_jsonl_shards
+from tests.unit.data.support import (
+    ThreadGroup,
+    create_context,
+    record_read_sizes,
+    simulate_process_restart,
+    write_jsonl_shards,
+)
 
 WORLD_SIZE = 4
 
@@ -140,6 +146,24 @@ def test_damaged_copy_never_becomes_the_reference(tmp_path, copies, rank):
         errors = group.open_loaders(loaders)
     assert errors == [None] * WORLD_SIZE
     assert {loader.get_fingerprint()["dataset"] for loader in loaders} == {expected}
+
+
+def test_damaged_copy_behind_an_index_that_one_rank_built_alone_is_found(
+    tmp_path, copies, open_ranks
+):
+    replace_text(copies[0] / "000.jsonl", "3", "4")
+    JsonlDataset(copies[0] / "*.jsonl").open(create_context(tmp_path / "cache-0"))
+    for _ in range(2):  # A recovery must not accept it either.
+        assert list_failed_ranks(open_ranks(copies), "on rank 0 differs from the 3") == [0]
+        simulate_process_restart()
+
+
+def test_index_that_one_rank_built_alone_is_compared_once(tmp_path, copies, open_ranks):
+    JsonlDataset(copies[0] / "*.jsonl").open(create_context(tmp_path / "cache-0"))
+    assert open_ranks(copies) == [None] * WORLD_SIZE
+    with record_read_sizes() as sizes:
+        assert open_ranks(copies) == [None] * WORLD_SIZE
+    assert not sizes
 
 
 def test_two_copies_that_differ_are_both_named(copies, open_ranks):

@@ -220,3 +220,15 @@ def test_new_content_of_files_that_preceded_the_job_is_refused(tmp_path, launch,
         path.write_text(path.read_text().replace("4", "7"))
     with pytest.raises(DataError, match="differ from those"):
         launch.open_dataset("spare")
+
+
+def test_links_that_the_process_has_created_are_not_compared_with_a_spare(tmp_path, monkeypatch):
+    write_jsonl_shards(tmp_path / "corpus", [3])
+    target, link = tmp_path / "corpus/000.jsonl", tmp_path / "link.jsonl"
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", target.stat().st_ctime + 1e-3)
+    while not link.exists() or link.lstat().st_ctime <= target.stat().st_ctime + 2e-3:
+        link.unlink(missing_ok=True)
+        link.symlink_to(target)
+    launch = Launch(tmp_path)
+    launch.file_lists.list_spares = lambda *_: (ListingTotals(4, 1000, "other"),)
+    assert launch.open_dataset("a", pattern="*.jsonl")[1] == [3]

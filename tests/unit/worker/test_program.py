@@ -262,6 +262,53 @@ for _ in range(2):
     assert project.run() == project.run() == UNCHANGED
 
 
+def test_program_that_a_step_has_rewritten_stays_uncompared_in_later_processes(tmp_path):
+    body = f"""
+import subprocess, time
+restore()
+{RUN_SCRIPT}
+if IS_FIRST_RUN:
+    time.sleep(0.05)
+    Path("job/script.py").write_text("RATE = 2")
+    {RUN_SCRIPT}
+"""
+    project = Project(tmp_path, body)
+    for rate in (1, 3, 4):
+        project.write("job/script.py", f"RATE = {rate}")
+        assert project.run() == UNCHANGED
+
+
+def test_vendored_copy_of_a_library_is_compared_instead_of_the_installed_one(tmp_path):
+    project = Project(tmp_path, "restore()\nimport_in_child('spawn')")
+    path = project.directory / "job/job.py"
+    path.write_text(
+        f"import sys\nsys.path.insert(0, 'vendor')\nimport cleaning\n{path.read_text()}"
+    )
+    project.write("job/helper.py", "")
+    install_library(project, "1.0", "cleaning")
+    vendor = shutil.copytree(project.directory / "path", project.directory / "vendor")
+    install_library(project, "2.0", "cleaning")
+    assert project.run() == project.run() == UNCHANGED
+    (vendor / "cleaning-1.0.dist-info").rename(vendor / "cleaning-1.1.dist-info")
+    assert "cleaning is 1.1, expected 1.0" in project.run()
+
+
+def test_other_library_in_a_recovery_is_an_error_of_the_machine(tmp_path):
+    body = """
+import cleaning, __main__, stepmark
+__main__.program.is_recovery = True
+try:
+    restore()
+except stepmark.DataError as error:
+    raise stepmark.UsageError(f"DataError: {error}")
+"""
+    project = Project(tmp_path, body)
+    install_library(project, "1.0", "cleaning")
+    project.run()
+    install_library(project, "1.1", "cleaning")
+    assert project.run().startswith("DataError: the program differs")
+
+
 @pytest.mark.parametrize("has_own_module", [False, True])
 def test_other_program_keeps_its_sitecustomize_and_its_path(tmp_path, has_own_module):
     source = "import sys; print(getattr(sys.modules.get('sitecustomize'), 'VALUE', 0), sys.path)"

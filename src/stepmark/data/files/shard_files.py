@@ -41,6 +41,9 @@ class ShardFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return os.fsdecode(self.encoded_name)
 
 
+_Matches = tuple[list[ShardFile], list[ShardFile], list[str]]
+
+
 class ShardFiles(ABC):
     """The files that match some glob patterns, named relative to the patterns' common root.
 
@@ -80,7 +83,7 @@ class ShardFiles(ABC):
     def list_files(self) -> list[ShardFile]:
         """Return the matching files in sorted path order. Every pattern must match a file."""
         files: dict[str, ShardFile] = {}
-        results = list(self.map_calls(self._match_pattern, self.patterns))
+        results = list(self.map_calls(self._match_committed_files, self.patterns))
         for pattern, (matches, _, _) in zip(self.patterns, results, strict=True):
             if not matches:
                 raise DataError(
@@ -156,7 +159,30 @@ class ShardFiles(ABC):
         except OSError as error:
             _raise_read_error(error, repr(self.get_path(pattern)))
 
-    def _match_pattern(self, pattern: str) -> tuple[list[ShardFile], list[ShardFile], list[str]]:
+    def _match_committed_files(self, pattern: str) -> _Matches:
+        """Spark's _temporary has the output of unfinished and failed tasks, at any depth."""
+        files, extra_shards, directories = matches = self._match_pattern(pattern)
+
+        def is_committed(name: str) -> bool:
+            return "/_temporary/" not in f"/{name}/"
+
+        names = [file.name for file in files + extra_shards] + directories
+        is_selected = any(
+            part.startswith("_") and fnmatch.fnmatch("_temporary", part)
+            for part in pattern.split("/")
+        )
+        if is_selected or all(map(is_committed, names)):
+            return matches
+        paths = self.describe_paths([name for name in names if not is_committed(name)])
+        if not apply_rule(2, f"these uncommitted files of Spark are matched: {paths}"):
+            return matches
+        return (
+            [file for file in files if is_committed(file.name)],
+            [file for file in extra_shards if is_committed(file.name)],
+            list(filter(is_committed, directories)),
+        )
+
+    def _match_pattern(self, pattern: str) -> _Matches:
         """Return the matched shards, further shards, and the names of the matched directories.
 
         The further ones lie in directories beside matched files. Another pattern may match them.

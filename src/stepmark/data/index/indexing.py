@@ -7,8 +7,10 @@ import functools
 import shutil
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import chain, compress, zip_longest
 from pathlib import Path
+from types import NoneType
 
 import msgspec
 import numpy as np
@@ -64,6 +66,8 @@ class _Status(msgspec.Struct, array_like=True):
     """The rank has the index of the launch's file list."""
     has_list: bool
     list_key: str
+    is_unverified: bool
+    """One rank has scanned its own copy of the files, and no other copy has been compared."""
 
 
 class _Plan(msgspec.Struct, array_like=True):
@@ -108,6 +112,7 @@ class Indexer(msgspec.Struct, frozen=True):
             is_saved,
             file_list is not None,
             key,
+            self._get_marker_path().exists(),
         )
         statuses = gather_results(self.context, lambda: status, _Status)
         for rank, other in enumerate(statuses):
@@ -118,6 +123,7 @@ class Indexer(msgspec.Struct, frozen=True):
                     "divides it."
                 )
         index = self._agree_on_index(known, statuses)
+        self._verify_index(index, statuses)
         is_recorded = all(s.is_saved and s.checksum == statuses[0].checksum for s in statuses)
         if is_recorded or self.context.file_lists is None:
             return index
@@ -130,6 +136,39 @@ class Indexer(msgspec.Struct, frozen=True):
 
     def _get_cache_path(self) -> Path:
         return self.context.cache_directory / get_cache_name(self.format_name, self.files)
+
+    def _get_marker_path(self) -> Path:
+        return self._get_cache_path().with_suffix(".unverified")
+
+    def _verify_index(self, index: ShardIndex, statuses: list[_Status]) -> None:
+        """Scan another copy of the files before ranks adopt an index that one has built alone."""
+        context = self.context
+        if context.world_size == 1:
+            if index.checksum != statuses[0].checksum:
+                with suppress(OSError):  # The cache is disposable.
+                    context.cache_directory.mkdir(parents=True, exist_ok=True)
+                    self._get_marker_path().touch()
+            return
+        is_owner = [each.is_unverified and each.checksum == index.checksum for each in statuses]
+        if any(is_owner):
+            listed: list[ShardFile] = []
+            key = statuses[context.rank].list_key
+            gather_results(
+                context,
+                lambda: listed.extend(list_launch_files(context, key, self.files)),
+                NoneType,
+            )
+            shards: list[list[Shard]] = [[] for _ in statuses]
+            shards[is_owner.index(True)] = index.data.shards
+            directory = self._get_results_directory()
+            verify_scans(
+                context,
+                Scanner(self.files, self.scan_shard, index.data.rule, directory),
+                listed,
+                shards,
+            )
+        if statuses[context.rank].is_unverified:
+            self._get_marker_path().unlink(missing_ok=True)
 
     def _get_results_directory(self) -> Path:
         return self._get_cache_path().with_suffix(".partial")

@@ -28,7 +28,7 @@ def check_spare_copies(
     if context.file_lists is None or files.is_remote or get_rules_version() < LATEST_RULES_VERSION:
         return
     # The job writes the new files, and a spare may still have those of an earlier launch.
-    if (new_count := sum(is_new_file(files, file) for file in listed)) == len(listed):
+    if all(_is_new_entry(files, file) for file in listed):
         return
     patterns = ((files.root + each).removeprefix(INITIAL_DIRECTORY) for each in files.patterns)
     probe = ListingProbe(key, tuple(patterns), files.matcher_name)
@@ -38,8 +38,9 @@ def check_spare_copies(
         return
     # On a shared file system, the other machine may have seen a file that was added meanwhile.
     own = _compute_totals(files.list_files(), "")
+    is_rewritten = any(_is_new_entry(files, file) for file in listed)
     for other in others:
-        if other.file_count > own.file_count if new_count else _has_more_data(other, own):
+        if other.file_count > own.file_count if is_rewritten else _has_more_data(other, own):
             difference = f"{other.file_count} with {other.total_bytes}"
             if other.file_count == own.file_count and other.names_digest != own.names_digest:
                 difference = "files of other names"
@@ -72,6 +73,14 @@ def is_new_file(files: ShardFiles, file: ShardFile) -> bool:
     This uses the st_ctime in its version: an extracted or copied file may keep an old st_mtime.
     """
     return not files.is_remote and int(file.version.split()[1]) / 1e9 > _PROCESS_START_TIME
+
+
+def _is_new_entry(files: ShardFiles, file: ShardFile) -> bool:
+    """Like is_new_file, but for a symbolic link itself, with which a job may select its shards."""
+    try:
+        return os.lstat(files.root + file.name).st_ctime > _PROCESS_START_TIME
+    except FileNotFoundError:
+        return True
 
 
 def _compute_totals(files: list[ShardFile], machine: str) -> ListingTotals:

@@ -86,7 +86,7 @@ class LoaderVariableReader:
 
     Attributes:
         digests: The variables that have been read.
-        leaves: Their values.
+        values: Their values, and the objects that have been split into them.
         objects: The mutable objects that they refer to.
         state_objects: The objects of the state that they reach, by name.
         digest_seconds: The CPU time of each digest.
@@ -101,7 +101,7 @@ class LoaderVariableReader:
         find_origin: FindOrigin | None = None,
     ) -> None:
         self.digests: Digests = {}
-        self.leaves: dict[str, Any] = {}
+        self.values: dict[str, Any] = {}
         self.objects: list[object] = []
         self.state_objects: dict[str, object] = {}
         self.digest_seconds: dict[str, float] = {}
@@ -133,12 +133,13 @@ class LoaderVariableReader:
         while self._scopes or self._leaves:
             if self._scopes:  # Name each object before a leaf that contains it is traversed.
                 self._current = name, value, _ = self._scopes.popleft()
+                self.values[name] = value
                 read_fields = self._get_reader(type(value), True)
                 for field, child in sorted(read_fields(value).items(), key=lambda i: str(i[0])):
                     self._add_variable(f"{name}.{field}", child)
                 continue
             self._current = name, value, is_seekable = self._leaves.popleft()
-            self.leaves[name] = value
+            self.values[name] = value
             self._item_indexes, self._digester.has_unreadable_iterator = itertools.count(), False
             value = "process-local" if _describes_process(name, value) else value
             start_time = time.thread_time()

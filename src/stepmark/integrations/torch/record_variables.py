@@ -3,7 +3,11 @@
 Other constants may differ between processes, as a temporary path or a handle does.
 """
 
-from typing import Any
+import functools
+import os
+from collections.abc import Callable, Sized
+from contextlib import suppress
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -22,13 +26,23 @@ class RecordVariables:
     """Covers the dataset's attributes, and the globals of the job's file that the loader names."""
 
     def __init__(self, reader: LoaderVariableReader) -> None:
+        @functools.cache
+        def count_records(owner_name: str) -> int:
+            """Of the dataset that has the variable. A smaller constant may be a random sample."""
+            owner = reader.values.get(owner_name)
+            if hasattr(type(owner), "__getitem__") and hasattr(type(owner), "__len__"):
+                with suppress(TypeError, NotImplementedError):
+                    return len(cast(Sized, owner))
+            return 0 if owner_name == "dataset" else count_records("dataset")
+
         values = {
             name: value
-            for name, value in reader.leaves.items()
-            if (name.startswith("dataset.") or "." not in name) and _holds_records(value)
+            for name, value in reader.values.items()
+            if (name.startswith("dataset.") or "." not in name)
+            and _holds_records(value, functools.partial(count_records, name.rpartition(".")[0]))
         }
         # The reader's digest omits the content of a mapped file.
-        self._mapped = {
+        self.mapped = {
             name: value
             for name, value in values.items()
             if isinstance(value, np.ndarray) and not (value.flags.writeable or value.flags.owndata)
@@ -40,15 +54,25 @@ class RecordVariables:
         return [n for n, digest in self._sample_mappings().items() if digest != self.digests[n]]
 
     def _sample_mappings(self) -> Digests:
-        max_bytes = MAX_MAPPED_BYTES // max(len(self._mapped), 1)
-        return {name: compute_sample_digest(v, max_bytes) for name, v in self._mapped.items()}
+        max_bytes = MAX_MAPPED_BYTES // max(len(self.mapped), 1)
+        return {name: compute_sample_digest(v, max_bytes) for name, v in self.mapped.items()}
 
 
-def _holds_records(value: Any) -> bool:
-    if type(value) in (list, tuple):
-        is_long = len(value) >= _MIN_RECORD_COUNT or all(map(_is_array, value))
-        return bool(value) and is_long and _is_record(value[0], _MAX_RECORD_DEPTH)
-    return _is_array(value) and bool(value.ndim) and max(value.shape) >= _MIN_RECORD_COUNT
+def _holds_records(value: Any, count_records: Callable[[], int]) -> bool:
+    if _is_array(value):
+        length = max(value.shape, default=0)
+    elif type(value) in (list, tuple) and value and _is_record(value[0], _MAX_RECORD_DEPTH):
+        length = 0 if all(map(_is_descriptor, value)) else len(value)
+        if all(map(_is_array, value)):  # Columns or shards.
+            length = max(length, sum(max(array.shape, default=0) for array in value))
+    else:
+        return False
+    return length >= _MIN_RECORD_COUNT and length >= count_records()
+
+
+def _is_descriptor(value: Any) -> bool:
+    """The numbers of open files differ between processes."""
+    return type(value) is int and value > 2 and os.path.isfile(f"/proc/self/fd/{value}")
 
 
 def _is_array(value: Any) -> bool:

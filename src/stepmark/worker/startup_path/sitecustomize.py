@@ -1,33 +1,36 @@
 """Logs the job's files that a Python program runs, if a worker has started it, as by `subprocess`.
 
-The interpreter may have any version and lack Stepmark, so the worker computes the digests. This
-imports only what `site` has loaded, since the job's files may have the names of other modules.
+The interpreter may have any version and lack Stepmark, so the worker computes the digests.
 """
 
 import os
 import sys
+from importlib.machinery import SourceFileLoader
 
 
-def _install_audit_hook(log_path: str, directory: str) -> None:
-    seen_names = set()
+def _install_import_hook(log_path: str, directory: str) -> None:
+    get_code = SourceFileLoader.get_code
 
-    def log_executed_file(event: str, arguments: "tuple[object, ...]") -> None:
-        name = getattr(arguments[0], "co_filename", "") if event == "exec" else ""
-        if not name or name in seen_names or "/site-packages/" in name:
-            return
-        seen_names.add(name)
+    def log_file(name: str) -> None:
         try:
-            if (path := os.path.abspath(name)).startswith(directory):
+            path = os.path.abspath(name)
+            if path.startswith(directory) and "/site-packages/" not in path:
                 with open(log_path, "ab") as log:
                     log.write(b'["", null, "%s"]\n' % os.fsencode(path).hex().encode())
         except OSError:  # The program has outlived the worker, or runs in a sandbox.
             pass
 
-    sys.addaudithook(log_executed_file)
+    def log_and_get_code(self: SourceFileLoader, fullname: str) -> object:
+        log_file(self.path)
+        return get_code(self, fullname)
+
+    SourceFileLoader.get_code = log_and_get_code  # type: ignore[assignment, method-assign]
+    for name in getattr(sys, "argv", [])[:1]:
+        log_file(name)
 
 
 if "STEPMARK_IMPORT_LOG" in os.environ and "STEPMARK_JOB_DIRECTORY" in os.environ:
-    _install_audit_hook(os.environ["STEPMARK_IMPORT_LOG"], os.environ["STEPMARK_JOB_DIRECTORY"])
+    _install_import_hook(os.environ["STEPMARK_IMPORT_LOG"], os.environ["STEPMARK_JOB_DIRECTORY"])
 
 # Run the interpreter's own sitecustomize as usual. `site` ignores the error if there is none.
 sys.path[:] = [entry for entry in sys.path if entry != os.path.dirname(__file__)]
