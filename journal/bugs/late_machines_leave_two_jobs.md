@@ -8,6 +8,6 @@
 earlier one with the same `--join` has a quorum, also if that is its origin. A leftover leader without a quorum still counts for nothing.
 
 **Test.** `test_empty_machines_with_one_of_three_coordinators_create_no_job` in `tests/simulation/test_creation_scenarios.py`, and the last test of
-`tests/unit/coordinator/test_other_jobs.py`.
+`tests/unit/coordinator/test_other_jobs.py`. The script holds.
 
 **Cost.** A creation waits for the second of three coordinators.
