@@ -160,6 +160,12 @@ def create_launch_with_spare(tmp_path, edit_spare):
     return launch
 
 
+def test_file_that_only_a_spare_has_is_reported_with_two_ranks(tmp_path):
+    launch = create_launch_with_spare(tmp_path, lambda d: (d / "003.jsonl").write_text("1\n"))
+    with pytest.raises(DataError, match=r"has 3 files .* but 4 with \d+ on the machine other"):
+        launch.open_dataset("a", "b")
+
+
 def test_spare_with_as_many_files_of_other_names_is_reported(tmp_path):
     launch = create_launch_with_spare(tmp_path, lambda d: (d / "001.jsonl").rename(d / "5.jsonl"))
     with pytest.raises(DataError, match="but files of other names on the machine other"):

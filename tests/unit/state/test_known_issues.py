@@ -28,11 +28,15 @@ def test_list_of_a_listed_constant_keeps_its_identity():
     check_exact_or_refused(run_job)
 
 
-def test_constant_is_not_named():
+@pytest.mark.parametrize("use", ["cache", "view"])
+def test_constant_is_not_named(use):
+    signal = pytest.importorskip("scipy.signal")
+
     def run_job(worker):
         points = np.random.default_rng(0).random((9, 2))
+        transform = signal.ShortTimeFFT(np.ones(4), 2, 1)
         for step in worker.steps(state := {}):
-            state["last"] = points[step]
+            state["last"] = len(transform.f) if use == "cache" else points[step]
 
     try:
         check_job(run_job)

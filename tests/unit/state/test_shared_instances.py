@@ -15,6 +15,11 @@ class City:
         self.name = name
 
 
+@dataclasses.dataclass(frozen=True, slots=True)
+class Phase:
+    rate: float
+
+
 def run_tour(worker, create_cities, names):
     cities = create_cities(worker)
     for _ in worker.steps(state := {"tour": []}, process_local=names):
@@ -46,6 +51,16 @@ CATALOGS = {
 def test_constant_whose_members_are_in_a_collection_of_the_state_is_named(catalog):
     assert list_lost_names(run_tour, CATALOGS[catalog], []) == ["cities", "cities<identity>"]
     assert list_lost_names(run_tour, CATALOGS[catalog], ["cities"]) == ["cities<identity>"]
+
+
+def test_frozen_constant_that_the_state_refers_to_is_named():
+    def train(worker):
+        warm_up, main = Phase(0.1), Phase(1.0)
+        for _ in worker.steps(state := {"phase": None, "total": 0}):
+            state["total"] += state["phase"] is main
+            state["phase"] = main if state["phase"] else warm_up
+
+    assert list_lost_names(train) == ["main", "warm_up"]
 
 
 def test_member_beyond_the_sample_is_found_also_as_a_key():
