@@ -180,7 +180,7 @@ Fakes, arguments and planted source lines that only follow an interface are not 
 
 | Test | Change | Reason | Verdict |
 |---|---|---|---|
-| `test_store_outage_is_lost_time_and_no_failure` | The outage started half a step later | The original failed | Looser, and since undone: the original timing passes, because [the model now probes the store](bugs/skewed_store_outage_evicts_rank.md) as the real worker does. That change had no second reader. |
+| `test_store_outage_is_lost_time_and_no_failure` | The outage started half a step later | The original failed | Looser, and since undone: the original timing passes, because [the model now probes the store](bugs/skewed_store_outage_evicts_rank.md) as the real worker does. |
 | The audit's `lose_variable` | Was skipped with `--keep-serving` | None given | Looser, and since undone in the form that the reader proposed. |
 | `test_slow_machine_...[train_ddp]` | 100,000 declared steps, of which 400 run; no trial restore | The move depended on the host's speed | The test was wrong. The assertions are equal, but a move pays off more easily. `train_numpy` is restored. |
 | Planted bug `lasting_read_back` | Disables two limits | A new idle limit | Tightened: nothing tested the age limit alone; `test_read_back_expires_while_...` does |
@@ -204,8 +204,27 @@ Fakes, arguments and planted source lines that only follow an interface are not 
 
 Read by a second reader, a model, which wrote none of these changes.
 
-These later changes had no second reader:
+## After `c1c8d56`
 
-- `test_file_that_a_spare_lists_is_refused_unless_it_is_new` has one rank, because a second one's listing raced with the new file.
-- `test_collator_in_loader_processes_may_hold_the_model` is an expected failure, and `test_collected_range_fails_the_job` is gone,
-  because their fixes were undone. All three tests are newer than 0.3.0.
+Read by another model, which wrote none of these changes. Moved cases and messages that only follow an interface are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's worker probes the store | It lacked the real worker's probe | Strict: it probes only in a collective, after the real probe's longest delay. Two expected failures became tests. |
+| `test_stored_derived_digests` | Two tests skip without pandas 3.1, whose private fields the stored digest covers | The test was wrong for other versions. pandas is not pinned, so its next release ends this coverage without a failure. |
+| `test_file_that_a_spare_lists_...` | One rank, because a second one raced with the new file | Tightened: `test_file_that_only_a_spare_has_is_reported_with_two_ranks` has no such race |
+| `test_collator_..._may_hold_the_model`, `test_collected_range_...` | Their fixes were undone, and partly redone | The remaining cases are expected failures and known issues |
+| `test_shared_instances` | Seven tests of an exact restore, which was [deleted](bugs/listed_constant_copied.md) | Weaker behaviour: a refusal by exact name. Tightened: the frozen constant had no replacement. |
+| `test_constant_is_not_named[cache]` | Removed once `Voronoi` was fixed | Tightened: it now shows the README's `ShortTimeFFT` |
+| `test_read_ahead`: no `pairwise` | An ordinary `for` is not traced | Looser: over a range, it is refused only at a resume, as a lost variable. That was seen on real processes. |
+| `test_archive_integrity`, `archive_model` | An accepted loss is a gap | The old test asserted the bug. The model accepts any gap once a loss is accepted, but the scenario asserts its exact range. |
+| `test_empty_storage_needs_create`, `test_empty_machines_wait_...`, `test_job_that_empty_machines_created_...` | Other layouts, for the new rules of creation | Strict: the same assertions, and a scenario covers each new wait |
+| `test_results_come_from_s3_...` | Waits for the state, and asserts the error | Strict: both must still hold in one status |
+| `test_encryption`, `test_noise_interoperation` | CPace | Strict: the server's share must depend on the token. The vector of its specification and a test with a wrong share are new. |
+| `omit_state`, `checked_jobs`, `verified_jobs` | The defects avoid new checks, which refused them earlier | Strict: the replay check must still find them |
+| `test_setting_that_..._is_named`, `test_invalid_arguments_are_refused`, `sklearn_online_topics_after_loop` | A seed is refused; `OrderedDict` and the vectorizer work | Strict or stricter |
+| `test_spare_copies`, `test_launch_lists`, the audit's `ignore_local_set`, the Slurm stand-ins | Races in the setup; new calls | Strict: no assertion is weaker |
+
+Each script that was deleted from `tests/known_bugs` has a test of its cause, or an expected failure. Most of those are unit or
+simulator tests, where the script ran real processes. No test has SIGHUP to a launcher whose worker has children, SIGTERM on a really full disk, or
+the launchers' exit after the leader's crash at the job's end.
