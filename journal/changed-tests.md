@@ -226,5 +226,6 @@ Read by another model, which wrote none of these changes. Moved cases and messag
 | `test_spare_copies`, `test_launch_lists`, the audit's `ignore_local_set`, the Slurm stand-ins | Races in the setup; new calls | Strict: no assertion is weaker |
 
 Each script that was deleted from `tests/known_bugs` has a test of its cause, or an expected failure. Most of those are unit or
-simulator tests, where the script ran real processes. No test has SIGHUP to a launcher whose worker has children, SIGTERM on a really full disk, or
-the launchers' exit after the leader's crash at the job's end.
+simulator tests, where the script ran real processes. One was tightened: nothing showed that SIGTERM ends a command whose job is
+`waiting`; `test_blocked_drain` does. No test has SIGHUP to a launcher whose worker has children, or real launchers that exit after
+the leader's crash at the job's end.

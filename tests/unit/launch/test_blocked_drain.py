@@ -2,6 +2,8 @@ import threading
 import time
 from types import SimpleNamespace
 
+import pytest
+
 from stepmark.launch.launcher import SilentObserver, _wait_for_end
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.control import JobStatus
@@ -9,8 +11,15 @@ from stepmark.reader.client import ControlClient
 from stepmark.transport.handshake import Credentials
 
 
-def test_sigterm_ends_a_machine_whose_data_cannot_be_moved(tmp_path):
-    status = JobStatus(state="running", is_leader=True, drain_error="the disks are full")
+@pytest.mark.parametrize(
+    ("state", "drain_error", "expected"),
+    [
+        ("running", "the disks are full", "the disks are full"),
+        ("waiting", "", "no checkpoint could be committed after SIGTERM"),
+    ],
+)
+def test_sigterm_ends_a_machine_whose_drain_is_blocked(tmp_path, state, drain_error, expected):
+    status = JobStatus(state=state, is_leader=True, drain_error=drain_error)
     poller = SimpleNamespace(client=ControlClient((), Credentials("")), status=status)
     deadline = time.monotonic() + 30
 
@@ -22,4 +31,4 @@ def test_sigterm_ends_a_machine_whose_data_cannot_be_moved(tmp_path):
     is_terminating.set()
     supervisor = SimpleNamespace(poll_nodes=poll_nodes)
     final = _wait_for_end(plan, supervisor, poller, SilentObserver(), is_terminating)
-    assert final.state == "stopped" and f"the disks are full; keep {tmp_path}" in final.message
+    assert final.state == "stopped" and f"{expected}; keep {tmp_path}" in final.message
