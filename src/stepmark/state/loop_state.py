@@ -120,7 +120,9 @@ class LoopState:
         )
         structure = restore.structure
         if structure.program != origins.program:
-            restore.replaced_keys += self._gradient_flags.apply_changes(structure, origins.objects)
+            restore.replaced_keys += self._gradient_flags.apply_changes(
+                structure, origins.objects, self._is_state_confirmed
+            )
         if restore.replaced_keys:
             print(
                 "the changed arguments or code replace the saved value of "
@@ -172,7 +174,7 @@ class LoopState:
         structure.function_digests = self._origins.select_function_digests(
             structure.origins.values()
         )
-        structure.trainable_nodes = self._gradient_flags.list_trainable_nodes(structure)
+        self._gradient_flags.describe_initial_values(structure)
         structure.variable_origins = self._variable_origins
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)

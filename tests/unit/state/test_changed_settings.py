@@ -12,6 +12,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from stepmark.errors import MismatchError
+from stepmark.state.torch.gradient_flags import GradientFlags
 from tests.unit.state.helpers import LocalWorker, track_state, write_snapshot
 from tests.unit.state.test_packing import VALUES
 
@@ -273,3 +274,66 @@ def test_changed_program_puts_a_module_into_evaluation_mode():
         return model.training
 
     assert not run_with_change(train, True, False)
+
+
+def train_layers(worker, arguments):
+    """`groups` has the parameters of each group by index. Only `trained` require a gradient."""
+    groups, trained, added, is_optimizer_first = arguments
+    model = torch.nn.ParameterList(torch.zeros(()) for _ in range(3))
+    for index, parameter in enumerate(model):
+        parameter.requires_grad_(index in trained)
+    optimizer = torch.optim.SGD([{"params": [model[i] for i in group]} for group in groups], 1)
+    items = [("model", model), ("optimizer", optimizer)]
+    for step in worker.steps(dict(items[::-1] if is_optimizer_first else items)):
+        if step == 0 and added:
+            optimizer.add_param_group({"params": [model[i].requires_grad_() for i in added]})
+        model.zero_grad()
+        (-sum(model)).backward()
+        optimizer.step()
+    return [parameter.item() for parameter in model]
+
+
+@pytest.mark.parametrize("is_optimizer_first", [False, True])
+@pytest.mark.parametrize(
+    ("old_groups", "new_groups", "trained"),
+    [
+        ([[1]], [[0, 1]], [0, 1]),
+        ([[1]], [[1], [0]], [0, 1]),
+        ([[0, 1]], [[0], [1]], [0, 1]),
+        ([[0, 1]], [[0]], [0, 1]),
+        ([[1]], [[0]], [0]),
+    ],
+)
+def test_other_parameter_groups_are_refused(old_groups, new_groups, trained, is_optimizer_first):
+    old = old_groups, old_groups[0], [], is_optimizer_first
+    with pytest.raises(MismatchError, match="optimizer"):
+        run_with_change(train_layers, old, (new_groups, trained, [], is_optimizer_first))
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        (([[0, 1]], [0, 1], [], False), ([[1]], [1], [], False), [1, 3, 0]),
+        (([[0]], [0], [1], False), ([[0]], [0], [1], False), [3, 3, 0]),
+        (([[0]], [0], [1], True), ([[0]], [0], [1], True), [3, 3, 0]),
+    ],
+)
+def test_groups_may_lose_frozen_parameters_and_grow_in_a_step(old, new, expected):
+    assert run_with_change(train_layers, old, new) == expected
+
+
+@pytest.mark.parametrize("new", [([[0, 1]], [1]), ([[0, 1, 2]], [0, 1, 2])])
+def test_snapshot_without_initial_flags_needs_a_confirmation(monkeypatch, new):
+    """Release 0.3.0 did not store them, so a step may have caused the difference."""
+    with monkeypatch.context() as patch:
+        patch.setattr(GradientFlags, "describe_initial_values", lambda *_: None)
+        (first := LocalWorker(1, [9], "old")).run_job(train_layers, ([[0, 1]], [0, 1], [], False))
+
+    def resume(arguments, accepted_changes=()):
+        worker = LocalWorker(2, (), "new", accepted_changes)
+        worker.snapshot = first.snapshot
+        return worker.run_job(train_layers, (*arguments, [], False))
+
+    with pytest.raises(MismatchError, match="--allow-change state"):
+        resume(new)
+    assert resume(new, ["state"]) == resume(([[0, 1]], [0, 1])) == [2, 2, 0]

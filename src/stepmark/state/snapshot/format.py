@@ -141,6 +141,8 @@ class Structure(_CommonFields):
     mapped_writes: dict[str, tuple[Index, int]] = {}
     # The nodes of the initial tensors that required a gradient before the first step.
     trainable_nodes: list[Index] | None = None
+    # By the node of an initial optimizer, the nodes in each of its groups at that time.
+    parameter_groups: dict[Index, list[list[Index]]] = {}
 
 
 class StructureV1(_CommonFields):
