@@ -302,10 +302,11 @@ def train_layers(worker, arguments):
         ([[0, 1]], [[0], [1]], [0, 1]),
         ([[0, 1]], [[0]], [0, 1]),
         ([[1]], [[0]], [0]),
+        ([[0], [1]], [[1]], [1]),
     ],
 )
 def test_other_parameter_groups_are_refused(old_groups, new_groups, trained, is_optimizer_first):
-    old = old_groups, old_groups[0], [], is_optimizer_first
+    old = old_groups, old_groups[0] + old_groups[-1], [], is_optimizer_first
     with pytest.raises(MismatchError, match="optimizer"):
         run_with_change(train_layers, old, (new_groups, trained, [], is_optimizer_first))
 

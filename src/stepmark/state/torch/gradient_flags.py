@@ -97,6 +97,7 @@ class GradientFlags:
                 )
 
 
-def _list_trained_ids(groups: Iterable[Iterable[Any]]) -> list[set[int]]:
+def _list_trained_ids(groups: Iterable[Iterable[Any]]) -> list[tuple[int, set[int]]]:
+    """Keep each group's index, by which changed settings reach it."""
     ids = ({id(p) for p in group if getattr(p, "requires_grad", False)} for group in groups)
-    return list(filter(None, ids))
+    return [(index, members) for index, members in enumerate(ids) if members]
