@@ -147,7 +147,7 @@ def run_launch(
                 supervisor.stop_nodes(["storage"])
                 _wait_for_other_machines(plan, supervisor, poller, status, {"agent", "storage"})
                 supervisor.stop_nodes(["agent", "coordinator"])
-                _wait_for_coordinators(poller, is_terminating)
+                _wait_for_coordinators(poller)
             exit_timeout = EXIT_TIMEOUT_SECONDS
         finally:
             supervisor.stop_nodes(["agent", "coordinator", "storage"], exit_timeout)
@@ -289,12 +289,12 @@ def _wait_for_other_machines(
         supervisor.poll_nodes(POLL_SECONDS, is_terminating=True)
 
 
-def _wait_for_coordinators(poller: _StatusPoller, is_terminating: threading.Event) -> None:
+def _wait_for_coordinators(poller: _StatusPoller) -> None:
     """They would report this launch's outcome to the machine's next command, and admit its disk."""
     poller.include_nodes, start_time = False, time.monotonic()
     while (status := poller.status) and status.state in FINAL_STATES:
         timeout = SERVING_TIMEOUT_SECONDS if status.has_quorum else LINGER_SECONDS
-        if time.monotonic() - start_time > timeout or is_terminating.is_set():
+        if time.monotonic() - start_time > timeout:
             return
         time.sleep(POLL_SECONDS)
 
