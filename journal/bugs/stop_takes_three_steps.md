@@ -1,16 +1,19 @@
-# A stop took almost three steps if the collective came first
+Status: open
 
-**Found by** the recovery tester, a model: 29 s with steps of 10 s.
+# A stop takes almost three steps if the collective comes first
 
-**Cause.** The hold reaches the ranks only with a collective. A request after the step's last one waited for the next step's.
+**Found by** the recovery tester, a model: 29 s with steps of 10 s, where the manual said two steps.
 
-**Fix.** A rank that worked for over 1 s after its last collective sets a control bit in the next step, which then ends with a
-barrier. A barrier in every step would cost short steps a round trip, and a commit without the reference step would be unverified.
+**Cause.** The hold reaches the ranks only with a collective. A request after the step's last one waits for the next step's, and
+the reference step follows the snapshot.
 
-**Remaining cases.** The first such step of a generation has no barrier. An upload in progress, and up to four verified steps
-after a recovery, come before the two steps. `docs/operations.md` says so.
+**Attempt.** A step ended with a barrier if a rank had worked for over 1 s after the last collective of the previous one. The
+stop then took 19 s, but [some jobs ran at half the speed](end_barrier_serializes_ranks.md), so it was undone.
 
-**Test.** `tests/simulation/test_stop_scenarios.py`. The script holds: 19 s.
+**Other options, not built.** The ranks cannot agree on a boundary without waiting for the slowest one's arrival there. A commit
+without the reference step would be unverified. Each rank could take a snapshot as soon as it sees a hold, and drop it if the next
+collective shows that another did not; that changes the checkpoint protocol.
 
-**Cost.** One barrier in such steps. If the work before and after the collective is slowest on different ranks, the two delays
-now add up. Not measured.
+**Test.** `test_stop_takes_two_steps_if_the_collective_comes_first` in `tests/simulation/test_stop_scenarios.py` is an expected
+failure, and its neighbor checks the three steps that the manual now states. An upload in progress, and up to four verified steps
+after a recovery, come before those.

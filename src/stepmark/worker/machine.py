@@ -20,14 +20,8 @@ UNVERIFIED = 1 << 7
 """In the barrier before the first step: the rank has no reference digests."""
 THROTTLE, NO_THROTTLE = 1 << 8, 1 << 9
 """A rank that has yet to verify its resume could take no snapshot, so it prevents the wait."""
-LONG_TAIL = 1 << 10
-"""The rank worked for more than MAX_TAIL_SECONDS after the last collective of its previous step.
-
-This step then ends with a barrier. Otherwise a stop during that work would take one more step.
-"""
 HAS_STRIDES = 1 << 20
 """The rank has passed a tensor that is not in C order to this collective."""
-MAX_TAIL_SECONDS = 1.0
 OUTPUT_CHECKPOINT_BYTES = 64 << 20
 """This much uncommitted output makes a checkpoint due."""
 OUTPUT_LIMIT_BYTES = 256 << 20
@@ -103,8 +97,8 @@ class WorkerMachine:
         self._verified_step = self._last_attempt = 0
         self._permit: Permit | None = None
         self._control: int | None = None
-        self._permit_deadline = self._collective_time = 0.0
-        self._was_commit_late = self._is_commit_late = self._has_long_tail = False
+        self._permit_deadline = 0.0
+        self._was_commit_late = self._is_commit_late = False
 
     def start_stepping(self, reference_step_count: int) -> None:
         """The restored manifest holds the digests of reference_step_count steps."""
@@ -137,7 +131,7 @@ class WorkerMachine:
         control |= THROTTLE * (self.output.get_uncommitted_size() >= OUTPUT_LIMIT_BYTES)
         is_log_full = self.step - (self.committed_step or 0) >= UNCOMMITTED_STEP_LIMIT
         control |= THROTTLE * (is_log_full and self._config.replay_check)
-        control |= NO_THROTTLE * (not may_snapshot) | LONG_TAIL * self._has_long_tail
+        control |= NO_THROTTLE * (not may_snapshot)
         self._permit = directive.permit if self.has_unused_permit(directive) else None
         if self._permit is None or not may_snapshot:
             return control | NOT_READY
@@ -146,19 +140,16 @@ class WorkerMachine:
         )
 
     def observe_control(self, control: int) -> None:
-        self._control, self._collective_time = control, self._read_clock()
+        self._control = control
 
     def end_step(self) -> Iterator[WorkerAction]:
         """Count the batch as applied, once the step has passed the replay check."""
-        tail_seconds = self._read_clock() - self._collective_time
-        self._has_long_tail = self._control is not None and tail_seconds > MAX_TAIL_SECONDS
         if self.phase is WorkerPhase.REFERENCE:
             yield from self._end_reference()
         self._observe_directive()
         if self.output.get_uncommitted_size() >= OUTPUT_CHECKPOINT_BYTES:
             self.is_requested = True
-        is_control_stale = self._control is None or self._control & LONG_TAIL
-        if not self.finish_called and (is_control_stale or self.step + 1 >= self.step_count):
+        if not self.finish_called and (self._control is None or self.step + 1 >= self.step_count):
             yield RunBarrier(NOT_FINISH)
         self.step += 1
         if self.phase is WorkerPhase.VERIFYING and self.step == self._verified_step:

@@ -69,6 +69,15 @@ def test_ranks_agree_whatever_permits_they_have_seen(step, requested):
         assert list_snapshots(actions) == expected
 
 
+def test_step_with_a_collective_has_no_barrier_however_long_it_takes():
+    """A barrier would keep one rank's work after the collective from overlapping the next step."""
+    rank, clock = Rank(None), itertools.count(0.0, 100.0)
+    rank.machine = WorkerMachine(JobConfig(), 0, lambda: rank.directive, clock.__next__)
+    rank.machine.step_count = 100
+    rank.machine.start_stepping(0)
+    assert [run_step(rank) for _ in range(3)] == [[], [], []]
+
+
 def test_request_stays_pending_until_a_new_permit_arrives():
     rank = Rank(Permit(1, due=True))
     assert list_snapshots(run_step(rank)) == [(1, 1, False)]
