@@ -9,7 +9,7 @@ exited, for only 5 s after SIGTERM or Ctrl-C. Status lines have their own thread
 of the nodes. The agent writes the log first, and opens it once for each read.
 
 The signals tester, a model, then showed that a paused reader of standard error kept the command from exiting after SIGTERM
-(`paused_reader_blocks_exit_after_sigterm`). Writes now poll, and give up on a stream that is blocked for 5 s after the signal.
+(`paused_reader_blocks_exit_after_sigterm`). Writes now give up on a stream that is blocked for 5 s after the signal.
 
 **Test.** `tests/cluster/tools/test_standard_streams.py`, also with `O_NONBLOCK`, which dropped lines. The script holds.
 

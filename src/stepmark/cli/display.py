@@ -12,7 +12,12 @@ from typing import TextIO, cast
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from stepmark.cli.streams import UnfailingStream, is_terminating, write_line
+from stepmark.cli.streams import (
+    UnfailingStream,
+    is_terminating,
+    write_line,
+    write_line_without_timeout,
+)
 from stepmark.protocol.control import JobStatus, RankTimes, TimeProfile
 from stepmark.protocol.lost_variables import describe_lost_variables
 from stepmark.protocol.text import MAX_LISTED_NAMES, join_names
@@ -222,14 +227,14 @@ class ProgressDisplay:
 
     def show_log_line(self, line: bytes) -> None:
         text = escape_controls(line.decode(errors="replace").rstrip("\r\n").rpartition("\r")[2])
-        self._print_line(sys.stdout, text)
+        self._print_line(sys.stdout, text, write_line_without_timeout)
 
     def _print_status_lines(self) -> None:
         for line in iter(self._status_lines.get, None):
-            self._print_line(sys.stderr, line)
+            self._print_line(sys.stderr, line, write_line)
 
-    def _print_line(self, stream: TextIO, text: str) -> None:
+    def _print_line(self, stream: TextIO, text: str, write: Callable[[TextIO, str], None]) -> None:
         if stream.isatty() and not self._progress.disable:
             self._progress.console.print(text, soft_wrap=True)
         else:
-            write_line(stream, text)
+            write(stream, text)

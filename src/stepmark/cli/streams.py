@@ -1,7 +1,10 @@
 """Writes to standard streams, whose readers must change neither the job nor the exit code."""
 
+import functools
 import io
+import math
 import os
+import queue
 import select
 import threading
 import time
@@ -11,13 +14,26 @@ from typing import TextIO
 READER_TIMEOUT_SECONDS = 5.0
 is_terminating = threading.Event()
 """Once it is set, a stream that stays blocked for READER_TIMEOUT_SECONDS loses its text."""
-_blocked_times: dict[int, float] = {}
-_write_lock = threading.Lock()
-"""Standard output and error may be one pipe, with room for only one write."""
 
 
 def write_line(stream: TextIO, text: str) -> None:
     UnfailingStream(stream).write(f"{text}\n")
+
+
+def write_line_without_timeout(stream: TextIO, text: str) -> None:
+    """Much faster than write_line. Call it only in a daemon thread whose join has a timeout."""
+    with suppress(OSError):
+        _write_all(stream.fileno(), f"{text}\n".encode(stream.encoding, "backslashreplace"))
+
+
+def _write_all(descriptor: int, data: bytes) -> None:
+    remaining = memoryview(data)
+    while remaining:
+        try:
+            remaining = remaining[os.write(descriptor, remaining) :]
+        except BlockingIOError:
+            (poller := select.poll()).register(descriptor, select.POLLOUT)
+            poller.poll()
 
 
 class UnfailingStream(io.TextIOBase):
@@ -34,26 +50,43 @@ class UnfailingStream(io.TextIOBase):
         return self._stream.isatty()
 
     def write(self, text: str) -> int:
-        data = memoryview(text.encode(self.encoding, errors="backslashreplace"))
+        data = text.encode(self.encoding, errors="backslashreplace")
         with suppress(OSError):
-            while data and _wait_until_writable(descriptor := self._stream.fileno()):
-                with _write_lock, suppress(BlockingIOError):
-                    if _is_writable(descriptor, 0.0):
-                        data = data[os.write(descriptor, data[: select.PIPE_BUF]) :]
+            writer = _get_writer(self._stream.fileno())
+            for start in range(0, len(data), select.PIPE_BUF):
+                writer.write_chunk(data[start : start + select.PIPE_BUF])
         return len(text)
 
 
-def _is_writable(descriptor: int, timeout_seconds: float) -> bool:
-    (poller := select.poll()).register(descriptor, select.POLLOUT)
-    return bool(poller.poll(1000 * timeout_seconds))
+class _DescriptorWriter:
+    """Writes in a daemon thread: a write to a terminal can block although poll reports room."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._chunks: queue.SimpleQueue[tuple[bytes, threading.Event]] = queue.SimpleQueue()
+        self._blocked_time = math.inf
+        """The start of the write in progress, if there is one."""
+        threading.Thread(target=self._write_chunks, daemon=True).start()
+
+    def write_chunk(self, chunk: bytes) -> None:
+        if self._has_timed_out():
+            return
+        self._chunks.put((chunk, is_written := threading.Event()))
+        while not (self._has_timed_out() or is_written.wait(0.1)):
+            pass
+
+    def _has_timed_out(self) -> bool:
+        blocked_seconds = time.monotonic() - self._blocked_time
+        return is_terminating.is_set() and blocked_seconds > READER_TIMEOUT_SECONDS
+
+    def _write_chunks(self) -> None:
+        while True:
+            chunk, is_written = self._chunks.get()
+            self._blocked_time = time.monotonic()
+            with suppress(OSError):
+                _write_all(self._descriptor, chunk)
+            self._blocked_time = math.inf
+            is_written.set()
 
 
-def _wait_until_writable(descriptor: int) -> bool:
-    timeout_seconds = 0.0
-    while not _is_writable(descriptor, timeout_seconds):
-        now, timeout_seconds = time.monotonic(), 0.1
-        blocked_seconds = now - _blocked_times.setdefault(descriptor, now)
-        if is_terminating.is_set() and blocked_seconds > READER_TIMEOUT_SECONDS:
-            return False
-    _blocked_times.pop(descriptor, None)
-    return True
+_get_writer = functools.cache(_DescriptorWriter)
