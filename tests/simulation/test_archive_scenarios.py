@@ -134,6 +134,18 @@ def test_last_copy_is_waiting_only_while_it_fails(is_store_back):
         assert get_status(cluster).state == ("running" if is_store_back else "waiting")
 
 
+def test_last_copy_is_waiting_while_the_store_is_slow_to_fail():
+    """An S3 client retries a 503 for longer than a failure timeout."""
+    cluster = create_cluster({"step_count": 10})
+    cluster.archive_store.outages.append(cluster.hosts)
+    cluster.run_until(lambda: cluster.list_events("archive_failed"))
+    cluster.archive_store.get_delay = lambda *_: 30.0
+    cluster.run_until(lambda: cluster.checker.newest and cluster.checker.newest.outcome)
+    for _ in range(200):
+        cluster.run_for(0.1)
+        assert get_status(cluster).state == "waiting"
+
+
 def test_conflict_during_the_run_does_not_stop_the_job():
     cluster = create_cluster()
     cluster.archive_store.outages.append(cluster.hosts)

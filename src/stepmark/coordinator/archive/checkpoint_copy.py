@@ -74,7 +74,7 @@ class CheckpointCopy:
         """It has ended the attempt. A task that is still running may save the next one work."""
         self.last_error = ""
         self.is_retrying = False
-        """A task of this attempt has failed, and none has made progress since."""
+        """A task of this copy or an earlier one has failed, and none has made progress since."""
         self.published: ControlRecord | None = None
         """Set once the copy is complete."""
         self.written_bytes = 0
@@ -109,7 +109,6 @@ class CheckpointCopy:
         self.verifies_output, self._planned, self._gaps = verifies_output, {}, {}
         self._task_id = ArchiveTaskId(generation, copy_number, 0)
         self.failure = self.inventory = self._addition = None
-        self.is_retrying = False
         self._queue, self._running, self._failure_counts = {"open": now}, {}, Counter()
         self._task_limit, self._agent_time = len(self._context.registry.agents) + 1, now
 

@@ -43,7 +43,8 @@ class ArchiveSchedule:
         self._end_time: float | None = None
         self._has_failed_since_end = False
         self.is_blocked = False
-        """False once an attempt has run for a failure timeout without an error."""
+        """False from one failure timeout after the first progress that follows an error."""
+        self._was_retrying = False
         self._blocked_time = -math.inf
         self._outdated_version = NO_VERSION
         """The write that follows this record notes the end of a copy."""
@@ -255,6 +256,10 @@ class ArchiveSchedule:
         self._context.log_event("archive_failed", step=step, message=error)
 
     def _set_copy(self, copy: CheckpointCopy | None) -> None:
+        if self.copy:
+            self._was_retrying = self.copy.is_retrying
+        if copy:
+            copy.is_retrying = self._was_retrying
         self.copy, self._retry_time = copy, 0.0
         self._context.archiving_step = copy.checkpoint.step if copy else None
         if copy is None:
