@@ -19,7 +19,7 @@ export STEPMARK_TOKEN_FILE="$stepmark_run_directory/token"
 stepmark_result_file="$stepmark_run_directory/exit-code-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}"
 stepmark_hosts=$(scontrol show hostnames)
 stepmark_batch_host=${SLURMD_NODENAME-}
-mkdir -p "$stepmark_run_directory"
+mkdir -p "$stepmark_result_file.exited"
 if [ ! -e "$STEPMARK_TOKEN_FILE" ]; then
     (umask 077 && head -c 32 /dev/urandom | base64 >"$STEPMARK_TOKEN_FILE")
 fi
@@ -69,6 +69,7 @@ run_task() {
     while kill -0 $! 2>/dev/null; do wait $!; done # A trap interrupts wait.
     wait $!
     exit_code=$?
+    touch "$stepmark_result_file.exited/$SLURMD_NODENAME"
     if [ "$exit_code" -ge 128 ]; then
         return "$exit_code"
     fi
@@ -79,7 +80,7 @@ run_task() {
         starting* | waiting* | recovering* | running* | finished*) ;; # Only this machine has left.
         *) requeue_job ;;
         esac
-    elif [ "$exit_code" -eq 0 ] && has_lost_batch_host; then
+    elif has_lost_batch_host && { [ "$exit_code" -eq 0 ] || have_all_tasks_exited; }; then
         scancel "$SLURM_JOB_ID" # Slurm would keep the nodes until the time limit.
     fi
     return "$exit_code"
@@ -91,11 +92,20 @@ has_lost_batch_host() {
     grep -Fqx "$SLURMD_NODENAME" <<<"$hosts" && ! grep -Fqx "$stepmark_batch_host" <<<"$hosts"
 }
 
+have_all_tasks_exited() {
+    local host hosts
+    hosts=$(scontrol show hostnames "$(get_job_field NodeList)") && [ -n "$hosts" ] || return 1
+    for host in $hosts; do
+        [ -e "$stepmark_result_file.exited/$host" ] || return 1
+    done
+}
+
 exit_code=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c "$(
     declare -p "${!stepmark_@}"
-    declare -f get_job_field requeue_job has_lost_batch_host run_task
+    declare -f get_job_field requeue_job has_lost_batch_host have_all_tasks_exited run_task
 ); run_task \"\$@\"" stepmark "$@" || exit_code=$?
+rm -rf "$stepmark_result_file.exited" || true
 if [ -e "$stepmark_result_file" ]; then
     exit_code=$(cat "$stepmark_result_file" && rm "$stepmark_result_file")
 fi

@@ -10,5 +10,7 @@ removed the batch host from it.
 
 **Test.** `tests/cluster/tools/test_slurm_script.py`, with stand-ins. On real Slurm the tester's script holds.
 
-**Cost.** Such a job shows as `CANCELLED`. If it fails, or finishes before Slurm has noticed the loss, its nodes stay allocated
-until the time limit.
+**Cost.** Such a job shows as `CANCELLED`.
+
+**Remaining case.** If it ends before Slurm has noticed the loss, its nodes stay allocated until the time limit. The same file has
+an expected failure.

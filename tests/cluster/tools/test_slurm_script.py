@@ -15,7 +15,7 @@ PROGRAMS = {
     "scontrol": """case "$1 $2" in
         requeue*) echo >>requeued ;;
         "show job") echo "   ${JOB_FIELDS-JobState=RUNNING Reason=None}" NodeList=now ;;
-        *) printf '%s\\n' ${3:+${NODES-a b c}} ${3-a b c} ;;
+        *) [ "${3-}" ] || NODES="a b c"; printf '%s\\n' ${NODES-a b c} ;;
         esac""",
     "scancel": "touch cancelled",
     # The job runs until its last task has exited.
@@ -93,6 +93,21 @@ def test_warning_reaches_only_the_command_as_sigterm(tmp_path, monkeypatch):
 def test_finished_job_releases_its_nodes_without_the_batch_host(tmp_path, nodes, expected):
     run_script(tmp_path, "0", SLURMD_NODENAME="b", NODES=nodes)
     assert (tmp_path / "cancelled").exists() == expected
+
+
+@pytest.mark.parametrize(("nodes", "expected"), [("a c", False), ("a", True)])
+def test_last_task_of_a_failed_job_releases_its_nodes(tmp_path, nodes, expected):
+    run_script(tmp_path, "1", SLURMD_NODENAME="b", NODES=nodes)
+    assert (tmp_path / "cancelled").exists() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nodes_are_released_before_slurm_has_noticed_the_loss_of_the_batch_host(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setitem(PROGRAMS, "srun", f"kill -KILL $PPID; {PROGRAMS['srun']}")
+    run_script(tmp_path, "0", SLURMD_NODENAME="b")
+    assert (tmp_path / "cancelled").exists()
 
 
 def test_job_keeps_its_own_environment_variables(tmp_path, monkeypatch):
