@@ -73,6 +73,6 @@ A worker has no deadlines of its own. The agent kills it when its generation end
 ## What was considered and left
 
 - SIGTERM while all ranks hang waits for their 30 minutes. A shorter limit cannot tell a hang from an evaluation on another machine,
-  and giving up loses the steps since the last checkpoint.
-- A launcher whose run directory hangs blocks in the kernel, where no deadline applies.
-- The wait of 30 s for a node that SIGKILL does not end has no test.
+  and giving up loses the steps since the last checkpoint. It is an expected failure in `tests/simulation/test_stop_scenarios.py`.
+- A launcher whose run directory hangs blocks in the kernel, where no deadline applies. It has no test, which would need a
+  file system that hangs.

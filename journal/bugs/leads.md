@@ -9,7 +9,6 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 - Unreadable marks are lost at a node's restart, until the next read or scrub. An unserved job exits with its repairs pending.
 - A leader that is deposed during a read could make `verify` report retired objects as lost. A leftover coordinator of an ended launch could answer `stop`
   with its outcome, if the command reaches no other. Neither was run.
-- `_reap_node` waits for a process without a limit.
 - Broken links count toward no limit of failures. A rank whose uploads always fail is named, but not moved.
 - A serving machine that restarts with its target while there is no leader can reopen the job, as a resume does.
 - These were read again and not run. They cost time or accuracy of reports: a disk that reads slowly delays every read-back; a gated upload below

@@ -10,6 +10,7 @@
 **Remaining case.** If the launcher and the agent are killed together and the children are not, these survive with the
 snapshot buffers, but without the port. `MADV_DONTFORK` is unsafe, since a child's `mmap` object may later unmap a reused address.
 
-**Test.** `tests/cluster/faults/test_child_processes.py`. The script holds, also with `--sighup`.
+**Test.** `tests/cluster/faults/test_child_processes.py`. The script holds, also with `--sighup`. The remaining case
+is an expected failure there.
 
 **Cost.** An agent outlives its launcher by one scan of `/proc`.

@@ -76,3 +76,16 @@ def test_helpers_end_with_the_launcher_even_if_their_agent_is_stopped(cluster, w
     wait_until(lambda: agent.status() == psutil.STATUS_STOPPED)
     cluster.kill()
     wait_for_exit([agent, *helpers])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="orphaned_children_hold_ports")
+def test_helpers_end_if_their_launcher_and_agent_are_killed_together(cluster, wait_for_helpers):
+    helpers = wait_for_helpers()
+    agent = psutil.Process(cluster.find_node(role="agent").pid)
+    launcher = psutil.Process(cluster.process.pid)
+    launcher.suspend()
+    wait_until(lambda: launcher.status() == psutil.STATUS_STOPPED)
+    agent.kill()
+    wait_until(lambda: has_ended(agent))
+    cluster.kill()
+    assert not psutil.wait_procs(helpers[:1], timeout=1)[1]
