@@ -63,7 +63,7 @@ A worker has no deadlines of its own. The agent kills it when its generation end
 |---|---|
 | A port; another host's lease | 10 s each |
 | A coordinator's answer | `waiting` after T. After a pause, 120 s of refused connections. |
-| The stop or drain after SIGTERM | 3 T of `waiting`, of `drain_error` or without a leader |
+| The stop or drain after SIGTERM | 3 T of `waiting`, of `drain_error` or without a leader. After the job's end, separate periods add up. |
 | A stopped node | 120 s, then SIGKILL |
 | Readers at the job's end; the other machines | 5 minutes or SIGTERM; 30 s |
 | The nodes' exit; their exit after SIGKILL | 6 s; 30 s, then it leaves them behind |

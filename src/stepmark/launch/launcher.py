@@ -164,7 +164,8 @@ def _wait_for_end(
     is_created = has_joined = False
     unwritten_job_id = 0
     shown: JobStatus | None = None
-    reply_time = progress_time = time.monotonic()
+    reply_time = poll_time = time.monotonic()
+    waiting_seconds = 0.0
     own_addresses = [node.address for node in plan.nodes if node.role == "coordinator"]
     pause_monitor = PauseMonitor(_read_boot_time(), plan.job.failure_timeout)
     while True:
@@ -182,11 +183,14 @@ def _wait_for_end(
                 if plan.machine
                 else Command("stop")
             ]
-        if not is_terminating.is_set() or (
+        previous_poll_time, poll_time = poll_time, time.monotonic()
+        if is_terminating.is_set() and not (
             status and status.is_leader and status.state != "waiting" and not status.drain_error
         ):
-            progress_time = time.monotonic()
-        elif time.monotonic() - progress_time > 3 * plan.job.failure_timeout:
+            waiting_seconds += poll_time - previous_poll_time
+        elif not (status and status.ended_launch_ids):  # Each retry of a last copy has progress.
+            waiting_seconds = 0.0
+        if waiting_seconds > 3 * plan.job.failure_timeout:
             message = "no checkpoint could be committed after SIGTERM"
             if shown and shown.ended_launch_ids:
                 message = f"SIGTERM left the archive out of date: {shown.message}"

@@ -1,3 +1,4 @@
+import itertools
 import threading
 import time
 from types import SimpleNamespace
@@ -32,3 +33,24 @@ def test_sigterm_ends_a_machine_whose_drain_is_blocked(tmp_path, state, drain_er
     supervisor = SimpleNamespace(poll_nodes=poll_nodes)
     final = _wait_for_end(plan, supervisor, poller, SilentObserver(), is_terminating)
     assert final.state == "stopped" and f"{expected}; keep {tmp_path}" in final.message
+
+
+def test_sigterm_ends_a_machine_whose_last_copy_fails_late_in_each_upload(tmp_path):
+    statuses = itertools.cycle(
+        JobStatus(state=state, is_leader=True, ended_launch_ids=(1,))
+        for state in ("waiting", "running")
+    )
+    poller = SimpleNamespace(client=ControlClient((), Credentials("")), status=None)
+    poll_indexes = itertools.count()
+
+    def poll_nodes(*_):
+        assert next(poll_indexes) < 100
+        poller.status = next(statuses)
+        time.sleep(0.02)
+
+    job, is_terminating = JobConfig(failure_timeout=0.1), threading.Event()
+    plan = SimpleNamespace(nodes=[], job=job, run_dir=tmp_path, machine="host0:7450", job_id=0)
+    is_terminating.set()
+    supervisor = SimpleNamespace(poll_nodes=poll_nodes)
+    final = _wait_for_end(plan, supervisor, poller, SilentObserver(), is_terminating)
+    assert final.state == "stopped" and "left the archive out of date" in final.message
