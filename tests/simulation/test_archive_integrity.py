@@ -157,3 +157,22 @@ def test_gap_never_replaces_archived_output_that_follows_a_damaged_file(monkeypa
     damage_file(store, get_object_name(first.stored))
     assert "which the archive lacks" in wait_for_last_copy(cluster).error
     assert second in store.record.outputs[0]
+
+
+def test_gap_is_filled_once_the_cluster_has_the_output_again():
+    cluster = create_cluster({"segment_bytes": 1}, archive_seconds=1000.0)
+    cluster.run_until_step(10)
+    segment = cluster.checker.newest.outputs[0][-2]
+    backup = [(h.disk, f, h.disk.fragments[f]) for f, h in list_holders(cluster, segment.stored)]
+    lose_output(cluster, segment)
+    cluster.run_until_step(cluster.get_committed_step() + 2)
+    cluster.send_command(Command("stop"))
+    wait_for_final_status(cluster)
+    assert cluster.archive_store.record.list_output_gaps()
+    cluster.shut_down()
+    for disk, fragment, content in backup:
+        disk.fragments[fragment] = content
+        cluster.checker.observe_intact(disk, fragment)
+    cluster.relaunch_job(accept_lost_output=False)
+    assert not wait_for_last_copy(cluster).error
+    assert not cluster.archive_store.record.list_output_gaps()

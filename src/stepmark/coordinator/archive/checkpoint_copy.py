@@ -264,13 +264,25 @@ class CheckpointCopy:
     def _list_kept_segments(
         self, record: ControlRecord, storage: StorageMap, rank: int
     ) -> tuple[OutputSegment, ...]:
-        """A short last segment is written again, so that frequent copies do not grow the record."""
+        """A short last segment is written again, so that frequent copies do not grow the record.
+
+        So is the output from a gap on, if the cluster can serve that gap and all later files.
+        """
         assert self.inventory
         segments = self.inventory.outputs.get(rank, ())
-        if segments and (last := segments[-1]).size < OUTPUT_SEGMENT_BYTES:
-            output = OutputRange(rank, last.offset, last.offset + last.size)
-            if _is_output_readable(record, storage, output):
-                return segments[:-1]
+
+        def is_readable(segment: OutputSegment) -> bool:
+            output = OutputRange(rank, segment.offset, segment.offset + segment.size)
+            return _is_output_readable(record, storage, output)
+
+        for index, segment in enumerate(segments):
+            is_short_end = index == len(segments) - 1 and segment.size < OUTPUT_SEGMENT_BYTES
+            if (
+                (segment.is_gap or is_short_end)
+                and is_readable(segment)
+                and all(later.is_gap or is_readable(later) for later in segments[index + 1 :])
+            ):
+                return segments[:index]
         return segments
 
     def _plan_output(
