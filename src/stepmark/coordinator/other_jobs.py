@@ -51,7 +51,7 @@ class OtherJobs:
         origin_id = record.archive.origin[0] if record.archive.origin else 0
         reports = [report for report in self._list_reports() if get_job_id(report) != origin_id]
         has_committed = any(checkpoint.generation for checkpoint in record.checkpoints)
-        rivals = _list_rivals(self._list_reports(), has_committed)
+        rivals = _list_rivals(self._list_reports())
         missing_count = record.world_size - len(self._registry.agents)
         is_short = 0 < missing_count <= sum(isinstance(r, AgentReport) for r in reports)
         is_short &= not has_committed
@@ -71,13 +71,9 @@ class OtherJobs:
         return [report for _, report in self._reports.values() if report.info.join_digest == digest]
 
 
-def _list_rivals(reports: list[Report], has_committed: bool) -> list[Report]:
-    """Return the reports of each job that has a leader with a quorum, or a majority of voters.
-
-    Once this job has committed, only confirmed voters count: the others may be stale directories.
-    """
-    disks = [r for r in reports if isinstance(r, StorageReport)]
-    voters = [r for r in disks if r.voter_count and (r.confirmed or not has_committed)]
+def _list_rivals(reports: list[Report]) -> list[Report]:
+    """Return the reports of each job that has a leader with a quorum, or a majority of voters."""
+    voters = [r for r in reports if isinstance(r, StorageReport) and r.voter_count]
     counts = Counter(report.job_id for report in voters)
     job_ids = {r.job_id for r in voters if 2 * counts[r.job_id] > r.voter_count}
     job_ids.update(r.job_id for r in reports if isinstance(r, CoordinatorReport) and r.has_quorum)

@@ -29,8 +29,9 @@ def create_info(number):
         (NEW, (1, 2, 3), True),
         (NEW, (1, 2, 6), False),
         (IMPORTED, (1, 2, 3), True),
-        (CONTINUED, (1, 2, 3), False),
-        (replace(CONTINUED, archive=ArchiveState()), (1, 2, 3), False),
+        (CONTINUED, (1, 2, 3), True),
+        (CONTINUED, (1, 2, 6), False),
+        (replace(CONTINUED, archive=ArchiveState()), (1, 2, 3), True),
     ],
 )
 def test_new_job_yields_to_a_majority_of_an_earlier_one(record, node_ids, has_conflict):
