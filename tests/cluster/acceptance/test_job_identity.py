@@ -137,7 +137,10 @@ def test_machine_that_missed_the_end_does_not_end_the_next_launch(machines):
     assert max(machines.list_executed_steps()) == 59
 
 
-def test_next_command_of_a_machine_does_not_get_the_outcome_of_the_last_launch(machines):
+@pytest.mark.parametrize("has_sigterm", [False, True])
+def test_next_command_of_a_machine_does_not_get_the_outcome_of_the_last_launch(
+    machines, has_sigterm
+):
     """Each machine starts its next command as soon as the last one has exited."""
 
     def start_machine(index):
@@ -158,7 +161,11 @@ def test_next_command_of_a_machine_does_not_get_the_outcome_of_the_last_launch(m
         start_machine(index)
     machines.wait_for_status(lambda status: status["committed_step"])
     first = dict(machines.processes)
-    machines.call("stop")
+    if has_sigterm:  # The only agent leaves, so the job stops. Its machine has no coordinator.
+        first[3].terminate()
+        wait_until(lambda: any(p.poll() is not None for p in first.values()), machines.read_logs)
+    else:
+        machines.call("stop")
     machines.configure(epochs=1)
     machines.clear_flag("slow")
     (machines.directory / "executed").unlink()
