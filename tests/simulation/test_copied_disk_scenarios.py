@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.lineage import MAX_WRITERS
-from stepmark.quorum.record import ControlRecord
+from stepmark.quorum.messages import WriteRecord
+from stepmark.quorum.record import NO_VERSION, ControlRecord
+from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.job_copies import mount_copied_disk, run_copy
 from tests.simulation.scenario_steps import (
@@ -210,3 +212,104 @@ def test_second_machine_with_the_same_disk_image_is_ignored(is_restarted):
     cluster.cut_power(clone)
     cluster.hosts.remove(clone)
     assert has_full_redundancy(cluster)
+
+
+def replace_with_clone(cluster, original, has_same_name=False):
+    """Start a new host from an image of original, which keeps running behind a partition."""
+    (clone,) = cluster.add_hosts([("storage",)])
+    cluster.cut_power(clone)
+    cluster.partition_network([original])
+    clone.disk = original.disk.create_image()
+    if has_same_name:
+        clone.name = original.name
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.start(clone)
+    return clone
+
+
+def isolate_with_standby(cluster, hosts):
+    """Return the standby, which has had time for an election among hosts."""
+    leader = cluster.find_leader()
+    standby = next(node for node in cluster.list_nodes("coordinator") if node is not leader)
+    heal_network(cluster)
+    cluster.partition_network([*hosts, standby.host])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    return standby
+
+
+@pytest.mark.parametrize(
+    "has_same_name",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
+        ),
+    ],
+)
+def test_original_that_a_clone_has_replaced_forms_no_second_quorum(has_same_name):
+    cluster = start_cluster(has_witnesses=False, step_count=200)
+    original, lagging, _ = cluster.list_hosts("storage")
+    clone = replace_with_clone(cluster, original, has_same_name)
+    cluster.run_until(lambda: clone.find_acceptor().machine.acceptor.confirmed)
+    status = isolate_with_standby(cluster, [original, lagging]).get_status()
+    assert not status.has_quorum
+    assert f"ignoring {original.name}-storage, which a copy" in status.message
+
+
+def test_write_back_with_the_name_of_the_original_does_not_confirm_its_clone():
+    cluster = start_cluster(has_witnesses=False, coordinators=3, step_count=200)
+    original, lagging, _ = cluster.list_hosts("storage")
+    clone = replace_with_clone(cluster, original)
+    cluster.crash_node(cluster.find_leader())
+    cluster.network.filters.append(  # Only the write-back names no earlier commit.
+        lambda _, target, message: (
+            target.host is lagging
+            and isinstance(message, WriteRecord)
+            and message.committed != NO_VERSION
+        )
+    )
+    cluster.run_until(cluster.find_leader)
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    assert isolate_with_standby(cluster, [original, lagging]).get_status().has_quorum
+    assert not clone.find_acceptor().machine.acceptor.confirmed
+
+
+def test_job_finishes_after_the_original_of_a_clone_has_returned():
+    cluster = start_cluster(has_witnesses=False, step_count=80)
+    original = cluster.list_hosts("storage")[0]
+    clone = replace_with_clone(cluster, original)
+    cluster.run_until(lambda: clone.find_acceptor().machine.acceptor.confirmed)
+    cluster.destroy_host(clone)
+    heal_network(cluster)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    assert f"ignoring {original.name}-storage" in cluster.find_leader().get_status().message
+    cluster.crash_node(original.find_acceptor())
+    cluster.start(original)
+    cluster.run_until(lambda: original.find_acceptor().machine.acceptor.confirmed)
+    cluster.run_to_end()
+
+
+def test_bare_majority_resumes_on_other_hosts_after_an_orderly_shutdown():
+    cluster = start_stopped_cluster(3)
+    wiped, *hosts = cluster.list_hosts("storage")
+    cluster.replace_disk(wiped)
+    for host in hosts:
+        host.name = f"new-{host.name}"
+    cluster.relaunch_job()
+    cluster.run_to_end()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing():
+    cluster = start_stopped_cluster(4)
+    *others, late, host = cluster.list_hosts("storage")
+    images = [other.disk.create_image() for other in others]
+    mount_copied_disk(cluster, host, run_copy(cluster, 8.0)[host.name])
+    host.disk.is_copy = False  # Otherwise the simulation ends before the deletion.
+    cluster.observe_commit = lambda record: None
+    cluster.checker.observe_deletion = lambda disk, fragment: None
+    cluster.relaunch_job()
+    cluster.cut_power(late)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    for other, image in zip(others, images, strict=True):
+        assert other.disk.fragments.keys() >= image.fragments.keys()

@@ -3,6 +3,7 @@
 import pytest
 
 from stepmark.protocol.control import Command
+from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.domain_faults import (
     DOMAIN_SIZES,
@@ -180,4 +181,31 @@ def test_job_commits_after_the_loss_of_the_rack_of_its_first_witnesses(spare_dom
     for host in cluster.hosts:
         if host.failure_domain == "rack0":
             host.find_acceptor().kill()
+    cluster.run_to_end()
+
+
+def start_cluster_without_first_rack():
+    """Return the cluster, and the hosts of that rack, which have lost their votes."""
+    cluster = start_cluster_in_domains((2, 2, 1), has_witnesses=False)
+    absent = cluster.list_hosts("storage")[:2]
+    cluster.partition_network(absent)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader().get_status().redundancy == 0
+    return cluster, absent
+
+
+def test_job_survives_the_loss_of_the_small_rack_after_that_of_a_large_one():
+    """No quorum rule passes both this test and the next."""
+    cluster, absent = start_cluster_without_first_rack()
+    for host in absent:
+        cluster.destroy_host(host)
+    cluster.start(*wipe_domains(cluster, ["rack2"]))
+    cluster.run_to_end()
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
+def test_job_survives_the_loss_of_a_large_rack_while_the_other_is_cut_off():
+    cluster, _ = start_cluster_without_first_rack()
+    cluster.start(*wipe_domains(cluster, ["rack1"]))
+    cluster.network.partitions.clear()
     cluster.run_to_end()

@@ -66,8 +66,7 @@ class Campaign:
             default=0,
         )
         if known := proposer.known:
-            registry.named_witnesses = known.witnesses + known.next_witnesses
-            registry.set_node_names(known.node_names)
+            registry.set_known_record(known)
         excluded = self._copied_disks.choose_excluded_nodes(now, registry.list_job_disks())
         registry.set_excluded_nodes(excluded)
         nodes = registry.get_acceptors()
@@ -97,8 +96,13 @@ class Campaign:
                 f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
                 "keep that directory, and restart with the right one or a new one"
             )
-        names = [report.info.name for report in self._registry.duplicates.values()]
-        if names:
+        duplicates = self._registry.duplicates.values()
+        if names := [report.info.name for report in duplicates if report.confirmed]:
+            return (
+                f"ignoring {join_names(names)}, which a copy of its --dir has replaced; "
+                "if that copy is gone, restart this node"
+            )
+        if names := [report.info.name for report in duplicates]:
             return (
                 f"ignoring {join_names(names)}, whose --dir is a copy of that of another live "
                 "node; restart with a new one"

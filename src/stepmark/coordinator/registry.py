@@ -7,7 +7,9 @@ from stepmark.coordinator.voters import choose_witnesses
 from stepmark.protocol.agent import AgentReport
 from stepmark.protocol.config import ABSENCE_TIMEOUTS, Role
 from stepmark.protocol.control import CoordinatorReport
+from stepmark.quorum.identities import is_replaced
 from stepmark.quorum.messages import NodeInfo, StorageReport
+from stepmark.quorum.record import ControlRecord
 
 Report = StorageReport | AgentReport | CoordinatorReport
 VERIFICATION_FAILURE_LIMIT = 2
@@ -27,7 +29,7 @@ class Registry:
         self.excluded: dict[int, StorageReport] = {}
         """By process id: the storage nodes and witnesses that may hold another copy of the job."""
         self.duplicates: dict[int, StorageReport] = {}
-        """By process id: those whose identity a live node under another name has too."""
+        """By process id: those whose identity a node under another name has too, or has taken."""
         self.named_witnesses: tuple[int, ...] = ()
         """Those of the highest known record. On an old disk image, one may hold no job."""
         self.agents: dict[int, AgentReport] = {}
@@ -59,6 +61,7 @@ class Registry:
         self._verification_failures: Counter[int] = Counter()
         self._stage_counts: Counter[tuple[object, ...] | None] = Counter()
         self._failure_timeout = failure_timeout
+        self._record: ControlRecord | None = None
         self._reports: dict[int, Report] = {}
         self._report_times: dict[int, float] = {}
 
@@ -114,8 +117,13 @@ class Registry:
         reports = (*self.excluded.values(), *self.witnesses.values(), *self.storage.values())
         return {report.node_id: report for report in reports if report.job_id in (0, self.job_id)}
 
-    def set_node_names(self, names: Mapping[int, str]) -> None:
-        self.node_names = names
+    def set_known_record(self, record: ControlRecord) -> None:
+        self._record, self.node_names = record, record.node_names
+        self.named_witnesses = record.witnesses + record.next_witnesses
+        for nodes in (self.storage, self.witnesses):
+            for report in [report for report in nodes.values() if is_replaced(record, report)]:
+                self.duplicates[report.info.process_id] = nodes.pop(report.node_id)
+                self.storage_revision += 1
         for report in list(self.duplicates.values()):
             self._add_storage_report(report)
 
@@ -234,6 +242,9 @@ class Registry:
     def _is_duplicate(self, report: StorageReport) -> bool:
         """Two disks must not vote as one node. The record's name wins, and else the first."""
         live = self.storage.get(report.node_id) or self.witnesses.get(report.node_id)
+        is_known = live and live.info.process_id == report.info.process_id
+        if self._record and not is_known and is_replaced(self._record, report):
+            return True
         names = (live.info.name, self.node_names.get(report.node_id)) if live else ()
         return bool(names) and report.info.name not in names
 

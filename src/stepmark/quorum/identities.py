@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from stepmark.quorum.lineage import create_lineage
 from stepmark.quorum.messages import StorageReport
 from stepmark.quorum.record import ControlRecord, Location
 
@@ -18,6 +19,22 @@ def find_successors(
     live_nodes = {report.info.name: report for report in nodes.values()}
     names = _get_absent_names(record, nodes)
     return {node: live_nodes[name] for node, name in names.items() if name in live_nodes}
+
+
+def has_other_name(record: ControlRecord, report: StorageReport) -> bool:
+    """Whether record names another node for the identity of report. That delays a confirmation."""
+    name = record.node_names.get(report.node_id, report.info.name)
+    return name.removeprefix(FORMER_NAME_PREFIX) != report.info.name
+
+
+def is_replaced(record: ControlRecord, report: StorageReport) -> bool:
+    """Whether a copy of a confirmed node's disk may have voted under its identity since."""
+    return (
+        (report.confirmed or report.founded_job_id == record.job_id)
+        and report.accepted < record.version
+        and has_other_name(record, report)
+        and not create_lineage(record).diverges_from(report.lineage)
+    )
 
 
 def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:

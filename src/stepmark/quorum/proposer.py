@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
+from stepmark.quorum.identities import has_other_name
 from stepmark.quorum.lineage import create_lineage
 from stepmark.quorum.messages import (
     ReadRecord,
@@ -104,9 +105,9 @@ class Proposer:
         self._wiped_members = set()
         if self.known and (self.known.witnesses or self.known.next_witnesses):
             self._wiped_members = find_wiped_members(self.known, nodes)
-        if self.known is None or self.phase is ProposerPhase.LEADING:
+        if self.known is None:
             self._shutdown_quorum = set()
-        elif self.phase is not ProposerPhase.WRITING_BACK:
+        elif self.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING):
             self._shutdown_quorum = find_shutdown_quorum(self.known, nodes)
 
     def has_quorum(self, record: ControlRecord, nodes: LiveNodes) -> bool:
@@ -205,6 +206,8 @@ class Proposer:
             if self.has_quorum(record, acceptors):
                 self.committed, self.pending = record, None
                 self._confirmable = self._confirming
+                if self.phase is ProposerPhase.LEADING:  # This write confirms moved disks too.
+                    self._shutdown_quorum = set()
                 self.phase, self.is_incumbent = ProposerPhase.LEADING, True
                 self.accept_bare_majority &= not self._has_confirmed_quorum(record, nodes)
 
@@ -274,8 +277,9 @@ class Proposer:
         self.known = self.pending = record
         self._writes_sent.clear()
         # A commit that began after a process started shows that the process has forgotten no
-        # promise of a newer generation.
-        self._confirming = self._get_unconfirmed_processes(nodes)
+        # promise of a newer generation. With its name, it also fences the disk's previous process.
+        named = {node: r for node, r in nodes.items() if not has_other_name(record, r)}
+        self._confirming = self._get_unconfirmed_processes(named)
 
     def _get_unconfirmed_processes(self, nodes: LiveNodes) -> set[int]:
         return {
