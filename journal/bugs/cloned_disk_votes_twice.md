@@ -12,5 +12,4 @@ names it.
 
 **Cost.** A disk that moves to another host joins only once its old process has timed out.
 
-**Not covered.** While the original is down or cut off, the clone counts as its old image. If the original then returns still confirmed, to a
-coordinator that cannot reach the clone, it counts as current.
+An original that is cut off while its clone starts is the subject of replaced_original_loses_commits.md.

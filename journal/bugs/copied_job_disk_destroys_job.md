@@ -20,7 +20,7 @@ adopted unless the others are a quorum, or a majority that shut down in order or
 still win while other voters stay missing for 3 T. Refusing would give up the tolerance of one old image. A copy that has
 most of the disks is adopted too.
 
-No fix is possible for these. If the original never ran after the copy was taken, the copy's disks are, byte for byte, what the original's would be
+copy_ahead_is_adopted.md has the test. No fix is possible for these. If the original never ran after the copy was taken, the copy's disks are, byte for byte, what the original's would be
 had it gone on while the other machines were away. Host names prove nothing, because schedulers move directories. If the original did run, the
 histories have diverged, and the disks of the minority are ignored and keep their data.
 

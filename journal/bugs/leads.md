@@ -4,7 +4,6 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 
 ## Storage and voters
 
-- A clone of a directory can replace its original while that is cut off, and the original may return confirmed (`cloned_disk_votes_twice.md`).
 - A partial first write during `--create` may exclude a node.
 - Unreadable marks are lost at a node's restart, until the next read or scrub. An unserved job exits with its repairs pending.
 - A leader that is deposed during a read could make `verify` report retired objects as lost. A leftover coordinator of an ended launch could answer `stop`

@@ -6,8 +6,9 @@ or failed.
 **Cause.** Any `--storage-nodes` empty nodes could create a job. The check for an earlier job needed that job's leader, and ignored the archive's origin.
 
 **Fix.** Empty nodes in one failure domain neither create a job nor report one lost. They could not commit a checkpoint anyway, so after the loss of one
-domain the rack now rejoins. If several domains have created a job, it fails once a majority of the earlier job's voters reports. Voters that have just
-started count only until the new job's first commit.
+domain the rack now rejoins. If several domains have created a job, it fails once a majority of the earlier job's voters reports. At first, voters that had just
+started counted only until the new job's first commit. The voters tester, a model, showed that a job from step 0 then hid three intact disks of five, so
+they now always count. A majority of stale directories therefore fails a new job too, with the advice to empty them.
 
 **Test.** `test_replaced_rack_with_every_coordinator_waits_for_the_other_racks` in `tests/simulation/test_creation_scenarios.py`, and
 `tests/unit/coordinator/test_other_jobs.py`. The script holds.

@@ -14,4 +14,4 @@ script holds.
 **Cost.** If one of three uneven domains is away for more than 3 T and the larger of the others is destroyed meanwhile, the job
 can be lost although the first returns, as in 0.3.0. `redundancy` is 0 during that time. No quorum rule covers both cases. Take racks A, B and C
 of 2, 2 and 1, with A away. To survive the loss of C's one disk, B alone must be a quorum. To survive the loss of B, A and C must be one. Those two
-do not intersect.
+do not intersect. second_rack_loss_loses_job.md has the tests.

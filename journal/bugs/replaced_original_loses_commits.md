@@ -1,0 +1,25 @@
+Status: open for a clone with the host and port of its original
+
+# A node that a clone of its directory had replaced formed a second quorum
+
+**Found by** the cluster fixer, a model, by reasoning. A second model reproduced it in the simulator; it was not run on real processes. Of the
+voters A, B and C, A is cut off, and a snapshot of its directory starts on another host as A'. Once A' is confirmed, A' and B commit without C.
+A, C and a standby then elect a leader that lacks those commits.
+
+**Failure model.** It was within it: one disk "returns after it was replaced", and no other was old or lost. So is the open case.
+
+**Cause.** A process stays confirmed for life, which assumed that no other process votes under its node id meanwhile.
+
+**Fix.** A process under a new name is confirmed only by a commit whose record has that name. That commit is of a larger quorum, so every later
+quorum has a node other than A that holds it. A coordinator ignores a confirmed process whose node id has another name in a newer record.
+A write-back cannot change names, so it no longer confirms a moved disk, and the evidence of an orderly shutdown lasts for one more write.
+
+**Test.** In `tests/simulation/test_copied_disk_scenarios.py`: `test_original_that_a_clone_has_replaced_forms_no_second_quorum` and the three
+tests after it. Without the fix, the checker reports a lost commit.
+
+**Cost.** Moved disks are confirmed one write later. If the leader dies during that write, a bare majority on new hosts needs `--accept-bare-majority`.
+An original whose clone is gone again stays ignored until its process restarts.
+
+**Open.** A clone with the same name cannot be told from a restart, so the `True` case of that test is an expected failure. It takes two running
+machines with one address. A fix is possible, but was not built: the record would hold each member's process id in place of its name. No write-back could
+then confirm any node, so the gap under Cost would open at every restart, and the record would need a new stored field.
