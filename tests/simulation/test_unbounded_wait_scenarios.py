@@ -76,6 +76,7 @@ def move_rank_to_spare(cluster):
     cluster.destroy_host(find_agent(cluster, 0).host)
     [agent] = cluster.list_nodes("agent")
     cluster.run_until(lambda: agent.machine.directive.assignment)
+    cluster.run_for(FAILURE_TIMEOUT / 2)  # The end of a cancelled preload clears restore_error.
     agent.machine.restore_error = "the part is on unavailable storage nodes"
     cluster.run_for(LONG_WAIT_SECONDS)
     assert len(cluster.list_events("failure")) == 1
