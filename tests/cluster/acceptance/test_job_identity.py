@@ -11,7 +11,8 @@ from tests.cluster.acceptance.machines import Machines
 from tests.cluster.acceptance.support import list_descendants
 from tests.cluster.harness import kill_launchers, read_command_output, run_command, wait_until
 
-OPTIONS = ("--create", "--checkpoint-steps", 2, "--failure-timeout", 2)
+OPTIONS = ("--create", "--checkpoint-steps", 4, "--failure-timeout", 2)
+"""Step 4 is the first checkpoint, so no slow earlier upload can make the job skip it."""
 
 
 @pytest.fixture
@@ -54,7 +55,7 @@ def test_directory_does_not_reach_the_next_job_on_its_ports(machines):
 
 
 def test_copy_of_a_running_local_job_is_not_that_job(job, tmp_path):
-    job.run_until("step-5", 4, checkpoint_steps=2)
+    job.run_until("step-5", 4, checkpoint_steps=4)
     copy = tmp_path / "copy"
     shutil.copytree(job.cluster.run_dir, copy, ignore=shutil.ignore_patterns("staging-*", "*.tmp"))
     assert not json.loads(read_command_output("status", "--dir", copy, "--json"))["nodes"]
