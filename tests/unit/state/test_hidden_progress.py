@@ -89,13 +89,15 @@ def test_environment_variable_is_named_only_if_the_job_reads_it(monkeypatch):
         os.environ["STEPMARK_TEST_PHASE"] = "warm-up"
         for step in worker.steps({}, process_local=names):
             os.environ["STEPMARK_TEST_CHILD_SEED"] = str(step)
+            os.environ.setdefault("STEPMARK_TEST_DEFAULT", "false")
             exec("os.environ.update(STEPMARK_TEST_LIBRARY=str(step))", {"os": os, "step": step})
             if step == 1:
                 os.environ["STEPMARK_TEST_PHASE"] = "main"
         return os.environ["STEPMARK_TEST_PHASE"]
 
-    for name in ("PHASE", "CHILD_SEED", "LIBRARY"):
+    for name in ("PHASE", "CHILD_SEED", "DEFAULT", "LIBRARY"):
         monkeypatch.setenv(f"STEPMARK_TEST_{name}", "")
+        monkeypatch.delenv(f"STEPMARK_TEST_{name}")
     assert list_lost_names(train, []) == ["os.environ.STEPMARK_TEST_PHASE"]
     assert LocalWorker(6, [5]).run_job(train, ["os.environ"]) == "warm-up"
 

@@ -104,6 +104,20 @@ def test_new_instances_in_a_listed_variable_are_not_named():
     check_job(train)
 
 
+@pytest.mark.parametrize("is_rebound", [False, True])
+def test_listed_variable_whose_instances_each_step_replaces_is_no_constant(is_rebound):
+    def train(worker):
+        candidates = [City(index) for index in range(3)]
+        for step in worker.steps(state := [], process_local=["candidates"]):
+            if is_rebound:
+                candidates = []
+            candidates[:] = (City(step + index) for index in range(3))
+            state.append(candidates[-1])
+        return [city.name for city in state]
+
+    check_job(train)
+
+
 def test_restore_does_not_overwrite_another_member_of_a_constant():
     def train(worker):
         names = "abcdef" if worker.generation % 2 else "fedcba"

@@ -3,7 +3,6 @@
 import contextlib
 import dis
 import importlib
-import itertools
 import os
 import sys
 from collections.abc import Iterable, Iterator
@@ -15,6 +14,7 @@ from stepmark.state.sources import is_installed_module
 from stepmark.state.variables.scopes import Variable
 
 _NAMED_KINDS = ("instance", "enum", "global", "constant")
+_FILLER_OPNAMES = ("EXTENDED_ARG", "PUSH_NULL")
 
 
 def _list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
@@ -25,10 +25,12 @@ def _list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
 
 
 def _list_read_strings(job_code: Iterable[Any]) -> Iterator[str]:
-    """Yield the string constants, except the `key` of an assignment to `mapping[key]`."""
+    """Yield the string constants, except the `key` of `mapping[key] = ...` and of `setdefault`."""
     for code in _list_code_objects(job_code):
-        for load, following in itertools.pairwise(dis.get_instructions(code)):
-            if load.opcode in dis.hasconst and following.opname != "STORE_SUBSCR":
+        items = [i for i in dis.get_instructions(code) if i.opname not in _FILLER_OPNAMES]
+        for previous, load, following in zip(items, items[1:], items[2:], strict=False):
+            is_write = following.opname == "STORE_SUBSCR" or previous.argval == "setdefault"
+            if load.opcode in dis.hasconst and not is_write:
                 values = load.argval if type(load.argval) is tuple else [load.argval]
                 yield from (value for value in values if type(value) is str)
 

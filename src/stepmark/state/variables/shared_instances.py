@@ -29,25 +29,26 @@ class SharedInstances:
     """Create it before the first step. It then reads only a sample of each variable.
 
     It reads a variable whole once the state has an instance of a class in that sample.
+    A variable is a constant only while it still holds a sampled instance.
     """
 
     def __init__(
         self, variables: Iterable[Variable], origins: Origins, is_job_module: Callable[[str], bool]
     ) -> None:
         self._origins, self._is_job_module = origins, is_job_module
-        self._classes = {
-            name: classes
+        self._samples = {
+            name: sample
             for _, name, value in variables
-            if (classes := {cls for cls, _ in self._group_instances(value, SAMPLE_COUNT)})
+            if (sample := {c: group[0] for c, group in self._group_instances(value, SAMPLE_COUNT)})
         }
         self._instance_ids: dict[str, NDArray[np.int64]] = {}
 
     def list_new_names(self, variables: Iterable[Variable], graph: Graph) -> Iterator[str]:
         """Yield each name only once."""
-        members = self._list_members(graph) if self._classes else []
+        members = self._list_members(graph) if self._samples else []
         classes, ids = set(map(type, members)), list(map(id, members))
         for _, name, value in variables if members else ():
-            if classes.isdisjoint(self._classes.get(name, ())):
+            if classes.isdisjoint(self._samples.get(name, ())):
                 continue
             # A freed instance's id may be reused, so a match with an earlier reading is confirmed.
             if name not in self._instance_ids or np.isin(ids, self._instance_ids[name]).any():
@@ -55,8 +56,9 @@ class SharedInstances:
                 found = np.fromiter((id(item) for group in groups for item in group), np.int64)
                 self._instance_ids[name] = found
                 if np.isin(ids, found).any():
-                    del self._classes[name], self._instance_ids[name]
-                    yield name
+                    del self._instance_ids[name]
+                    if np.isin(list(map(id, self._samples.pop(name).values())), found).any():
+                        yield name
 
     def _list_members(self, graph: Graph) -> list[Any]:
         """Return the keys, and the items of sequences and sets, that a restore would create."""
