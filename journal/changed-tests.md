@@ -233,3 +233,6 @@ Each script that was deleted from `tests/known_bugs` has a test of its cause, or
 simulator tests, where the script ran real processes. One was tightened: nothing showed that SIGTERM ends a command whose job is
 `waiting`; `test_blocked_drain` does. No test has SIGHUP to a launcher whose worker has children, or real launchers that exit after
 the leader's crash at the job's end.
+
+Two later changes had no second reader. The audit's `crash` probe observes `handle_worker_death`, which now records the failure.
+`test_environment_variable_is_named_only_if_the_job_reads_it` has one more key, and its keys start unset.

@@ -108,7 +108,7 @@ def install_agent_probes():
                 time = "before the election" if directive.is_last else "before the assignment"
                 log_probe("path", name=f"download started {time}")
 
-    @observe_method(AgentMachine, "handle_worker_exit")
+    @observe_method(AgentMachine, "handle_worker_death")
     def log_crash(_result, machine, *_arguments):
         if (failure := machine._failure) and failure.cause == "exit":
             log_probe("crash", failure.generation)

@@ -145,20 +145,21 @@ class AgentMachine:
                 actions.append(self.buffers.start_seal(directive.assignment, message))
         return actions + self._reconcile_state(now)
 
+    def handle_worker_death(self, now: float, exit_code: int, step: int) -> list[AgentAction]:
+        """Report it before the worker's children are gone, or peers' errors would blame a link."""
+        self._record_exit_failure(exit_code, step)
+        return self._reconcile_state(now)
+
     def handle_worker_exit(
         self, now: float, exit_code: int, step: int = 0, successor: WorkerLoaded | None = None
     ) -> list[AgentAction]:
         """successor is what the next process has sent already, as a standby."""
-        worker, generation = self._worker, self.directive.generation
-        message = f"worker process {describe_exit(exit_code)}"
-        self._killed_import_count = self._killed_import_count + 1 if worker.load_time is None else 0
-        is_external = -exit_code in EXTERNAL_SIGNALS
-        if worker.assigned_generation == generation > 0 and not worker.killed:
-            error_type = EXTERNAL_KILL if is_external else f"exit code {exit_code}"
-            failure = Failure(generation, "exit", step, message, error_type=error_type)
-            self._failure = self._failure or failure
-        elif self._killed_import_count >= (KILLED_IMPORT_LIMIT if is_external else 1):
-            self._load_error = self._load_error or f"{message} while importing the job"
+        is_importing = self._worker.load_time is None
+        self._killed_import_count = self._killed_import_count + 1 if is_importing else 0
+        limit = KILLED_IMPORT_LIMIT if -exit_code in EXTERNAL_SIGNALS else 1
+        if not self._record_exit_failure(exit_code, step) and self._killed_import_count >= limit:
+            message = f"worker process {describe_exit(exit_code)} while importing the job"
+            self._load_error = self._load_error or message
         self._worker = WorkerState(start_generation=self.directive.read_generation)
         self._progress, self.standby_is_ready = Progress(), False
         return (
@@ -199,6 +200,17 @@ class AgentMachine:
         self._steps.observe_progress(progress)
         self._published = ()
         return self._reconcile_state(now)
+
+    def _record_exit_failure(self, exit_code: int, step: int) -> bool:
+        """Return whether the exit is a failure of the current generation."""
+        worker, generation = self._worker, self.directive.generation
+        if worker.killed or not worker.assigned_generation == generation > 0:
+            return False
+        message = f"worker process {describe_exit(exit_code)}"
+        error_type = EXTERNAL_KILL if -exit_code in EXTERNAL_SIGNALS else f"exit code {exit_code}"
+        failure = Failure(generation, "exit", step, message, error_type=error_type)
+        self._failure = self._failure or failure
+        return True
 
     def _reconcile_state(self, now: float) -> list[AgentAction]:
         directive = self.directive

@@ -94,7 +94,7 @@ class AgentNode:
 
     async def run(self, _listener: socket.socket) -> None:
         """The listener is the worker's. The agent keeps it open so that its address is stable."""
-        self._tasks.create_task(self._workers.run(self._handle_exit))
+        self._tasks.create_task(self._workers.run(self._handle_death, self._handle_exit))
         while True:
             self._handle_tick()
             await asyncio.sleep(self._config.job.heartbeat_seconds)
@@ -146,6 +146,10 @@ class AgentNode:
         self._execute_actions(self._machine.handle_worker_message(time.monotonic(), message))
         if isinstance(message, ProgressMessage):
             self._handle_tick()
+
+    def _handle_death(self, exit_code: int, progress: Progress) -> None:
+        now = time.monotonic()
+        self._execute_actions(self._machine.handle_worker_death(now, exit_code, progress.step))
 
     def _handle_exit(self, exit_code: int, progress: Progress) -> None:
         self._gate.open()

@@ -46,8 +46,12 @@ class WorkerSupervisor:
         self._standby_buffer_size = 0
         self.worker = self._start_process()
 
-    async def run(self, handle_exit: Callable[[int, Progress], None]) -> None:
-        """handle_exit gets the exit code and the last progress, once the process tree is gone."""
+    async def run(
+        self,
+        handle_death: Callable[[int, Progress], None],
+        handle_exit: Callable[[int, Progress], None],
+    ) -> None:
+        """Both get the exit code and the last progress. handle_exit waits for the process tree."""
         delay = 0.0
         while True:
             start_time = time.monotonic() + delay
@@ -56,6 +60,7 @@ class WorkerSupervisor:
                 await asyncio.wait([self.worker.exit_code], timeout=REAP_INTERVAL_SECONDS)
             exit_code = self.worker.exit_code.result()
             progress = self._page.read()
+            handle_death(exit_code, progress)
             self._page.set_activity(0, "idle")
             await self._kill_orphans()
             is_crash_loop = time.monotonic() - start_time < 1.0 and exit_code != -signal.SIGKILL
