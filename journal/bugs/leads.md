@@ -9,7 +9,6 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 - A leader that is deposed during a read could make `verify` report retired objects as lost. A leftover coordinator of an ended launch could answer `stop`
   with its outcome, if the command reaches no other. Neither was run.
 - Broken links count toward no limit of failures. A rank whose uploads always fail is named, but not moved.
-- A serving machine that restarts with its target while there is no leader can reopen the job, as a resume does.
 - These were read again and not run. They cost time or accuracy of reports: a disk that reads slowly delays every read-back; a gated upload below
   0.25 MB/s is aborted once; a `drain` that aborts a milestone repeats its interval; a spinning rank is found after 10 minutes; a failure can repeat the trial
   restore; a machine that dies with the leader is charged no failure. One `export --join` that timed out was never explained.

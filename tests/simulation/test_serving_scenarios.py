@@ -86,3 +86,22 @@ def test_interrupted_job_is_served_as_stopped():
     cluster = start_cluster(step_count=100)
     serve_job(cluster)
     assert cluster.find_leader().get_status().state == "stopped"
+
+
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("coordinator_count", [2, pytest.param(1, marks=KNOWN_ISSUE)])
+def test_restarted_leader_with_a_target_does_not_reopen_a_served_job(coordinator_count, seed):
+    cluster = start_cluster(
+        seed=seed, workers=3, colocated=True, coordinators=coordinator_count, step_count=10
+    )
+    cluster.run_to_end()
+    serve_job(cluster)
+    host = cluster.find_leader().host
+    cluster.cut_power(host)
+    host.has_target = True
+    cluster.start(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader().get_status().state == "finished"

@@ -65,7 +65,7 @@ class CoordinatorMachine:
         self.proposer.accept_bare_majority = config.accept_bare_majority
         self.leader: Leader | None = None
         self._campaign = Campaign(
-            info.process_id,
+            info,
             priority,
             config,
             self.registry,
