@@ -4,8 +4,8 @@
 
 **Cause.** Every string constant counted as a read of that key, except in an assignment.
 
-**Fix.** The key of `setdefault` does not count either, since a new process sets it again. A key in `update`, `pop` or `del` still
-counts, and the refusal says how to list it.
+**Fix.** The key of `setdefault` does not count either, since a new process sets it again. See also
+[`update`](environment_update_fails_recovery.md).
 
 **Test.** `test_environment_variable_is_named_only_if_the_job_reads_it`. The script holds.
 

@@ -102,6 +102,20 @@ def test_environment_variable_is_named_only_if_the_job_reads_it(monkeypatch):
     assert LocalWorker(6, [5]).run_job(train, ["os.environ"]) == "warm-up"
 
 
+def test_key_of_an_environment_update_is_named_only_if_the_job_reads_it(monkeypatch):
+    def train(worker):
+        for step in worker.steps({}):
+            os.environ.update({"STEPMARK_TEST_A": str(step)})
+            os.environ.update({"STEPMARK_TEST_B": f"{step}", "STEPMARK_TEST_C": "1"})
+            os.environ.update(STEPMARK_TEST_D=str(step))
+            os.environ.update({"STEPMARK_TEST_E": os.environ["STEPMARK_TEST_E"] + "x"})
+            os.environ.update(STEPMARK_TEST_F=os.getenv("STEPMARK_TEST_F") + "x")
+
+    for suffix in "ABCDEF":
+        monkeypatch.setenv(f"STEPMARK_TEST_{suffix}", "")
+    assert list_lost_names(train) == ["os.environ.STEPMARK_TEST_E", "os.environ.STEPMARK_TEST_F"]
+
+
 @pytest.mark.parametrize("compression", ["gz", "bz2", "xz"])
 def test_finished_streams_are_not_named(compression, tmp_path):
     def train(worker):

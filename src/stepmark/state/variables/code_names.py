@@ -14,7 +14,6 @@ from stepmark.state.sources import is_installed_module
 from stepmark.state.variables.scopes import Variable
 
 _NAMED_KINDS = ("instance", "enum", "global", "constant")
-_FILLER_OPNAMES = ("EXTENDED_ARG", "PUSH_NULL")
 
 
 def _list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
@@ -25,14 +24,39 @@ def _list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
 
 
 def _list_read_strings(job_code: Iterable[Any]) -> Iterator[str]:
-    """Yield the string constants, except the `key` of `mapping[key] = ...` and of `setdefault`."""
+    """Yield string constants, except keys of assignments, `setdefault` and `environ.update`."""
     for code in _list_code_objects(job_code):
-        items = [i for i in dis.get_instructions(code) if i.opname not in _FILLER_OPNAMES]
+        items = [i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG"]
+        update_offsets = set(_find_update_keys(items))
+        items = [i for i in items if i.opname != "PUSH_NULL"]
         for previous, load, following in zip(items, items[1:], items[2:], strict=False):
             is_write = following.opname == "STORE_SUBSCR" or previous.argval == "setdefault"
-            if load.opcode in dis.hasconst and not is_write:
+            if load.opcode in dis.hasconst and not is_write and load.offset not in update_offsets:
                 values = load.argval if type(load.argval) is tuple else [load.argval]
                 yield from (value for value in values if type(value) is str)
+
+
+def _find_update_keys(items: list[dis.Instruction]) -> Iterator[int]:
+    """Yield the offsets of the operands of each `environ.update`, and of a dict display in it."""
+    for start in range(1, len(items)):
+        if (items[start - 1].argval, items[start].argval) == ("environ", "update"):
+            call = _find_consumer(items, start)
+            for index in range(start + 1, call):
+                consumer = _find_consumer(items, index)
+                if items[consumer].opname in ("BUILD_MAP", "BUILD_CONST_KEY_MAP"):
+                    consumer = _find_consumer(items, consumer)
+                if consumer == call and "CALL" in items[call].opname:
+                    yield items[index].offset
+
+
+def _find_consumer(items: list[dis.Instruction], start: int) -> int:
+    """Return the index of the instruction that pops the result of `items[start]`."""
+    depth = 0
+    for index in range(start + 1, len(items)):
+        depth += dis.stack_effect(items[index].opcode, items[index].arg, jump=False)
+        if depth <= 0 or items[index].opcode in dis.hasjrel:  # Branches are not followed.
+            return index
+    return start
 
 
 class EnvironmentCheck:
