@@ -228,6 +228,18 @@ def test_prompt_learning_is_refused(tmp_path):
     assert not (tmp_path / "export").exists()
 
 
+@pytest.mark.parametrize(
+    "add_adapters",
+    [
+        wrap_with(peft.ShiraConfig, r=2),
+        wrap_with(peft.VBLoRAConfig, vector_length=4, save_only_topk_weights=True),
+    ],
+)
+def test_adapter_with_computed_tensors_is_refused(tmp_path, add_adapters):
+    with pytest.raises(UsageError, match="PEFT saves tensors outside the state_dict"):
+        export_model(add_adapters(create_model(tmp_path)), tmp_path / "export")
+
+
 def test_adapter_name_cannot_leave_the_destination(tmp_path):
     name = str(tmp_path / "other").replace(".", "_")
     model = peft.get_peft_model(create_model(tmp_path), peft.LoraConfig(), name)

@@ -97,6 +97,10 @@ def _describe_adapters(model: Any) -> PretrainedFiles:
         return PretrainedFiles(refusal="PEFT has no file format for a PeftMixedModel")
     if any(config.is_prompt_learning for config in model.peft_config.values()):
         return PretrainedFiles(refusal="PEFT computes the weights that it saves of a prompt")
+    for name, config in model.peft_config.items():
+        if config.peft_type == "SHIRA" or getattr(config, "save_only_topk_weights", False):
+            reason = f"PEFT saves tensors outside the state_dict for adapter {name!r}"
+            return PretrainedFiles(refusal=reason)
     is_wrapper = isinstance(model, peft.PeftModel)
     base_model = model.get_base_model() if is_wrapper else model
     prefix = "" if is_wrapper else "base_model.model."
