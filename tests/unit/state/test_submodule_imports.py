@@ -1,10 +1,15 @@
 """A resume imports a library's submodule only if the job or the library would do so."""
 
 import importlib
+import logging
+import multiprocessing.util
 import sys
+import threading
 
 import pytest
 
+from stepmark.state.codec.library_objects import PureDataFinder
+from stepmark.state.codec.placeholders import UnsavedValue
 from tests.unit.state.helpers import LocalWorker
 
 LAZY_SOURCE = """
@@ -53,3 +58,16 @@ def test_checkpoint_alone_cannot_choose_a_submodule():
     unload_submodules()
     assert worker.run_job(train) == ["Point", "Point", "UnsavedValue"]
     assert [name in sys.modules for name in MODULE_NAMES] == [True, True, False]
+
+
+@pytest.mark.parametrize("cls", [threading.Thread, multiprocessing.util.Finalize, logging.Filter])
+def test_checkpoint_cannot_create_a_process_resource(cls, monkeypatch):
+    def train(worker):
+        for _ in worker.steps(state := []):
+            state.append(object.__new__(cls))
+        return type(state[0])
+
+    with monkeypatch.context() as patch:  # An unmodified writer refuses these classes.
+        patch.setattr(PureDataFinder, "is_pure_data", lambda _, value: type(value) is cls)
+        (worker := LocalWorker(1, kill_steps=[-1])).run_job(train)
+    assert worker.run_job(train) is UnsavedValue

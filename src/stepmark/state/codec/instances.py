@@ -66,6 +66,11 @@ _LIBRARY_BASES = (
     "sklearn.base:BaseEstimator",
     "scipy.sparse._base:_spbase",
 )
+_RESOURCE_PACKAGES = frozenset(
+    {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
+    | {"concurrent", "multiprocessing", "subprocess"}
+)
+"""Their objects belong to one process, as a log file or a progress bar does."""
 CODE_TYPES = (type, types.ModuleType, types.FunctionType)
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getnewargs__")
 _NUMERICAL_PACKAGES = ("math", "numpy", "scipy")
@@ -129,9 +134,7 @@ def build_instance(
 def allocate_instance(name: str, classes: dict[str, Any]) -> Any:
     """Return an instance without fields, or None if the class needs its constructor."""
     cls = _resolve_class(name, classes)
-    if isinstance(cls, type) and (
-        is_plain_class(cls, name in classes) or has_default_pickling(cls)
-    ):
+    if isinstance(cls, type) and (is_plain_class(cls, name in classes) or has_only_attributes(cls)):
         return _find_builtin_base(cls).__new__(cls)
     return None
 
@@ -213,6 +216,15 @@ def has_default_pickling(cls: type) -> bool:
     """Whether pickle, too, would create an instance without calling its constructor."""
     methods = [(getattr(cls, name, None), getattr(object, name, None)) for name in _PICKLE_METHODS]
     return all(method is default for method, default in methods) and may_hold_data(cls)
+
+
+def has_only_attributes(cls: type) -> bool:
+    """Whether a snapshot may hold, and a restore may create, instances of this library class."""
+    return (
+        has_default_pickling(cls)
+        and _RESOURCE_PACKAGES.isdisjoint(map(get_package, cls.__mro__))
+        and is_python_class(cls)
+    )
 
 
 def is_input_source(cls: type) -> bool:

@@ -2,27 +2,14 @@
 
 import enum
 import gc
-import io
 from typing import Any
 
 from stepmark.state.codec import instances
 from stepmark.state.codec.containers import CONTAINERS, is_bound_method
 from stepmark.state.codec.generators import GENERATORS
-from stepmark.state.codec.placeholders import UnsavedValue
 from stepmark.state.memory.ranges import describe_array
 
-_RESOURCE_PACKAGES = frozenset(
-    {"stepmark", "tqdm", "rich", "logging", "threading", "_thread", "socket", "_io", "tempfile"}
-    | {"concurrent", "multiprocessing", "subprocess"}
-)
-_DATA_TYPES = (UnsavedValue, io.BytesIO, io.StringIO)
 _TORCH_CONSTANTS = ("torch:dtype", "torch:device", "torch:Size")
-
-
-def _is_resource(value: object) -> bool:
-    """Whether the value belongs to this process, as a log file or a progress bar does."""
-    classes = () if type(value) in _DATA_TYPES else type(value).__mro__
-    return not _RESOURCE_PACKAGES.isdisjoint(map(instances.get_package, classes))
 
 
 class PureDataFinder:
@@ -33,7 +20,7 @@ class PureDataFinder:
 
     def is_pure_data(self, root: Any) -> bool:
         """Whether a restore can create this object, and all that it refers to, from attributes."""
-        if not _has_only_attributes(root):
+        if not instances.has_only_attributes(type(root)):
             return False
         pending, visited = [root], {id(root): root}
         for value in pending:
@@ -52,15 +39,6 @@ class PureDataFinder:
         return True
 
 
-def _has_only_attributes(value: Any) -> bool:
-    cls = type(value)
-    return (
-        instances.has_default_pickling(cls)
-        and not _is_resource(value)
-        and instances.is_python_class(cls)
-    )
-
-
 def _is_traversed(value: Any) -> bool:
     cls: Any = type(value)
     is_namedtuple = issubclass(cls, tuple) and hasattr(cls, "_fields")
@@ -68,7 +46,7 @@ def _is_traversed(value: Any) -> bool:
         is_namedtuple
         or instances.is_plain_class(cls, False)
         or is_bound_method(value)
-        or _has_only_attributes(value)
+        or instances.has_only_attributes(cls)
     )
 
 
