@@ -430,3 +430,53 @@ def test_keys_that_look_alike_stay_separate_outside_the_job():
     state = read_state(take_snapshot({"scores": {key: i for i, key in enumerate(keys)}}))
     assert list(state["scores"].values()) == list(range(len(keys)))
     assert list(flatten_state(state).values()) == list(range(len(keys)))
+
+
+RECORD_DTYPE = np.dtype((np.record, [("count", "q"), ("sizes", ">Q", 2)]))
+
+
+@pytest.mark.parametrize("dtype", ["q", "Q", ">q", "l", RECORD_DTYPE, [("row", RECORD_DTYPE)]])
+def test_equal_dtypes_keep_their_scalar_types(dtype):
+    def list_types(dtype):
+        return [dtype.base.type, *(list_types(dtype[name]) for name in dtype.names or ())]
+
+    def run_job(worker):
+        initial = np.zeros(2, dtype)
+        for step in worker.steps(state := [initial]):
+            if step == 0:
+                state += [np.ones(2, dtype), np.ones(2, dtype)[0]]
+            initial[0] = step
+        return state[0] is initial, [(list_types(item.dtype), item.tobytes()) for item in state]
+
+    check_job(run_job, step_count=2)
+
+
+def test_changed_program_replaces_a_longlong_setting():
+    def run_job(worker, limit):
+        for _ in worker.steps(state := {"limit": np.longlong(limit)}):
+            pass
+        return state["limit"]
+
+    (worker := LocalWorker(1, [-1], "old")).run_job(run_job, 1)
+    worker.program = "new"
+    assert worker.run_job(run_job, 2) == 2
+
+
+@pytest.mark.parametrize("is_initial", [False, True])
+@pytest.mark.parametrize("is_writeable", [False, True])
+@pytest.mark.parametrize("axes", [(0, 1, 2), (2, 1, 0), (1, 2, 0)])
+def test_strings_keep_their_memory_order_and_writeable_flag(axes, is_writeable, is_initial):
+    def create_labels():
+        labels = np.arange(24).reshape(2, 3, 4).transpose(axes).astype(np.dtypes.StringDType())
+        labels.flags.writeable = is_writeable
+        return labels
+
+    def run_job(worker):
+        initial = create_labels()
+        for _ in worker.steps(state := [initial] * is_initial):
+            if not state:
+                state.append(create_labels())
+        labels = state[0]
+        return labels is initial, labels.tolist(), [*labels.ravel("K")], labels.flags.writeable
+
+    check_job(run_job, step_count=2)

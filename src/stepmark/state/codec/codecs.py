@@ -13,7 +13,7 @@ from stepmark.state.codec import jax_values, string_views
 from stepmark.state.codec.containers import CONTAINERS, is_bound_method
 from stepmark.state.codec.generators import GENERATORS, build_generator, split_generator
 from stepmark.state.codec.instances import get_class_name
-from stepmark.state.memory.ranges import LARGE_COPY_BYTES
+from stepmark.state.memory.ranges import LARGE_COPY_BYTES, is_writeable
 
 Build = Callable[[str, list[Any], Any], Any]
 """Takes the kind, the parts, and the object to refill or None."""
@@ -55,6 +55,12 @@ def split_value(value: Any) -> tuple[str, list[Any]] | None:
     return None
 
 
+def split_strings(strings: Any) -> list[Any]:
+    """Unlike a digest, a snapshot also has the axes by descending stride and the writeable flag."""
+    axes = sorted(range(strings.ndim), key=lambda axis: -abs(strings.strides[axis]))
+    return [strings.shape, strings.ravel().tolist(), tuple(axes), is_writeable(strings)]
+
+
 def _build_bytearray(_kind: str, parts: list[Any], target: Any) -> Any:
     data = bytearray() if target is None else target
     data[:] = memoryview(parts[0])
@@ -85,9 +91,14 @@ def _build_method(_kind: str, parts: list[Any], _target: Any) -> Any:
 def _build_array(kind: str, parts: list[Any], target: Any) -> Any:
     dtype = "T" if kind == "strings" else "O"
     values = np.fromiter(parts[1], object).astype(dtype).reshape(parts[0])
-    if target is None or target.shape != values.shape or not target.flags.writeable:
-        return values
-    target[...] = values
+    axes, writeable = parts[2:] or (range(values.ndim), True)
+    has_target = target is not None and target.shape == values.shape
+    if has_target and target.flags.writeable:
+        target[...] = values
+    elif writeable or not (has_target and np.array_equal(target, values)):
+        target = np.asarray(values.transpose(axes), order="C").transpose(np.argsort(axes))
+    if not writeable:
+        target.flags.writeable = False
     return target
 
 

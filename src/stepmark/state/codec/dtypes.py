@@ -10,7 +10,7 @@ import numpy as np
 
 from stepmark.encoding import LONG_DOUBLE_BYTES, LONG_DOUBLE_CHARACTERS
 
-_SIMPLE_DTYPE = re.compile(r"[<>|][biufcmMSUV]\d+(\[\w+\])?")
+_SIMPLE_DTYPE = re.compile(r"[<>|]([biufcmMSUV]\d+(\[\w+\])?|[qQ])")
 _BUILTIN_DTYPES = {char: np.dtype(char).str for char in np.typecodes["All"] + "c"}
 EXTENSION_PREFIX = "ml_dtypes."
 """Starts the name of a dtype that JAX adds to NumPy, such as bfloat16."""
@@ -24,10 +24,11 @@ class UnsupportedValueError(Exception):
         self.keys: list[object] = []
 
 
-def encode_dtype(dtype: np.dtype[Any]) -> str:
-    if dtype.isbuiltin == 1 and dtype.char != "O":
+def encode_dtype(dtype: np.dtype[Any], keeps_scalar_type: bool = False) -> str:
+    """Without `keeps_scalar_type`, `longlong` is encoded as `int64`, and `record` as `void`."""
+    if dtype.isbuiltin == 1 and dtype.char not in "OqQ":
         return _BUILTIN_DTYPES[dtype.char]
-    description = _describe_dtype(dtype)
+    description = _describe_dtype(dtype, keeps_scalar_type)
     return description if isinstance(description, str) else json.dumps(description)
 
 
@@ -36,7 +37,13 @@ def decode_dtype(text: str) -> np.dtype[Any]:
     return _build_dtype(json.loads(text) if text.startswith("{") else text)
 
 
-def _describe_dtype(dtype: np.dtype[Any]) -> Any:
+@functools.lru_cache(maxsize=1024)
+def normalize_dtype(text: str) -> str:
+    """Convert a snapshot's encoding to the one without `keeps_scalar_type`."""
+    return encode_dtype(decode_dtype(text))
+
+
+def _describe_dtype(dtype: np.dtype[Any], keeps_scalar_type: bool) -> Any:
     if dtype.type.__module__ == "ml_dtypes":
         return EXTENSION_PREFIX + dtype.type.__name__
     if dtype.hasobject or dtype.metadata or dtype.isbuiltin == 2:
@@ -44,18 +51,18 @@ def _describe_dtype(dtype: np.dtype[Any]) -> Any:
             f"dtype {dtype} holds Python objects, has metadata or is not part of NumPy"
         )
     if dtype.subdtype is not None:
-        return [_describe_dtype(dtype.subdtype[0]), dtype.subdtype[1]]
+        return [_describe_dtype(dtype.subdtype[0], keeps_scalar_type), dtype.subdtype[1]]
     if dtype.names is None or dtype.fields is None:
-        return dtype.str
+        return dtype.str[0] + dtype.char if keeps_scalar_type and dtype.char in "qQ" else dtype.str
     fields = [dtype.fields[name] for name in dtype.names]
     return {
         "names": dtype.names,
-        "formats": [_describe_dtype(field[0]) for field in fields],
+        "formats": [_describe_dtype(field[0], keeps_scalar_type) for field in fields],
         "offsets": [field[1] for field in fields],
         "titles": [field[2] if len(field) == 3 else None for field in fields],
         "itemsize": dtype.itemsize,
         "aligned": dtype.isalignedstruct,
-    }
+    } | ({"record": True} if keeps_scalar_type and dtype.type is np.record else {})
 
 
 def _build_dtype(description: Any) -> np.dtype[Any]:
@@ -65,7 +72,8 @@ def _build_dtype(description: Any) -> np.dtype[Any]:
     elif isinstance(description, dict):
         formats = [_build_dtype(field) for field in description["formats"]]
         fields: Any = {**description, "formats": formats}
-        dtype = np.dtype(fields)
+        is_record = fields.pop("record", False)
+        dtype = np.dtype((np.record, np.dtype(fields)) if is_record else fields)
     elif description.startswith(EXTENSION_PREFIX):
         importlib.import_module("ml_dtypes")  # Registers the names with NumPy.
         dtype = np.dtype(description.removeprefix(EXTENSION_PREFIX))

@@ -15,7 +15,7 @@ NANS = {"numpy.nan": np.nan, "math.nan": math.nan}
 NAN_NAMES = {id(value): name for name, value in NANS.items()}
 
 
-def encode_scalar(value: Any) -> Scalar | None:
+def encode_scalar(value: Any, keeps_scalar_type: bool = False) -> Scalar | None:
     """Return the node for `value`, or None if it is not a scalar."""
     value_type = type(value)
     if value_type is int:
@@ -34,7 +34,7 @@ def encode_scalar(value: Any) -> Scalar | None:
     if value_type is np.bytes_:
         return Scalar("numpy.bytes", bytes(memoryview(value)))
     if isinstance(value, np.generic) and value_type.__module__ in ("numpy", "ml_dtypes"):
-        dtype = encode_dtype(value.dtype)
+        dtype = encode_dtype(value.dtype, keeps_scalar_type)
         data = value.tobytes()
         if (ranges := find_data_ranges(dtype)) is not None:
             cleared = bytearray(len(data))

@@ -43,12 +43,15 @@ class MemoryLayout(NamedTuple):
     dense: bool
 
 
-def describe_ndarray(array: Any) -> Array:
-    # NumPy's broadcast_arrays warns when its result is asked for flags.writeable.
-    dtype, writeable = array.dtype, bool(array.flags.num & 0x400)
-    return Array(
-        "ndarray", encode_dtype(dtype), dtype.itemsize, array.shape, array.strides, writeable
-    )
+def is_writeable(array: Any) -> bool:
+    """NumPy's broadcast_arrays warns when its result is asked for flags.writeable."""
+    return bool(array.flags.num & 0x400)
+
+
+def describe_ndarray(array: Any, keeps_scalar_type: bool = False) -> Array:
+    dtype, writeable = array.dtype, is_writeable(array)
+    encoded_dtype = encode_dtype(dtype, keeps_scalar_type)
+    return Array("ndarray", encoded_dtype, dtype.itemsize, array.shape, array.strides, writeable)
 
 
 def describe_array(value: Any) -> tuple[Array, int] | None:

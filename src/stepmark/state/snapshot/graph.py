@@ -366,13 +366,15 @@ class Graph:
                 return self._describe_parts("string view", split_view(array, parent))
             if not self._is_reducing:
                 self.string_arrays.append(array)
+                if self._mode == "snapshot":
+                    return self._describe_parts("strings", codecs.split_strings(array))
             return self._describe_object(array)
         if array.base is not None and (buffer := find_viewed_buffer(array)) is not None:
             self._viewed_buffer_ids.add(id(buffer))
             self._check_buffer(buffer)
         if dtype.names:
             self.row_owner_ids.add(id(_list_memory_owners(array)[-1]))
-        return describe_ndarray(array)
+        return describe_ndarray(array, self._mode == "snapshot")
 
     def _check_buffer(self, value: object) -> None:
         if id(value) in self._viewed_buffer_ids and id(value) in self.references:
@@ -412,7 +414,7 @@ class Graph:
             return self._describe_parts("record", [row])
         if parts := codecs.split_value(value):
             return self._describe_parts(*parts)
-        if scalar := encode_scalar(value):
+        if scalar := encode_scalar(value, self._mode == "snapshot"):
             return scalar
         fields = () if issubclass(value_type, type) else getattr(value, "__dict__", ())
         if hasattr(value_type, "state_dict") or "state_dict" in fields:

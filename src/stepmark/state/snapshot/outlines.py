@@ -8,6 +8,7 @@ import xxhash
 from isal import isal_zlib
 
 from stepmark.state.codec.containers import CONTAINERS, MAPPINGS, SET_KINDS
+from stepmark.state.codec.dtypes import normalize_dtype
 from stepmark.state.codec.packing import unpack_entries
 from stepmark.state.codec.scalars import NANS, encode_scalar
 from stepmark.state.snapshot.format import STATE_DICT_KINDS, Composite, Node, Scalar, Value
@@ -62,6 +63,8 @@ class Outliner:
         if index in self._outlines:
             return self._outlines[index] if repeats_aliases else _DATA
         if type(node := self._nodes[index]) is Scalar:
+            if node.dtype:
+                node = Scalar(node.kind, node.data, normalize_dtype(node.dtype))
             return NANS.get(node.kind) or hash_scalar(node)
         if type(node) is not Composite or node.kind not in PARENT_KINDS | _VALUE_KINDS:
             return _DATA

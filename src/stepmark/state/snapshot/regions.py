@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stepmark.state.codec.dtypes import decode_dtype
+from stepmark.state.codec.dtypes import decode_dtype, normalize_dtype
 from stepmark.state.memory.ranges import (
     Copy,
     copy_elements,
@@ -162,7 +162,8 @@ def _check_dtype(node: Array) -> None:
 
 
 def _is_compatible(saved: Array, live: Array, *, is_only_member: bool) -> bool:
-    if (saved.dtype, saved.itemsize, saved.shape) != (live.dtype, live.itemsize, live.shape):
+    dtype = normalize_dtype(saved.dtype) if saved.kind == "ndarray" else saved.dtype
+    if (dtype, saved.itemsize, saved.shape) != (live.dtype, live.itemsize, live.shape):
         return False
     if saved.writeable and not live.writeable:
         return False
