@@ -2,10 +2,13 @@
 
 import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
+
+fork_errors = []
 
 
 def wait_for_file(directory):
@@ -34,3 +37,21 @@ def train_with_helpers(worker):
         file.write(f"{pids[0]} {pids[1]}\n")
     for _ in worker.steps({}, range(10**6)):
         time.sleep(0.02)
+
+
+def check_descendants(depth):
+    mask = Path("/proc/self/status").read_text().partition("SigBlk:")[2].split()[0]
+    assert not int(mask, 16) & 1 << signal.SIGTERM - 1
+    assert not fork_errors, fork_errors
+    if depth:
+        context = multiprocessing.get_context("fork")
+        (child := context.Process(target=check_descendants, args=[depth - 1])).start()
+        child.join()
+        assert child.exitcode == 0
+
+
+def train_with_descendants(worker):
+    worker_pid = os.getpid()
+    sys.unraisablehook = lambda error: os.getpid() == worker_pid or fork_errors.append(error)
+    for _ in worker.steps({}, range(1)):
+        check_descendants(2)

@@ -30,6 +30,10 @@ def test_child_of_a_step_survives_sigterm_to_all_processes(cluster, tmp_path):
     assert wait_until((tmp_path / "exit-codes").read_text).split()[0] == "0"
 
 
+def test_nested_forks_have_no_blocked_sigterm_and_no_error_in_a_fork_handler(cluster):
+    cluster.run(f"{JOB_PATH}:train_with_descendants", **OPTIONS)
+
+
 @pytest.fixture
 def wait_for_helpers(cluster, tmp_path):
     """Return a function that returns the helpers of the next worker that starts some."""
