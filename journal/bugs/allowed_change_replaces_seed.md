@@ -15,6 +15,9 @@ restore, is refused anyway, because its saved value differs from that process's 
 **Fix, in part.** The resume prints each key that it replaces. If the key path has `seed` in it, the resume is refused until
 the job sets the saved value or `--allow-change state` confirms the new one. A drawn value under another name is still replaced.
 
+A prototype required that confirmation for every key. It refused the drawn value, and failed 24 tests of
+`test_changed_settings.py`, such as the documented change of a learning rate, so it was dropped.
+
 **Test.** `test_replacement_of_a_seed_needs_a_confirmation` in `tests/unit/state/test_shared_instances.py`. The script holds.
 `test_known_issues.py` shows the rest.
 

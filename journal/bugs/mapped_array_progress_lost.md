@@ -13,6 +13,9 @@ a changed block. The snapshot stores that block's initial digest, and a resume i
 write their output. Undoing the writes would save a variable. Files that
 are older than the process, or get other initial contents in each, are not covered.
 
+A prototype stored the whole file's digest at each snapshot, and refused a resume with another. It refused the job with `+=`, and
+also one with `output[step] = 1` that is exact today, so it was dropped. `test_known_issues.py` shows the open case.
+
 **Test.** The two `test_mapped_...` tests in `tests/unit/state/test_hidden_progress.py`. The script holds once its
 harness takes the refusal's text, `no checkpoint holds the value of`, for a report.
 

@@ -8,7 +8,7 @@ had none, and gave it a copy of the current bias. After a resume the hook had a 
 **Cause.** The check of a changed hook compares its code and scalars. The snapshot warns, and the replay check refuses the resume
 if the repeated step differs, but a final checkpoint has no such step.
 
-**Why it stays.** No code was changed. Comparing the hook's tensors would refuse a job that adds a hook with a new mask in
-each step, or whose hook fills a buffer. Both are exact today.
+**Attempt.** A prototype also compared the hook's tensors and keyword-only defaults, and refused this job. It also refused a job that
+adds a hook with a new mask in each step, and one whose hook fills a buffer. Both are exact without it, so it was dropped.
 
 **Test.** `test_hook_that_is_added_again_keeps_its_tensor` in `tests/unit/state/test_known_issues.py`, which is expected to fail.

@@ -1,3 +1,5 @@
+Status: open for equal members that only sets reach.
+
 # Instances that held sets of each other failed the replay check
 
 **Found by** the tester of the client-side fixes, a model. The check named `agents[0]/neighbors`, although the states were
@@ -12,6 +14,6 @@ have the order in which the state reaches them without sets, as through a list.
 `--allow-change replay` or `unverified_keys` lets the job resume.
 
 **Test.** The two `test_digest_of_..._in_cycles_...` tests in `tests/unit/state/test_exact_values.py`. The
-tester's script holds.
+tester's script holds. `test_known_issues.py` shows the rest.
 
 **Cost.** A digest of a state with a cycle and equal members describes it three times; not measured.

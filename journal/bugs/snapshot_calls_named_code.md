@@ -12,13 +12,16 @@ module was imported.
 argument must be in it too. A resume also imported any submodule of an imported package. Now it imports one only if
 the job's code has its name, or if the package loads it on first use (`state/variables/code_names.py`).
 
+A resume also created classes that no snapshot holds, such as `threading.Thread` and `multiprocessing.util.Finalize`. The writer
+and the restore now share one predicate, `has_only_attributes`, so such a node becomes a placeholder.
+
 **Left.** A resume, unlike `load_state`, fills instances of any imported class that has only attributes, and can store a function
 of NumPy, SciPy or scikit-learn in a field. Their methods run when they are keys, and when the job uses them. Three further
-limits were examined by reading, and not built:
+limits were examined, the last two only by reading:
 
 | Limit | Why not |
 |---|---|
-| An exact list of classes | 0.3.0 supports any library object that holds only data, so stored checkpoints would stop resuming. |
+| An exact list of classes | 0.3.0 supports any library object that holds only data, so stored checkpoints would stop resuming. A prototype passed the expected failure, and could not restore a NetworkX graph. |
 | Calling no method during the restore | A `UUID` as a key needs its `__hash__`, and the first step would call the other methods anyway. |
 | Only functions without side effects | Estimators and interpolators store private functions, and SciPy's own subpackages read files and compile text. |
 

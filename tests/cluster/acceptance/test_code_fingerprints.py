@@ -76,7 +76,11 @@ def test_code_covers_the_installed_package_of_the_target(tmp_path):
     assert load_environment("trainer.train:train", "/usr", directory)["code"] != code
 
 
-@pytest.mark.xfail(reason="a known issue: only a resume or a recovery compares its version")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a known issue: only a resume or a recovery compares its version",
+)
 def test_machine_with_another_version_of_a_library_is_named_at_the_launch(tmp_path):
     target, environments = write_project(tmp_path), []
     for version in ("1.0", "1.1"):

@@ -52,7 +52,12 @@ def save_file(tmp_path):
     "kind",
     [
         *("array", "list", "tensor", "mapping", "sample"),
-        pytest.param("file", marks=pytest.mark.xfail(reason="a known issue")),
+        pytest.param(
+            "file",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="a known issue"
+            ),
+        ),
     ],
 )
 def test_change_of_records_that_are_not_read_again_is_refused(save_file, monkeypatch, kind):

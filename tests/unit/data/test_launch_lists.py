@@ -186,7 +186,11 @@ def test_job_that_rewrites_one_shard_is_compared_by_its_file_count(tmp_path, mon
             launch.open_dataset("a")
 
 
-@pytest.mark.xfail(reason="a known issue: a spare has no credentials for a URL")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a known issue: a spare has no credentials for a URL",
+)
 def test_file_that_only_the_store_of_a_spare_has_is_reported(tmp_path):
     write_jsonl_shards(tmp_path / "data", SIZES)
     archive = shutil.make_archive(tmp_path / "data", "zip", tmp_path / "data")
@@ -209,7 +213,9 @@ def test_job_may_write_its_files_again_with_other_bytes(tmp_path, monkeypatch, p
     assert launch.open_dataset(*machines, pattern=pattern) == (["000.jsonl"], [4])
 
 
-@pytest.mark.xfail(raises=DataError, reason="a known issue: only local files show who wrote them")
+@pytest.mark.xfail(
+    strict=True, raises=DataError, reason="a known issue: only local files show who wrote them"
+)
 def test_job_may_write_the_files_of_a_url_again(tmp_path, monkeypatch):
     monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
     file_lists = MemoryFileLists()

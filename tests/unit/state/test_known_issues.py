@@ -1,13 +1,20 @@
 """Faults that remain after partial fixes. The README's known issues describe them."""
 
+import calendar
+import ctypes
+import os
+import shutil
+import sys
 import uuid
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pytest
 
-from stepmark.errors import MismatchError
-from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job
+from stepmark.errors import MismatchError, UsageError
+from stepmark.state import compute_state_digests
+from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, restore_copy
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -170,3 +177,62 @@ def test_refreshed_secret_with_an_unusual_name_is_not_saved():
 
     (worker := LocalWorker(2, kill_steps=[-1])).run_job(run_job)
     assert b"a refreshed secret" not in bytes(worker.snapshot)
+
+
+def test_global_of_a_library_is_not_lost(monkeypatch):
+    def run_job(worker):
+        calendar.setfirstweekday(0)
+        for _ in worker.steps({}):
+            calendar.setfirstweekday(calendar.firstweekday() + 1)
+        return calendar.firstweekday()
+
+    monkeypatch.setattr(calendar.c, "firstweekday", 0)
+    check_exact_or_refused(run_job)
+
+
+def test_state_in_a_c_library_is_not_lost():
+    def run_job(worker):
+        ctypes.CDLL(None).srand(1)
+        for _ in worker.steps(state := []):
+            state.append(ctypes.CDLL(None).rand())
+        return state
+
+    check_exact_or_refused(run_job)
+
+
+def test_environment_variable_that_only_a_library_reads_is_not_lost(monkeypatch):
+    def run_job(worker):
+        os.environ["COLUMNS"] = "1"
+        for _ in worker.steps({}):
+            os.environ["COLUMNS"] = str(shutil.get_terminal_size().columns + 1)
+        return shutil.get_terminal_size().columns
+
+    monkeypatch.setenv("columns".upper(), "1")  # A literal would count as a read by the job.
+    check_exact_or_refused(run_job)
+
+
+def test_digest_of_equal_members_that_only_sets_reach_is_independent_of_addresses():
+    class Vertex:
+        pass
+
+    vertices, digests = {Vertex(), Vertex()}, []
+    for first, second in (list(vertices), list(vertices)[::-1]):
+        first.history, first.neighbors = [1], {second}
+        second.history, second.neighbors = [2], {first}
+        digests.append(compute_state_digests({"vertices": vertices}))
+    assert digests[0] == digests[1]
+
+
+@pytest.mark.parametrize(("digit_count", "depth"), [(5000, 0), (1, 300)])
+def test_long_key_and_deep_value_are_saved(digit_count, depth, request):
+    request.addfinalizer(partial(sys.setrecursionlimit, sys.getrecursionlimit()))
+    request.addfinalizer(partial(sys.set_int_max_str_digits, sys.get_int_max_str_digits()))
+    sys.setrecursionlimit(1000)  # A library may have changed these defaults.
+    sys.set_int_max_str_digits(4300)
+    value = []
+    for _ in range(depth):
+        value = (value,)
+    try:
+        restore_copy({10**digit_count: value})
+    except (UsageError, ValueError) as error:
+        raise AssertionError(error) from error

@@ -223,7 +223,11 @@ def test_version_of_any_library_that_the_job_imports_is_compared(tmp_path, state
     assert project.run() == UNCHANGED
 
 
-@pytest.mark.xfail(reason="a known issue: only the job's own imports are compared")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a known issue: only the job's own imports are compared",
+)
 def test_version_of_a_dependency_of_a_library_is_compared(tmp_path):
     project = Project(tmp_path, "restore()\nimport cleaning")
     install_library(project, "1.0", "cleaning")

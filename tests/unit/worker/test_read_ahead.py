@@ -92,7 +92,9 @@ def test_ordinary_loop_gets_no_reference_to_its_locals():
     assert not is_refused(resize_array)
 
 
-@pytest.mark.xfail(reason="a known issue: the job's own code has run")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a known issue: the job's own code has run"
+)
 def test_steps_that_a_comprehension_collects_are_refused():
     assert is_refused(lambda steps: [step for step in steps])  # noqa: C416
 
