@@ -39,8 +39,6 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 - By reading: a scheduler that repeats `--allow-change dataset` accepts a second change. Its command equals that of a user who
   intends one, so a fix needs an option that names the accepted fingerprint.
 - A `drain` ends a job that has an undeclared variable.
-- Reproduced in one process, and left: `np.longlong` is restored as `np.int64`, an array's record dtype as a plain one, and a new
-  `StringDType` array as writeable and in C order. A key of over 4,300 digits and 300 nested tuples fail the snapshot.
 - By reading: a changed number is not named while it stays in a clock's range, which is seconds wide when the loop starts.
   Changes of Accelerate's singletons are never named.
 - By reading: a byte that changes before the agent digests a snapshot is committed, like one in the live state. An earlier digest
@@ -55,7 +53,6 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 
 - If changed code edits only a `LambdaLR`'s function, the old rate stays until the next `scheduler.step()`, as after
   PyTorch's `load_state_dict`. Recomputing it would change the bits of an unchanged function that reads `state`.
-- `export --weights` of an `AveragedModel` keeps `module.`, and SHiRA and top-k VB-LoRA exports fail with raw exception text.
 - A small float8 `broadcast` raises only on the root. An unused prepared loader was once named as a changed variable.
 
 ## Tests
