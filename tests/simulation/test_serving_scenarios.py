@@ -88,12 +88,12 @@ def test_interrupted_job_is_served_as_stopped():
     assert cluster.find_leader().get_status().state == "stopped"
 
 
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
-
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("coordinator_count", [2, pytest.param(1, marks=KNOWN_ISSUE)])
-def test_restarted_leader_with_a_target_does_not_reopen_a_served_job(coordinator_count, seed):
+@pytest.mark.parametrize("coordinator_count", [2, 1])
+@pytest.mark.parametrize("are_agents_late", [False, True])
+def test_restarted_leader_with_a_target_does_not_reopen_a_served_job(
+    are_agents_late, coordinator_count, seed
+):
     cluster = start_cluster(
         seed=seed, workers=3, colocated=True, coordinators=coordinator_count, step_count=10
     )
@@ -101,7 +101,29 @@ def test_restarted_leader_with_a_target_does_not_reopen_a_served_job(coordinator
     serve_job(cluster)
     host = cluster.find_leader().host
     cluster.cut_power(host)
+    for agent in cluster.list_nodes("agent") if are_agents_late else ():
+        cluster.crash_node(agent)
+    cluster.launch_id += 1
     host.has_target = True
     cluster.start(host)
     cluster.run_for(LONG_WAIT_SECONDS)
+    if are_agents_late:
+        cluster.launch_id -= 1
+        cluster.start(*cluster.hosts)
+        cluster.run_for(LONG_WAIT_SECONDS)
     assert cluster.find_leader().get_status().state == "finished"
+    cluster.cut_power(cluster.hosts[2])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader().get_status().state == "finished"
+
+
+def test_minority_of_serving_machines_does_not_block_a_resume():
+    cluster = start_cluster(workers=2, spares=1, colocated=True, coordinators=1, step_count=100)
+    serve_job(cluster)
+    cluster.cut_power(*cluster.hosts[:2])
+    cluster.launch_id += 1
+    for host in cluster.hosts[:2]:
+        host.has_target = True
+        cluster.start(host)
+    cluster.run_until_step(100)
+    assert cluster.find_leader().machine.registry.repair_agents

@@ -12,7 +12,6 @@ from stepmark.coordinator.unrecoverable import UnrecoverableState
 from stepmark.protocol.archive import create_origin_state
 from stepmark.protocol.config import JobConfig
 from stepmark.protocol.text import describe_disk_errors, join_names
-from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord, has_majority, has_quorum
 from stepmark.quorum.shutdown import find_wiped_members
@@ -26,7 +25,7 @@ NEW_JOB_ADVICE = "For a new job, empty the --dir of every machine"
 class Campaign:
     def __init__(
         self,
-        info: NodeInfo,
+        coordinator_id: int,
         priority: int,
         config: JobConfig,
         registry: Registry,
@@ -44,8 +43,7 @@ class Campaign:
         self.message = "waiting for storage nodes"
         self.unrecoverable = UnrecoverableState(registry, config.failure_timeout)
         self.created_job_id = 0
-        self._id = info.process_id
-        self._info = info
+        self._id = coordinator_id
         self._priority = priority
         self._coordinator_count = coordinator_count
         self._config = config
@@ -169,21 +167,11 @@ class Campaign:
             failed_count = max(0, highest - record.version.generation)
             backoff = self._rng.uniform(0, 4 ** min(failed_count, 2) - 1)
             start_time = now + (self._priority / 3 + backoff) * self._config.retry_seconds
-            if self._would_reopen_served_job(record, nodes):
-                start_time += self._config.failure_timeout  # A serving standby goes first.
         if now < start_time:
             self._start_time = start_time
         else:
             self._start_generation(nodes)
         return None
-
-    def _would_reopen_served_job(self, record: ControlRecord, nodes: LiveNodes) -> bool:
-        """A resume restarts the storage nodes, so a majority of confirmed ones is still serving."""
-        if not (self._info.has_target and record.outcome):
-            return False
-        confirmed = [node for node, report in nodes.items() if report.confirmed]
-        is_new_launch = self._info.launch_id not in record.outcome.launch_ids
-        return is_new_launch and has_majority(record, confirmed)
 
     def _start_generation(self, nodes: LiveNodes) -> None:
         highest = max(report.promised_generation for report in nodes.values())

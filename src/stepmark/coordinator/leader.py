@@ -23,6 +23,7 @@ from stepmark.coordinator.recovery.lost_variables import mark_variables_declared
 from stepmark.coordinator.recovery.outages import OutageLog
 from stepmark.coordinator.scheduling.formation import GroupFormation
 from stepmark.coordinator.scheduling.launches import (
+    is_job_served,
     is_launch_recorded,
     list_launcher_ids,
     start_launch,
@@ -107,6 +108,7 @@ class Leader:
     def advance_generation(self, now: float) -> LeaderDecision:
         self._observe_commit(now)
         self._observe_storage(now)
+        self._keep_served_outcome()
         is_running = bool(self.group and self.group.is_running and not self._outcome)
         self.recorder.advance_clock(now, self.record, is_running)
         decision = LeaderDecision.CONTINUE
@@ -161,6 +163,18 @@ class Leader:
         self.storage = self._storage_view.get_map(record, self.group, self.draining)
         self._membership.observe_nodes(now, record, registry.get_acceptors())
         self.rewrites.plan_tasks(record, self.storage, self._membership.recently_absent)
+
+    def _keep_served_outcome(self) -> None:
+        """A machine that restarts beside serving ones starts no launch, even with a target.
+
+        They may report only after a leader has cleared the outcome.
+        """
+        record = self.record
+        if self.group or record.running_generation or self.get_outcome():
+            return
+        if self._context.config.target is None or is_job_served(self._context, record):
+            outcome = record.outcome or record.cleared_outcome or Outcome("stopped")
+            self._end_job(outcome.state, outcome.message, outcome.blocking)
 
     def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
@@ -311,6 +325,7 @@ class Leader:
         outcome = self.get_outcome() or self._outcome
         if outcome != record.outcome:
             finished = outcome is not None and outcome.state == "finished"
+            record = replace(record, cleared_outcome=None if outcome else record.outcome)
             record = replace(record, outcome=outcome, finished=finished, running_generation=0)
             if outcome and outcome.state == "finished":
                 record = mark_variables_declared(record)
@@ -322,6 +337,7 @@ class Leader:
         if outcome is None:
             record = self.formation.update_record(update_launch(self._context, record))
         if group and outcome is None:
+            record = replace(record, cleared_outcome=None) if record.cleared_outcome else record
             updated = group.checkpoints.update_record(now, record, group.reports, self.storage)
             if updated is not record:
                 record = replace(updated, speeds=self.moves.get_speeds(group))

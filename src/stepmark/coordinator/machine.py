@@ -18,7 +18,7 @@ from stepmark.coordinator.other_jobs import OtherJobs
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
-from stepmark.coordinator.scheduling.launches import list_superseded_launchers
+from stepmark.coordinator.scheduling.launches import is_job_served, list_superseded_launchers
 from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
 from stepmark.protocol.agent import AgentReport
@@ -65,7 +65,7 @@ class CoordinatorMachine:
         self.proposer.accept_bare_majority = config.accept_bare_majority
         self.leader: Leader | None = None
         self._campaign = Campaign(
-            info,
+            info.process_id,
             priority,
             config,
             self.registry,
@@ -267,13 +267,16 @@ class CoordinatorMachine:
 
     def _list_superseded_launch_ids(self, status: JobStatus) -> tuple[int, ...]:
         """A leader whose launcher got SIGTERM is about to exit, so new launchers wait for that."""
-        if not (outcome := self.leader and self.leader.get_outcome()):
+        if not (self.leader and (outcome := self.leader.get_outcome())):
             return status.superseded_launch_ids
         info, drains = self.context.info, self._operations.list_drains()
         is_exiting = info.launch_id in outcome.launch_ids and any(
             drain.is_forced and drain.launcher == (info.machine, info.launch_id) for drain in drains
         )
-        return outcome.launch_ids if is_exiting else self._superseded_launch_ids
+        if is_exiting:
+            return outcome.launch_ids
+        is_served = is_job_served(self.context, self.leader.record)
+        return () if is_served else self._superseded_launch_ids
 
     def _find_final_record(self) -> ControlRecord | None:
         """Return the record that has ended this launch, if no leader can be elected."""

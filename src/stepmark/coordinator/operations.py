@@ -123,6 +123,7 @@ def _roll_back(record: ControlRecord, index: int, outcome: Outcome) -> ControlRe
             rollbacks=rollbacks,
         ),
         finished=False,
+        cleared_outcome=None,
         running_generation=0,
         outcome=Outcome("stopped", f"rolled back to step {target.step}", False, outcome.launch_ids),
     )

@@ -264,6 +264,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     finished: bool = False
     """Every rank's function has returned after the newest checkpoint."""
     outcome: Outcome | None = None
+    cleared_outcome: Outcome | None = None
+    """Of the previous launch, until the newest one has assigned its ranks."""
     trial_step: int | None = None
     """The step from which the trial restore resumed, once there has been one."""
     running_generation: int = 0

@@ -21,19 +21,19 @@ def machines(tmp_path):
     machines.kill()
 
 
-def restart_machine(machines, index, is_wiped=False):
+def restart_machine(machines, index, is_wiped=False, options=OPTIONS):
     """Return once its launcher has seen the job's end."""
     machines.processes[index].terminate()
     machines.wait(0, [index])
     log_path = machines.root / f"machine-{index}.log"
     if is_wiped:
         shutil.rmtree(machines.root / machines.hosts[index])
-    machines.start([index], *OPTIONS)
+    machines.start([index], *options)
     wait_until(lambda: "finished" in log_path.read_text(), machines.read_logs)
 
 
-def finish_job(machines):
-    machines.start(range(3), "--create", *OPTIONS)
+def finish_job(machines, options=OPTIONS):
+    machines.start(range(3), "--create", *options)
     wait_until(lambda: machines.read_logs().count("finished") >= 3, machines.read_logs)
 
 
@@ -46,6 +46,15 @@ def test_job_stays_finished_when_each_coordinator_is_restarted(machines, expecte
         )
         assert status["state"] == "finished"
     assert machines.call("output").stdout == expected_output
+
+
+@pytest.mark.parametrize("coordinator_count, indexes", [(1, (0, 1, 0)), (2, (2, 0, 1))])
+def test_job_stays_finished_through_other_restarts(machines, coordinator_count, indexes):
+    options = ("--keep-serving", "--coordinators", coordinator_count)
+    finish_job(machines, options)
+    for index in indexes:
+        restart_machine(machines, index, options=options)
+        assert machines.wait_for_status(lambda s: s["has_quorum"])["state"] == "finished"
 
 
 def test_wiped_disks_are_rebuilt(machines, expected_output):

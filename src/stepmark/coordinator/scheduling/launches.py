@@ -4,6 +4,8 @@ A launch lasts until the job has an outcome, or until none of its launchers is l
 that starts meanwhile joins it. No rank is assigned before the record names the launch.
 """
 
+from collections.abc import Container
+
 from msgspec.structs import replace
 
 from stepmark.coordinator.context import CoordinatorContext
@@ -25,6 +27,13 @@ def is_recovery(context: CoordinatorContext, record: ControlRecord) -> bool:
     return record.get_launch_checkpoint() is not None and is_launch_recorded(context, record)
 
 
+def is_job_served(context: CoordinatorContext, record: ControlRecord) -> bool:
+    """Whether the machines of a majority have seen the job's end, and stay up for its readers."""
+    registry = context.registry
+    launch_ids = {report.info.launch_id for report in registry.repair_agents.values()}
+    return bool(launch_ids) and _has_majority_of_launchers(context, record, launch_ids)
+
+
 def list_superseded_launchers(
     context: CoordinatorContext, record: ControlRecord
 ) -> tuple[int, ...]:
@@ -36,9 +45,14 @@ def list_superseded_launchers(
     launch_ids = record.outcome.launch_ids if record.outcome else ()
     if context.info.launch_id not in launch_ids:
         return ()
+    return () if _has_majority_of_launchers(context, record, launch_ids) else launch_ids
+
+
+def _has_majority_of_launchers(
+    context: CoordinatorContext, record: ControlRecord, launch_ids: Container[int]
+) -> bool:
     nodes = context.registry.get_acceptors()
-    survivors = [node for node, report in nodes.items() if report.info.launch_id in launch_ids]
-    return () if has_majority(record, survivors) else launch_ids
+    return has_majority(record, [n for n, r in nodes.items() if r.info.launch_id in launch_ids])
 
 
 def list_accepted_changes(context: CoordinatorContext, record: ControlRecord) -> tuple[str, ...]:
