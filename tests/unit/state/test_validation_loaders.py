@@ -116,6 +116,25 @@ def test_shuffled_loader_has_the_orders_of_an_uninterrupted_run(kind, options):
     assert LocalWorker(STEP_COUNT, [1, 3, 4]).run_job(validate) == expected
 
 
+def draw_number(_):
+    return torch.rand(()).item()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue: loader processes are not saved")
+def test_persistent_processes_have_the_draws_of_an_uninterrupted_run():
+    def validate(worker):
+        state, loader = {"values": []}, create_persistent_loader()
+        loader.collate_fn = draw_number
+        try:
+            for _ in worker.steps(state, process_local=["loader"]):
+                state["values"] += list(loader)
+        finally:
+            stop_processes(loader)
+        return state["values"]
+
+    assert LocalWorker(2, [1]).run_job(validate) == LocalWorker(2).run_job(validate)
+
+
 def test_resume_leaves_a_generator_of_the_state():
     def validate(worker):
         state = {"generator": torch.Generator().manual_seed(0), "orders": []}
