@@ -20,3 +20,6 @@ failure after it, and `tests/unit/coordinator/test_file_list_records.py`. Both s
 **Cost.** A recovery lists such a dataset, and scans the files whose times have changed. If another program delivers a whole
 validation set during the launch and later changes it, a recovery reads the new content, as in 0.3.0. A training set is
 still compared by its fingerprint.
+
+**Why the rest stays**, by reading. Exempting a new file beside older ones would also exempt the last shard of a producer
+that is still appending, and so turn a refusal into a wrong result. For a URL, the exemption would rest on the store's clock.
