@@ -305,6 +305,8 @@ def test_transform_that_restores_a_generator_runs_between_steps(tmp_path, draw_a
 
 def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_restore, request):
     if draw_and_restore is draw_and_restore_torch_generator:
+        # After a seed that an earlier test has set through a method, every method call is traced.
+        seed_torch(0)
         request.applymarker(pytest.mark.xfail(strict=True, reason="torch_seeding_not_detected"))
 
     def add_noise(record, _rng):
