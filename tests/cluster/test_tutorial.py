@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tests.cluster.acceptance.machines import Machines
+from tests.cluster.harness import Cluster
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 TIMEOUT_SECONDS = 240
@@ -52,7 +53,12 @@ def test_tutorial_commands_give_the_described_results(tmp_path):
         str(step) for step in range(0, 400, 100)
     ]
     worker_log = (tmp_path / "runs/second/logs/rank-0.log").read_text()
-    assert worker_log.count("step 100 in process") >= 2
+    second_run = Cluster(tmp_path / "runs/second")
+    failure = second_run.read_events("failure")[0]
+    assert (failure["cause"], failure["ranks"]) == ("exit", [0])
+    # The checkpoint of step 120 may commit before the shell has sent its signal.
+    start_steps = [event["step"] for event in second_run.read_events("assignment")]
+    assert worker_log.count("step 100 in process") >= 2 or start_steps[1] > 100
     assert "interrupted" in terminal_output
     assert "same weights: True" in terminal_output
     assert "finished: step 400, committed 400" in terminal_output  # An archive has no step count.

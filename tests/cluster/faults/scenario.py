@@ -4,7 +4,7 @@ import json
 import os
 import shutil
 import signal
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import asdict
 from pathlib import Path
 
@@ -33,6 +33,16 @@ def truncate_file(path):
 
 def get_worker_pid(agent):
     return list_children(agent.pid)[0]
+
+
+def list_snapshot_buffers(agent):
+    """Return one path for each buffer. The agent closes other descriptors at any time."""
+    paths = {}
+    for path in Path(f"/proc/{agent.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if "stepmark-snapshot" in os.readlink(path):
+                paths.setdefault(path.stat().st_ino, path)  # mmap duplicates descriptors.
+    return list(paths.values())
 
 
 class Scenario(Cluster):

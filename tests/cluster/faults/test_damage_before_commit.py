@@ -1,10 +1,9 @@
 """Damage between a snapshot and its commit aborts the attempt."""
 
-import os
 from pathlib import Path
 
 from tests.cluster.acceptance.support import ControlledJob
-from tests.cluster.faults.scenario import STOPPED_EXIT_CODE, flip_bit
+from tests.cluster.faults.scenario import STOPPED_EXIT_CODE, flip_bit, list_snapshot_buffers
 from tests.cluster.harness import run_command, start_command, wait_until
 
 STATE_BYTES = 96 << 20
@@ -50,9 +49,8 @@ def test_byte_that_changes_during_the_upload_aborts_the_attempt(scenario):
     scenario.set_disk_fault("storage-0", "stalled")
     run_command("checkpoint", "--dir", scenario.run_dir, "--timeout", 0.01, check=False)
     scenario.wait_until_fired("storage-0")
-    paths = [path for path in Path(f"/proc/{agent.pid}/fd").iterdir() if path.is_file()]
-    for path in {path.stat().st_ino: path for path in paths}.values():  # mmap duplicates them.
-        if "memfd:" in os.readlink(path) and path.stat().st_size > STATE_BYTES:
+    for path in list_snapshot_buffers(agent):
+        if path.stat().st_size > STATE_BYTES:
             flip_bit(path, STATE_BYTES - 1)
     scenario.set_disk_fault("storage-0", "")
     scenario.wait_for_status(lambda status: status.committed_step)

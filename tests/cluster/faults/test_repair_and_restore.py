@@ -1,12 +1,12 @@
 import os
 import signal
-from pathlib import Path
 
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
 from tests.cluster.faults.scenario import (
     SHORT_TIMEOUT_SECONDS,
     flip_bit,
     get_worker_pid,
+    list_snapshot_buffers,
     truncate_file,
 )
 from tests.cluster.harness import run_command, signal_node, wait_until
@@ -99,12 +99,11 @@ def test_restore_waits_for_unreachable_holders_and_names_them(scenario):
 
 def test_corrupt_local_snapshot_is_replaced_by_a_download(scenario):
     checkpoint = commit_one_checkpoint(scenario, storage_nodes=3)
-    survivor, corrupted_count = scenario.find_node(rank=0), 0
-    for path in Path(f"/proc/{survivor.pid}/fd").iterdir():
-        if "stepmark-snapshot" in os.path.realpath(path) and path.stat().st_size:
-            flip_bit(path, 50_000 + corrupted_count)  # One buffer may have several descriptors.
-            corrupted_count += 1
-    assert corrupted_count
+    survivor = scenario.find_node(rank=0)
+    paths = [path for path in list_snapshot_buffers(survivor) if path.stat().st_size]
+    assert paths
+    for path in paths:
+        flip_bit(path, 50_000)
     os.kill(get_worker_pid(scenario.find_node(rank=1)), signal.SIGKILL)
     wait_until(lambda: len(scenario.read_events("running")) == 2, scenario.read_log)
     scenario.wait_for_status(lambda s: s.state == "running" and s.step > checkpoint.step + 2)

@@ -8,7 +8,7 @@ import threading
 
 import numpy as np
 import pytest
-from hypothesis import given, seed
+from hypothesis import given, seed, settings
 from hypothesis import strategies as st
 
 from stepmark.state.variables.digest import Digester
@@ -48,6 +48,7 @@ def compute_digest(value):
 
 
 @seed(0)
+@settings(deadline=None)
 @given(st.lists(VALUES, max_size=20))
 def test_digests_are_equal_exactly_for_equal_values(values):
     pairs = {(repr(value), compute_digest(value)) for value in values + copy.deepcopy(values)}

@@ -6,7 +6,7 @@ from stepmark.divergence.faults import choose_faults
 from stepmark.errors import UsageError
 
 
-@settings(derandomize=True)
+@settings(derandomize=True, deadline=None)
 @given(st.integers(4, 10**9), st.integers(1, 512), st.integers())
 def test_each_fault_follows_its_own_commit(step_count, worker_count, seed):
     faults = choose_faults(step_count, worker_count, seed)

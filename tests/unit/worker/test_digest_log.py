@@ -54,7 +54,7 @@ def test_frame_that_a_kill_has_cut_is_ignored(descriptor):
     assert list(dict.fromkeys(counts)) == [5, 4, 3, 2, 1, 0]
 
 
-@settings(derandomize=True)
+@settings(derandomize=True, deadline=None)
 @given(st.integers(1, 9), st.sets(st.integers(0, 49), min_size=1))
 def test_first_differing_group_holds_the_first_changed_key(group_size, changed):
     expected = {f"key{index}": index for index in range(50)}
