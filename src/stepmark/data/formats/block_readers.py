@@ -1,7 +1,9 @@
 """Readers that load a file dataset's blocks and return its records."""
 
 import ctypes
+import os
 import threading
+import weakref
 from collections import Counter, OrderedDict, deque
 from collections.abc import Iterator
 from itertools import islice
@@ -25,6 +27,16 @@ if TYPE_CHECKING:
 CACHE_BYTES = 256 * 2**20
 _CACHED_STREAM_COUNT = 4
 _SKIP_BYTES = 256 * 1024
+
+_random_access_readers: "weakref.WeakSet[RandomAccessReader]" = weakref.WeakSet()
+
+
+def _reset_readers() -> None:
+    for reader in _random_access_readers:
+        reader.reset_after_fork()
+
+
+os.register_at_fork(after_in_child=_reset_readers)
 
 
 def _trim_heap() -> None:
@@ -151,6 +163,14 @@ class RandomAccessReader:
         self._pinned_blocks: set[int] = set()
         self._pinnable_records = 0
         self._block_records = int(np.diff(layout.block_starts).max(initial=1))
+        self._lock = threading.Lock()
+        _random_access_readers.add(self)
+
+    def reset_after_fork(self) -> None:
+        """The thread that holds the lock, and may be changing the cache, is not in this process."""
+        if self._lock.locked():
+            self._cache.clear()
+            self._read_counts.clear()
         self._lock = threading.Lock()
 
     def start_window(self, block_count: int) -> None:
