@@ -234,3 +234,24 @@ def test_evaluation_may_iterate_over_the_training_loader(num_workers):
     batches = check_resumes(create_job, [7, 12, 22])
     assert list(map(sorted, group_by_epoch(batches))) == [RECORDS] * EPOCH_COUNT
     assert [total for _, _, total in batches[5::6]] == [sum(RECORDS)] * 6
+
+
+class LazyGeneratorSampler(data.RandomSampler):
+    def __iter__(self):
+        if self.generator is None:
+            self.generator = torch.Generator().manual_seed(5)
+        return super().__iter__()
+
+
+def create_seedable_sampler(records):
+    return pytest.importorskip("accelerate.data_loader").SeedableRandomSampler(records, data_seed=5)
+
+
+@pytest.mark.parametrize("create_sampler", [LazyGeneratorSampler, create_seedable_sampler])
+def test_sampler_may_create_its_generator_in_the_first_epoch(create_sampler):
+    def create_job():
+        return StatefulDataLoader(RECORDS, 2, sampler=create_sampler(RECORDS)), lambda batch: None
+
+    sampler = create_sampler(RECORDS)
+    expected = [list(sampler) for _ in range(EPOCH_COUNT)]
+    assert group_by_epoch(check_resumes(create_job, [1, 11, 12, 13, 23, 30])) == expected

@@ -1,5 +1,6 @@
 """Inspects a StatefulDataLoader's samplers, generators and `state_dict`."""
 
+import weakref
 from collections.abc import Iterable
 from typing import Any
 
@@ -14,6 +15,8 @@ _INJECTION_DEFECT = (
     "the sampler {} gets a generator in place of None, so that ranks with different seeds may "
     "skip and repeat records"
 )
+_unseeded_indexes: weakref.WeakKeyDictionary[Any, set[int]] = weakref.WeakKeyDictionary()
+"""By loader, the indexes of the components to which list_generators has given no generator."""
 
 
 def list_components(loader: Any) -> list[Any]:
@@ -80,16 +83,19 @@ def list_generators(loader: Any) -> list[torch.Generator]:
     """Give a generator to each of PyTorch's components that would draw from the global one.
 
     For a user's sampler, a `generator` of None may mean something else, such as the epoch's seed.
+    A generator that such a sampler creates later is not listed: it is one of its variables.
     """
-    generators = []
-    for component in list_components(loader):
+    generators, unseeded_indexes = [], _unseeded_indexes.setdefault(loader, set())
+    for index, component in enumerate(list_components(loader)):
         if _lacks_generator(component) and not (
             component is not loader
             and _has_own_sampler(loader)
             and apply_rule(2, _INJECTION_DEFECT.format(type(component).__name__))
         ):
             component.generator = torch.Generator().manual_seed(torch.initial_seed())
-        if isinstance(getattr(component, "generator", None), torch.Generator):
+        if not isinstance(getattr(component, "generator", None), torch.Generator):
+            unseeded_indexes.add(index)
+        elif index not in unseeded_indexes or get_rules_version() == 1:
             generators.append(component.generator)
     return generators
 
