@@ -28,7 +28,7 @@ from stepmark.protocol.text import describe_disk_errors, format_count, join_name
 from stepmark.reader.archive import ArchiveJob
 from stepmark.reader.history import get_newest_history
 from stepmark.reader.job import Job, UnreachableError
-from stepmark.reader.output import follow_views, iterate_job_output
+from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, follow_views, iterate_job_output
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.run_directory import count_nodes_per_disk
 from stepmark.reader.verify import measure_redundancy, verify_job
@@ -117,7 +117,7 @@ def write_output(
         raise StepmarkError("standard output is closed")
     views = follow_views(job) if follow else [job.get_view()]
     written = history = None
-    with keep_readable(job):
+    with keep_readable(job), job.extend_timeouts(SILENCE_TIMEOUT_SECONDS if follow else 0.0):
         for view in views:
             view.check_newest()
             if history:

@@ -34,12 +34,15 @@ Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
 def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint and end the job. The same run command resumes it."""
     reached_step: int | None = None
+    was_active = False
 
     def has_ended(status: JobStatus) -> bool:
-        nonlocal reached_step
+        nonlocal reached_step, was_active
         if reached_step is None and status.state in ("running", "waiting"):
             reached_step = status.step
-        return _has_ended(status)
+        was_active = was_active or not _has_ended(status)
+        # The machines exit after a stop, so its own outcome may be reported without a quorum.
+        return _has_ended(status) and (was_active or not _is_outcome_unconfirmed(job, status))
 
     deadline = time.monotonic() + timeout
     status = _repeat_until(job, Command("stop"), timeout, has_ended)
@@ -64,7 +67,10 @@ def save_checkpoint(job: Job, timeout: Timeout = 600.0) -> None:
     deadline = time.monotonic() + timeout
     # A deposed leader's step may be older than a checkpoint that its successor has committed.
     status = _repeat_until(
-        job, Command("checkpoint"), timeout, lambda s: s.has_quorum or _has_ended(s)
+        job,
+        Command("checkpoint"),
+        timeout,
+        lambda s: s.has_quorum or (_has_ended(s) and not _is_outcome_unconfirmed(job, s)),
     )
     if _has_ended(status):
         raise UsageError(f"the job is not running: {format_status_line(status)}")
@@ -172,6 +178,11 @@ def _has_ended(status: JobStatus) -> bool:
     return status.state in (*FINAL_STATES, "interrupted")
 
 
+def _is_outcome_unconfirmed(job: Job, status: JobStatus) -> bool:
+    """Whether machines behind a partition may have resumed the job since status's outcome."""
+    return status.state in ("stopped", "finished") and not (status.has_quorum or job.local_dir)
+
+
 def _repeat_until(
     job: Job,
     command: Command,
@@ -184,9 +195,10 @@ def _repeat_until(
     status, reply_time = job.get_status([update_command(command)]), time.monotonic()
     while not is_done(status):
         if time.monotonic() > deadline:
-            raise StepmarkError(
-                f"{command.action} is pending after {timeout:g} s: {format_status_line(status)}"
-            )
+            line = format_status_line(status)
+            if _is_outcome_unconfirmed(job, status):
+                line = f"no quorum confirms the last known outcome ({line})"
+            raise StepmarkError(f"{command.action} is pending after {timeout:g} s: {line}")
         time.sleep(POLL_SECONDS)
         try:
             status, reply_time = job.get_status([update_command(command)]), time.monotonic()

@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -89,6 +90,8 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
 
 
 class Job:
+    _min_timeout_seconds = float("-inf")
+
     def __init__(
         self,
         coordinators: Sequence[Address],
@@ -130,6 +133,20 @@ class Job:
         self._client.close()
         self._remote_source.close()
 
+    @contextmanager
+    def extend_timeouts(self, timeout_seconds: float) -> Iterator[None]:
+        """Once the job has answered, wait at least timeout_seconds for its unreachable nodes.
+
+        The exit also shortens the waits of other threads, which would delay the process's exit.
+        """
+        previous_seconds = self._min_timeout_seconds
+        if self._coordinators and self.local_dir is None:
+            self._min_timeout_seconds = timeout_seconds
+        try:
+            yield
+        finally:
+            self._min_timeout_seconds = previous_seconds
+
     def send_commands(self, commands: Sequence[Command] = ()) -> JobStatus | None:
         """Return a coordinator's own answer, without the nodes; None if none answers."""
         with self._lock:
@@ -151,9 +168,9 @@ class Job:
         def should_stop(state: tenacity.RetryCallState) -> bool:
             has_exited = self._client.are_coordinators_refusing(excluded=())
             is_overdue = tenacity.stop_after_delay(
-                FAILOVER_SECONDS if has_exited else timeout_seconds
+                FAILOVER_SECONDS if has_exited else max(timeout_seconds, self._min_timeout_seconds)
             )
-            return not (self._leader_status or self._view) or is_overdue(state)
+            return not self._has_answered() or is_overdue(state)
 
         retry = tenacity.Retrying(
             retry=tenacity.retry_if_exception_type(UnreachableError),
@@ -165,9 +182,9 @@ class Job:
 
     def get_leader_status(self) -> JobStatus:
         """Like get_status, but never a status whose progress is unknown."""
-        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        start_time = time.monotonic()
         while not ((status := self.get_status()).is_leader or self.local_dir):
-            self._wait_for_leader(status, deadline)
+            self._wait_for_leader(status, start_time)
         return status
 
     def get_view(self, refresh: bool = False) -> CommittedView:
@@ -187,14 +204,14 @@ class Job:
 
     def read(self, read_view: Callable[[CommittedView], ResultT]) -> ResultT:
         """Call read_view, again with a newer record if the job has meanwhile retired an object."""
-        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        start_time = time.monotonic()
         late_failure_count = 0
         while True:
             view = self.get_view()
             try:
                 return read_view(view)
             except (CorruptionError, TransferError) as error:
-                late_failure_count += time.monotonic() > deadline
+                late_failure_count += self._is_read_overdue(start_time)
                 if self._has_newer_record(view):
                     if late_failure_count < MAX_LATE_READ_FAILURES:
                         continue
@@ -202,7 +219,7 @@ class Job:
                     raise StepmarkError(f"after {READ_TIMEOUT_SECONDS:g} s, {message}") from error
                 if isinstance(error, CorruptionError):
                     raise
-                if time.monotonic() > deadline:
+                if self._is_read_overdue(start_time):
                     raise StepmarkError(str(error)) from error
                 time.sleep(0.5)
 
@@ -221,6 +238,15 @@ class Job:
             data = data[: size - offset]
             offset += len(data)
             yield data
+
+    def _has_answered(self) -> bool:
+        return bool(self._leader_status or self._view)
+
+    def _is_read_overdue(self, start_time: float) -> bool:
+        """extend_timeouts does not apply to the wait for the first view."""
+        elapsed_seconds = time.monotonic() - start_time
+        is_extended = elapsed_seconds <= self._min_timeout_seconds and self._view is not None
+        return elapsed_seconds > READ_TIMEOUT_SECONDS and not is_extended
 
     def _has_newer_record(self, view: CommittedView) -> bool:
         """Refresh the view, unless another thread has already fetched a newer record.
@@ -253,14 +279,14 @@ class Job:
 
     def _fetch_view(self) -> CommittedView:
         """The first needs a quorum, because a leader that is cut off may have a successor."""
-        deadline = 0.0
+        start_time = 0.0
         while True:
             replies = self._client.get_records()
             if any(reply.has_quorum or self._view for reply in replies):
                 break
             status = self.wait_for_status()
-            deadline = deadline or time.monotonic() + READ_TIMEOUT_SECONDS
-            self._wait_for_leader(status, deadline)
+            start_time = start_time or time.monotonic()
+            self._wait_for_leader(status, start_time)
         decoded = [
             (decode_envelope(reply.encoded_record, ControlRecord), reply) for reply in replies
         ]
@@ -271,8 +297,8 @@ class Job:
         self._remote_source.update_holders(reply.holders)
         return CommittedView(record, self._remote_source, reply.timeline)
 
-    def _wait_for_leader(self, status: JobStatus, deadline: float) -> None:
-        if time.monotonic() > deadline:
+    def _wait_for_leader(self, status: JobStatus, start_time: float) -> None:
+        if self._is_read_overdue(start_time):
             raise UnreachableError(f"the job has no leader with a quorum: {status.message}")
         time.sleep(0.1)
 
@@ -293,7 +319,9 @@ class Job:
         )
 
     def _raise_unreachable(self) -> NoReturn:
-        if error := self._client.authentication_error:
+        # If the job has accepted the token, a host that rejects it may belong to another job.
+        is_rejected = not self._has_answered() or self._client.are_credentials_rejected()
+        if is_rejected and (error := self._client.authentication_error):
             raise UsageError(error)
         if error := self._client.job_error:
             raise UnreachableError(error)

@@ -31,6 +31,7 @@ class _Range(NamedTuple):
 def follow_views(job: Job) -> Iterator[CommittedView]:
     """Yield the committed view every POLL_SECONDS, the last time after the job has ended."""
     end_states = (*FINAL_STATES, "interrupted")
+    job.get_view()  # It needs a quorum. An earlier status may show a previous launch's outcome.
     while (status := job.wait_for_status(SILENCE_TIMEOUT_SECONDS)).state not in end_states:
         view = job.get_view()
         if view.is_importing() or status.committed_step != view.record.get_committed_step():

@@ -142,3 +142,22 @@ def test_stop_succeeds_only_if_it_commits_all_but_the_reference_step(state):
     stop_at(8)
     with pytest.raises(StepmarkError, match="before stop took effect"):
         stop_at(7)
+
+
+@pytest.mark.parametrize("command", [operate.stop_job, operate.save_checkpoint])
+@pytest.mark.parametrize("state", ["stopped", "finished"])
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_earlier_outcome_without_a_quorum_leaves_the_command_pending(command, state, is_leader):
+    stale = JobStatus(state=state, is_leader=is_leader)
+    job = SimpleNamespace(local_dir=None, get_status=lambda _: stale)
+    with pytest.raises(StepmarkError, match=r"is pending .* no quorum confirms"):
+        command.__wrapped__(job, timeout=0.01)
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_stop_is_repeated_until_the_partition_ends(is_resumed):
+    replies = [JobStatus(state="stopped", committed_step=17)] * 2
+    replies += [JobStatus(state="running", step=200, has_quorum=True)] * is_resumed
+    replies += [JobStatus(state="stopped", committed_step=200, has_quorum=not is_resumed)]
+    operate.stop_job.__wrapped__(create_job(replies))
+    assert not replies

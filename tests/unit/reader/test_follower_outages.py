@@ -1,0 +1,117 @@
+"""`output --follow` during outages. The clock of reader/job.py is simulated."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from stepmark.cli import inspect
+from stepmark.errors import StepmarkError, UsageError
+from stepmark.parts.transfer import TransferError
+from stepmark.protocol.control import JobStatus, RecordReply
+from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.record import ControlRecord, Version
+from stepmark.reader import job as job_module
+from stepmark.reader.job import Job
+from stepmark.reader.output import SILENCE_TIMEOUT_SECONDS, follow_views
+from stepmark.transport.handshake import AuthenticationError, Credentials
+
+RUNNING = JobStatus(state="running", is_leader=True, has_quorum=True)
+FINISHED = JobStatus(state="finished", is_leader=True, has_quorum=True)
+RECORD_REPLY = RecordReply(encode_envelope(ControlRecord(7, Version(1, 1), 1, ())), (), True)
+ADDRESSES = [("a", 1), ("b", 1), ("c", 1)]
+
+
+class SimulatedClock:
+    seconds = 0.0
+
+    def monotonic(self):
+        return self.seconds
+
+    def sleep(self, seconds):
+        self.seconds += seconds
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(job_module, "time", clock := SimulatedClock())
+    return clock
+
+
+@pytest.fixture
+def job():
+    """Its client opens no connection."""
+    job = Job(ADDRESSES, Credentials("token"), None)
+    job._client.get_status = lambda **_: FINISHED
+    job._client.get_records = lambda: [RECORD_REPLY]
+    return job
+
+
+def follow_output(job, monkeypatch, read_view):
+    monkeypatch.setattr(inspect, "iterate_job_output", lambda *_: [job.read(read_view)])
+    inspect.write_output.__wrapped__(job, follow=True)
+
+
+def create_reader(clock, outage_seconds):
+    def read_view(_view):
+        if clock.seconds < outage_seconds:
+            clock.sleep(1)
+            raise TransferError("storage-0: connection refused")
+        return b"output"
+
+    return read_view
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_follower_waits_for_storage_nodes(job, clock, monkeypatch, capfd, has_leader):
+    job._client.get_records = lambda: [RECORD_REPLY] * (has_leader or not 0 < clock.seconds < 500)
+    follow_output(job, monkeypatch, create_reader(clock, 500))
+    assert capfd.readouterr().out == "output"
+
+
+def test_follower_fails_at_its_timeout(job, clock, monkeypatch):
+    with pytest.raises(StepmarkError, match="connection refused"):
+        follow_output(job, monkeypatch, create_reader(clock, SILENCE_TIMEOUT_SECONDS + 10))
+
+
+def test_pending_read_gets_the_default_timeout_once_the_follower_exits(job, clock):
+    extension = job.extend_timeouts(600)
+    extension.__enter__()
+
+    def read_view(view):
+        extension.__exit__(None, None, None)
+        return create_reader(clock, 20)(view)
+
+    with pytest.raises(StepmarkError, match="connection refused"):
+        job.read(read_view)
+
+
+def test_follower_ignores_an_outcome_from_before_its_first_quorum(job):
+    partition, statuses = SimpleNamespace(is_active=True), [RUNNING, FINISHED]
+
+    def get_records():
+        partition.is_active = False
+        return [RECORD_REPLY]
+
+    job._client.get_records = get_records
+    job._client.get_status = lambda **_: (
+        JobStatus(state="stopped") if partition.is_active else statuses.pop(0)
+    )
+    list(follow_views(job))
+    assert not statuses
+
+
+@pytest.mark.parametrize(("has_answered", "rejection_count"), [(True, 1), (True, 3), (False, 1)])
+def test_token_that_the_job_accepted_fails_only_if_all_seeds_reject_it(
+    job, has_answered, rejection_count
+):
+    if has_answered:
+        job.get_status()
+    statuses = [None, RUNNING]
+    job._client.get_status = lambda **_: statuses.pop(0)
+    job._client.authentication_error = "the peer has a different job token"
+    job._client._errors = dict.fromkeys(ADDRESSES[:rejection_count], AuthenticationError)
+    if has_answered and rejection_count == 1:
+        assert job.wait_for_status() == RUNNING
+    else:
+        with pytest.raises(UsageError, match="different job token"):
+            job.wait_for_status()
