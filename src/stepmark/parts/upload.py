@@ -55,6 +55,8 @@ class Uploader:
             ):
                 self._timeout = max(self._config.failure_timeout, self._timeout * 0.9)
                 return msgspec.structs.replace(stored, holders=holders)
+            if len(nodes) <= parity_count and placement.alternates:
+                nodes = _replace_candidates(placement, {s.holder.node_id for s in failed_streams})
         errors = [f"{stream.holder.name}: {stream.error}" for stream in failed_streams]
         raise TransferError(
             f"fewer than {parity_count + 1} storage nodes accept fragments: {'; '.join(errors)}"
@@ -64,6 +66,8 @@ class Uploader:
         now = time.monotonic()
         self._avoid_until = {node: end for node, end in self._avoid_until.items() if end > now}
         preferred = [node for node in placement.candidates if node.node_id not in self._avoid_until]
+        if len(preferred) <= placement.parity_count:
+            preferred = _replace_candidates(placement, set(self._avoid_until))
         return preferred if len(preferred) > placement.parity_count else list(placement.candidates)
 
     def _place_fragments(
@@ -166,6 +170,15 @@ class Uploader:
                     stream.connection = None
             except OSError as error:
                 stream.close_with_error(error)
+
+
+def _replace_candidates(placement: Placement, excluded_ids: set[int]) -> list[Holder]:
+    """Return each domain's first node that is not in excluded_ids, if it has one."""
+    nodes: list[Holder] = []
+    for candidate in placement.candidates:
+        domain = (candidate, *placement.alternates.get(candidate.node_id, ()))
+        nodes += [node for node in domain if node.node_id not in excluded_ids][:1]
+    return nodes
 
 
 def _count_timeouts(streams: list[Stream]) -> int:

@@ -53,6 +53,8 @@ class Placement(Struct, frozen=True, array_like=True):
     local_node_id: int = 0
     bytes_per_second: float | None = None
     """The highest rate of each rank that overloads no candidate."""
+    alternates: dict[int, tuple[Holder, ...]] = {}
+    """By a candidate's node_id, other nodes of its domain. They are used if too few accept."""
 
 
 class Assignment(Struct, frozen=True, array_like=True):

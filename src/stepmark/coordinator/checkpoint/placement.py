@@ -25,6 +25,10 @@ def choose_parity_count(reports: Iterable[StorageReport]) -> int:
     return 2 if count_domains(reports) >= 5 else 1
 
 
+def _create_holder(report: StorageReport) -> Holder:
+    return Holder(report.node_id, report.info.name, report.info.address)
+
+
 class SpareStorage(NamedTuple):
     """The storage nodes on machines without a rank that take the fragments first."""
 
@@ -88,6 +92,14 @@ class StorageMap:
         self._receivers = WeightedRing(self._ring, receiver_weights or {})
         self._fragment_count = data_fragments + parity_count
         self.domain_count = len(by_domain)
+        self._alternates = {
+            report.node_id: tuple(
+                _create_holder(reports[(index + 1 + offset) % len(reports)])
+                for offset in range(min(len(reports) - 1, REDIRECT_CANDIDATES))
+            )
+            for reports in by_domain.values()
+            for index, report in enumerate(reports)
+        }
         self._width = min(self.domain_count, data_fragments + parity_count + REDIRECT_CANDIDATES)
         self._placements: dict[tuple[int, bool, bool], Placement] = {}
         self._spare_storage = spare_storage
@@ -143,12 +155,13 @@ class StorageMap:
     ) -> Placement:
         by_domain: dict[str, Holder] = {}
         for report in reports:
-            holder = Holder(report.node_id, report.info.name, report.info.address)
-            by_domain.setdefault(report.info.failure_domain, holder)
+            by_domain.setdefault(report.info.failure_domain, _create_holder(report))
             if len(by_domain) == self._width:
                 break
         holders = tuple(by_domain.values())
-        return Placement(holders, self.parity_count, holders[0].node_id if is_local else 0, rate)
+        alternates = {h.node_id: nodes for h in holders if (nodes := self._alternates[h.node_id])}
+        local_node_id = holders[0].node_id if is_local else 0
+        return Placement(holders, self.parity_count, local_node_id, rate, alternates)
 
     def _iterate_candidates(
         self, start: int, is_local: bool, tiers: list[list[StorageReport]], weighted_count: int
