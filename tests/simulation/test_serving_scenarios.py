@@ -94,9 +94,8 @@ def test_interrupted_job_is_served_as_stopped():
 def test_restarted_leader_with_a_target_does_not_reopen_a_served_job(
     are_agents_late, coordinator_count, seed
 ):
-    cluster = start_cluster(
-        seed=seed, workers=3, colocated=True, coordinators=coordinator_count, step_count=10
-    )
+    layout = {"workers": 3, "colocated": True, "coordinators": coordinator_count}
+    cluster = start_cluster(seed=seed, **layout, step_count=10, options={"snapshot_seconds": 0.1})
     cluster.run_to_end()
     serve_job(cluster)
     host = cluster.find_leader().host

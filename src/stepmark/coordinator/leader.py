@@ -170,10 +170,10 @@ class Leader:
         They may report only after a leader has cleared the outcome.
         """
         record = self.record
-        if self.group or record.running_generation or self.get_outcome():
+        outcome = record.outcome or record.cleared_outcome
+        if outcome is None or self.group or self.get_outcome():
             return
         if self._context.config.target is None or is_job_served(self._context, record):
-            outcome = record.outcome or record.cleared_outcome or Outcome("stopped")
             self._end_job(outcome.state, outcome.message, outcome.blocking)
 
     def _advance_job(self, now: float) -> LeaderDecision:
