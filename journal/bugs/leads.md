@@ -26,6 +26,8 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 - The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.
 - A killed agent leaves an incomplete multipart upload. A restarted coordinator that commits within a second, before a reader has renewed its
   lease, can retire that checkpoint, and the read fails. Neither was run.
+- From reading only: a requeue keeps `--accept-lost-output`, so a second loss could end with exit code 0. A finished Slurm job whose last copy can
+  never succeed may requeue without end. A rollback, a launch with another `--archive`, and a refused launch with the first may delete its milestones.
 - A job of 0.2.0 whose archive lags may run without any copy. `--overwrite` may fail on SMB.
 
 ## Input and state

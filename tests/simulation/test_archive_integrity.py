@@ -5,6 +5,7 @@ import pytest
 from stepmark.coordinator.archive import checkpoint_copy
 from stepmark.parts.archive import get_object_name, parse_copy_id
 from stepmark.protocol.control import Command
+from tests.simulation.checker import Violation
 from tests.simulation.scenario_steps import list_holders
 from tests.simulation.test_archive_scenarios import (
     create_cluster,
@@ -176,3 +177,22 @@ def test_gap_is_filled_once_the_cluster_has_the_output_again():
     cluster.relaunch_job(accept_lost_output=False)
     assert not wait_for_last_copy(cluster).error
     assert not cluster.archive_store.record.list_output_gaps()
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
+def test_accepted_loss_of_output_on_a_destroyed_machine_leaves_a_gap():
+    settings = {"segment_bytes": 1, "storage_nodes": 5, "step_count": 120}
+    cluster = create_cluster(settings, archive_seconds=1000.0)
+    cluster.run_until_step(10)
+    cluster.shut_down()
+    segment = cluster.checker.newest.outputs[0][-2]
+    (_, destroyed_host), *others = list_holders(cluster, segment.stored)
+    for fragment, host in others[segment.stored.data_count - 1 :]:
+        cluster.delete_fragments(host.disk, [fragment])
+    cluster.checker.accepts_lost_output = True
+    cluster.destroy_host(destroyed_host)
+    cluster.relaunch_job(accept_lost_output=True, checkpoint_steps=30)
+    assert not wait_for_last_copy(cluster).error
+    record = cluster.archive_store.record
+    gaps = [(gap.stored.key.rank, gap.offset, gap.size) for gap in record.list_output_gaps()]
+    assert record.finished and gaps == [(0, segment.offset, segment.size)]

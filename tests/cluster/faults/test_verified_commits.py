@@ -63,6 +63,19 @@ def test_lost_output_stops_the_job_until_it_is_accepted(scenario):
     assert scenario.launch_and_commit(accept_lost_output=True).committed_step > step
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_output_after_an_accepted_loss_is_readable(scenario):
+    scenario.configure_job(state_bytes=1 << 14, output_bytes=OUTPUT_SEGMENT_BYTES // 4)
+    scenario.launch_and_commit()
+    scenario.stop_and_check()
+    for path in scenario.list_fragment_paths(scenario.read_record().outputs[1][0].stored):
+        path.unlink()
+    scenario.launch_and_commit(accept_lost_output=True)
+    run_command("stop", "--dir", scenario.run_dir)
+    scenario.wait(STOPPED_EXIT_CODE)
+    assert run_command("output", "--rank", 1, "--dir", scenario.run_dir, check=False).stdout
+
+
 def test_archive_with_a_gap_reports_it_and_resumes(scenario, tmp_path):
     scenario.configure_job(state_bytes=1 << 14, output_bytes=OUTPUT_SEGMENT_BYTES // 4)
     scenario.launch_and_commit()

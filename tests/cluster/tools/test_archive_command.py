@@ -122,6 +122,15 @@ def test_incomplete_archive_is_refused_before_a_job_exists(
     assert not (cluster.run_dir / "created").exists()
 
 
+def test_failed_import_continues_from_another_location(archive, cluster, tmp_path):
+    damaged = copy_directory(archive, tmp_path / "damaged")
+    flip_byte(damaged, min(damaged.glob("objects/*")))
+    cluster.run(TARGET, *ARGUMENTS, **OPTIONS, from_archive=damaged, exit_code=1)
+    cluster.run(TARGET, *ARGUMENTS, **OPTIONS, from_archive=archive)
+    assert cluster.read_events("running")[0]["step"] > 0
+    assert cluster.read_output() == EXPECTED_OUTPUT
+
+
 def test_corrupt_object_fails_the_import_until_it_is_restored(archive, cluster, tmp_path):
     damaged = copy_directory(archive, tmp_path / "damaged")
     path = min(damaged.glob("objects/*"))

@@ -1,5 +1,8 @@
+from unittest.mock import Mock
+
 import pytest
 
+from stepmark.coordinator.archive.schedule import ArchiveSchedule
 from stepmark.coordinator.operations import _roll_back
 from stepmark.quorum.record import ArchiveState, Checkpoint, ControlRecord, Outcome, Version
 
@@ -11,3 +14,15 @@ def test_rollback_defers_the_next_copy_only_if_the_archive_is_ahead(archived_ste
     archive = ArchiveState(url="archive", step=archived_step, published_sequence=3)
     record = ControlRecord(7, Version(1, 9), 1, (), checkpoints=checkpoints, archive=archive)
     assert _roll_back(record, 0, Outcome("stopped")).archive.step == expected_step
+
+
+@pytest.mark.parametrize(("step", "is_copy_expected"), [(20, False), (30, True)])
+def test_rollback_in_format_version_3_defers_the_copy_until_a_commit(step, is_copy_expected):
+    """That format has no published_sequence."""
+    context = Mock(config=Mock(archive_destination="archive"))
+    archive = ArchiveState(url="archive", step=None, unix_time=1.0, rollbacks=((8, 20),))
+    checkpoints, outcome = (Checkpoint(step, 1, 1, 0.0, ()),), Outcome("failed")
+    record = ControlRecord(
+        7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive, outcome=outcome
+    )
+    assert ArchiveSchedule(context, 2, lambda: False).is_pending(record) == is_copy_expected

@@ -118,7 +118,7 @@ class ArchiveSchedule:
             # The archive shows the previous launch's outcome until the next copy.
             state = replace(state, is_final=False, final_error="", elapsed_seconds=-math.inf)
         if self._url and state.url != self._url:
-            state = replace(state, url=self._url, step=None, published_sequence=0)
+            state = replace(state, url=self._url, step=None, unix_time=0.0, published_sequence=0)
         if record is not self._committed or not self.copy:
             state = replace(state, source_keys=self._list_source_keys(record))
         if self.copy and self.copy.published:
@@ -138,10 +138,11 @@ class ArchiveSchedule:
     def _is_deferred(self, record: ControlRecord) -> bool:
         """The copy after a rollback deletes the later milestones, so it waits for a new commit."""
         state = record.archive
-        is_rolled_back = state.url == self._url and state.published_sequence and state.step is None
+        is_rolled_back = state.rollbacks and state.unix_time and state.step is None
         has_finished = record.outcome and record.outcome.state == "finished"
         return bool(
             is_rolled_back
+            and state.url == self._url
             and not has_finished
             and record.get_committed_step() == state.rollbacks[-1][1]
         )

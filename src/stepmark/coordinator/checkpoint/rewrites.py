@@ -138,7 +138,9 @@ class Rewrites:
             holders = _resolve_holders(record, storage, sources)
             segments = record.outputs.get(key.rank, ())
             offset = next((s.offset for s in segments if s.stored == sources[0]), 0)
-            rewrite = Rewrite(key, sources, sizes, holders, record.archive_url, offset)
+            # The archive may have moved. The digests refuse the objects of another one.
+            url = record.archive_url and (self._context.config.archive_url or record.archive_url)
+            rewrite = Rewrite(key, sources, sizes, holders, url, offset)
             self.tasks[idle_agents.pop()] = _Task(rewrite, now)
 
     def update_record(self, record: ControlRecord) -> ControlRecord:
