@@ -25,6 +25,7 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import DeclaredLoaders
 from stepmark.state.torch.gradient_flags import GradientFlags
+from stepmark.state.torch.training_state import TrainingState
 from stepmark.state.variables.block_users import BlockUsers
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.code_names import import_submodules
@@ -90,6 +91,7 @@ class LoopState:
         self._variable_origins = find_variable_origins(self._check.scopes.list_variables(), origins)
         origins.add_code(self._check.job_code.values())
         self._saved_settings: Settings = {}
+        self._training_state: TrainingState | None = None
         self._saved_digests: dict[str, int | None] | None = None
         self._saved_callables: dict[str, str] = {}
         self._placeholders: dict[str, Any] = {}
@@ -145,6 +147,7 @@ class LoopState:
         self.has_unknown_passes = get_version(buffer) <= RELEASED_VERSION
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
+            self._training_state = None if self._is_state_confirmed else TrainingState(graph)
         self.lost_names += [
             n for n in structure.changed_names if not self.declarations.covers_name(n)
         ]
@@ -272,6 +275,9 @@ class LoopState:
 
     @suspend_garbage_collection()
     def _start_loop(self, iterator: Any) -> None:
+        if self._training_state:
+            self._training_state.restore_values()
+            self._training_state = None
         variables = self._check.scopes.list_variables()
         declared = [(v.name, v.value) for v in variables if self.declarations.covers_name(v.name)]
         if declared:
