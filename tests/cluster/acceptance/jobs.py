@@ -37,6 +37,9 @@ def pass_gate(worker, name):
             if session.machine.phase is not WorkerPhase.REFERENCE:  # The commit waits for it.
                 session.wait_until(session.machine.has_unused_permit)
         append_line("arrivals", name, worker.rank, worker.generation, os.getpid())
+        if (CONTROL / "expects-stop").exists():
+            get_session(worker).wait_until(lambda d: d.permit and d.permit.hold)
+            append_line("stop_requests", worker.rank)
         while gate.exists():
             time.sleep(0.01)
 

@@ -60,6 +60,11 @@ class Machines(Control):
     def call(self, command, *arguments, **options):
         return run_command(command, *self.connection_options, *arguments, **options)
 
+    def wait_for_storage_nodes(self, indexes):
+        """Neither an election nor a commit implies this, because a quorum needs fewer nodes."""
+        names = {f"{self.hosts[index]}:7450/storage" for index in indexes}
+        self.wait_for_status(lambda s: s["has_quorum"] and names <= {n["name"] for n in s["nodes"]})
+
     def wait_for_status(self, condition):
         def check_condition():
             output = read_command_output("status", *self.connection_options, "--json", check=False)

@@ -51,6 +51,11 @@ class Control:
 
         return wait_until(find_pids, describe)
 
+    def wait_for_stop_requests(self, describe=str):
+        """Wait until a stop has reached each rank at its gate. It needs the flag expects-stop."""
+        wait_until(lambda: len(self.read_lines("stop_requests")) == WORKERS, describe)
+        self.clear_flag("expects-stop")
+
     def read_lines(self, name):
         path = self.directory / name
         return list(map(json.loads, path.read_text().split("\n")[:-1])) if path.exists() else []

@@ -35,7 +35,7 @@ def run_interrupted_command(job, monkeypatch, arguments, interrupt):
 
 def start_job(job):
     pids = job.run_until("step-8", 5, checkpoint_steps=5, spares=1, target="failing_job.py:train")
-    job.cluster.wait_for_status(lambda status: status.step == 8)
+    job.cluster.wait_for_status(lambda status: status.step == 8 and len(status.nodes) == 8)
     return pids
 
 

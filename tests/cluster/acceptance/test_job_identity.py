@@ -133,7 +133,11 @@ def test_machine_that_missed_the_end_does_not_end_the_next_launch(machines):
         with suppress(psutil.NoSuchProcess):
             process.resume()
     machines.configure(epochs=2)
+    machines.hold_at("end")  # Otherwise the job may end before its last machine has started.
     machines.start(range(1, 5), *OPTIONS, workers=1)
+    machines.wait_for_arrivals(1, describe=machines.read_logs)
+    machines.wait_for_storage_nodes(range(1, 5))
+    machines.hold_at(None)
     machines.wait(0, range(1, 5))
     assert max(machines.list_executed_steps()) == 59
 

@@ -149,6 +149,7 @@ def test_coordinator_that_was_paused_during_a_stop_leads_the_resumed_job(machine
 
     options = ("--coordinators", 2, "--storage-nodes", 5, "--failure-timeout", 2)
     machines.hold_at("step-6")
+    machines.set_flag("expects-stop")
     machines.start([0, 1], "--create", "--agents", 0, *options)
     machines.start([2, 3, 4], "--create", *options)
     machines.wait_for_arrivals(describe=machines.read_logs)
@@ -157,6 +158,7 @@ def test_coordinator_that_was_paused_during_a_stop_leads_the_resumed_job(machine
     leader_index = machines.hosts.index(leader["address"][0])
     standby = machines.processes[1 - leader_index]
     assert b"pending" in machines.call("stop", "--timeout", 0.5, check=False).stderr
+    machines.wait_for_stop_requests(machines.read_logs)
     paused_processes = [psutil.Process(standby.pid), *list_descendants(standby)]
     for process in paused_processes:
         process.suspend()

@@ -2,12 +2,18 @@
 
 import re
 import shutil
+from contextlib import closing
 
 from pytest import approx
 
+from stepmark.reader.job import Job, create_stored_status
 from tests.cluster.acceptance.test_bad_machines import Deployment
-from tests.cluster.harness import kill_launchers, read_command_output
+from tests.cluster.harness import kill_launchers, read_command_output, wait_until
 from tests.cluster.tools.test_monitoring_commands import parse_metrics
+
+
+def get_committed_lost_seconds(job):
+    return create_stored_status(job.get_view(refresh=True).record).lost_time.by_machine
 
 
 def test_failures_and_their_cost_outlast_the_leaders_machine(tmp_path, request):
@@ -24,6 +30,10 @@ def test_failures_and_their_cost_outlast_the_leaders_machine(tmp_path, request):
     before = deployment.wait_for_status(lambda s: (s["step"], s["committed_step"]) == (150, 100))
     leader = next(node["machine"] for node in before["nodes"] if node["leader"])
     bad, index = deployment.names[3], deployment.names.index(leader)
+    with closing(Job.open_directory(tmp_path / deployment.hosts[index])) as job:
+        # The leader reports the end of a recovery before its write of that event has committed.
+        expected_seconds = before["lost_time"]["by_machine"][bad]
+        wait_until(lambda: get_committed_lost_seconds(job).get(bad) == expected_seconds)
     kill_launchers([deployment.processes.pop(index)])
     shutil.rmtree(tmp_path / deployment.hosts[index])
     deployment.wait_for_status(lambda status: status["generation"] > before["generation"])

@@ -63,6 +63,7 @@ def test_job_with_tls_is_created_read_resumed_and_served(machines, tmp_path, exp
     assert machines.list_executed_steps() == [*range(7), 5, 6, *range(5, STEP_COUNT)]
 
     machines.start(range(3), has_target=False)
+    machines.wait_for_storage_nodes(range(3))
     machines.wait_for_status(lambda status: status["state"] == "finished")
     assert machines.call("output").stdout == expected_output
     assert json.loads(machines.call("verify", "--json").stdout)["redundancy"] == 1
@@ -80,6 +81,8 @@ def test_drain_preemption_and_resume_on_fewer_machines_repeat_one_step_each(mach
     def wait_for_step():
         count = len(machines.list_executed_steps())
         wait_until(lambda: len(machines.list_executed_steps()) > count, machines.read_logs)
+        # Until every agent has reported its rank's restore, a stop takes no checkpoint.
+        machines.wait_for_status(lambda status: status["state"] == "running")
 
     machines.configure(epochs=400)
     machines.set_flag("slow")

@@ -16,6 +16,8 @@ def start_slow_job(job, **options):
     executed_count = len(job.list_executed_steps())
     cluster = job.start(checkpoint_seconds=3600, **options)
     wait_until(lambda: len(job.list_executed_steps()) > executed_count, cluster.read_log)
+    # Until every agent has reported its rank's restore, a stop takes no checkpoint.
+    cluster.wait_for_status(lambda status: status.state == "running")
     return cluster
 
 

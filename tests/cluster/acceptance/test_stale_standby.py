@@ -10,13 +10,14 @@ RATE = 1
 
 def train(worker):
     original, marker = PATH.read_text(), PATH.with_name("killed")
+    if not marker.exists():  # No standby starts before the loop.
+        # The standby restores the file, so its fingerprint has the helper that it imports.
+        PATH.with_name("helper.py").touch()
+        edit = f"import helper; RATE = 20; PATH.write_text({original!r})"
+        PATH.write_text(original + edit)
     for step in worker.steps({}, range(4)):
         worker.emit(b"%d " % RATE)
         if step == 2 and not marker.exists():
-            # The standby restores the file, so its fingerprint has the helper that it imports.
-            PATH.with_name("helper.py").touch()
-            edit = f"import helper; RATE = 20; PATH.write_text({original!r})"
-            PATH.write_text(original + edit)
             deadline = time.monotonic() + 60
             while PATH.read_text() != original:
                 assert time.monotonic() < deadline

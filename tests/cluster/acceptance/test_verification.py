@@ -85,6 +85,7 @@ def test_stop_raises_rollback_and_its_resume_is_verified(job):
     job.set_flag("slow")
     job.start("process", **COUNTING)
     wait_until(job.list_executed_steps, job.cluster.read_log)
+    job.cluster.wait_for_status(lambda status: status.state == "running")
     job.call("stop")
     step = job.cluster.wait(75).get_status().committed_step
     assert job.read_lines("rollbacks") == [[0]]
@@ -103,9 +104,11 @@ def test_resume_is_reported_as_unverified_if_one_rank_has_no_digests(job):
 
 def test_trial_restore_finds_a_difference_that_reaches_only_the_state(job):
     job.set_flag("slow")
+    job.hold_at("generation-2")
     job.start("process", trial_restore_seconds=3, checkpoint_seconds=3600, **COUNTING)
     step = job.cluster.wait_for_status(lambda status: status.committed_step).committed_step
     job.set_flag(f"defect-{step + 10}")
+    job.hold_at(None)
     status = job.cluster.wait(1).get_status()
     [trial] = job.cluster.read_events("trial")
     assert status.committed_step == trial["restored_step"] == step

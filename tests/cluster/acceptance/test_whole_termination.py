@@ -13,11 +13,16 @@ def test_job_resumes_although_one_machine_restarts_before_another_has_seen_the_s
     try:
         machines.configure(epochs=10**5)
         machines.hold_at("step-6")
+        machines.set_flag("expects-stop")
         machines.start(range(3), "--create", *OPTIONS)
         machines.wait_for_arrivals(describe=machines.read_logs)
         late_launcher = psutil.Process(machines.processes[2].pid)
         late_launcher.suspend()
-        machines.terminate()
+        # The leader's machine stays for the others only if its own drain precedes the job's end.
+        machines.processes[0].terminate()
+        machines.wait_for_stop_requests(machines.read_logs)
+        for index in (1, 2):
+            machines.processes[index].terminate()
         machines.hold_at(None)
         machines.wait(75, [1])
         machines.start([1], *OPTIONS)

@@ -37,6 +37,7 @@ def depend_on_process(worker):
 def count_steps(worker):
     """With "process", the state depends on the process in the steps that the test names."""
     state = {"total": 0}
+    pass_gate(worker, f"generation-{worker.generation}")
     try:
         for step in worker.steps(state, range(int(os.environ.get("STEP_COUNT", 10**6)))):
             append_line("executed", worker.generation, worker.rank, step)
