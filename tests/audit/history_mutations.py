@@ -14,8 +14,15 @@ def change_output(history):
     find_last_event(history, "output")["digest"] = "0" * 16
 
 
+def append_decremented_status(history, field):
+    """The last status stays, because no earlier poll need have seen its values."""
+    status, time = find_last_event(history, "status"), history[-1]["time"] + 1
+    reply = status["reply"] | {field: status["reply"][field] - 1}
+    history.append(status | {"start": time, "time": time, "reply": reply})
+
+
 def retract_commit(history):
-    find_last_event(history, "status")["reply"]["committed_step"] -= 1
+    append_decremented_status(history, "committed_step")
 
 
 def report_commit_early(history):
@@ -112,7 +119,7 @@ def leave_process(history):
 
 
 def retract_generation(history):
-    find_last_event(history, "status")["reply"]["generation"] -= 1
+    append_decremented_status(history, "generation")
 
 
 def ignore_logged_commit(history):
