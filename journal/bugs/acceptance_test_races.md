@@ -1,0 +1,17 @@
+# Acceptance tests assumed orders that nothing guarantees
+
+**Found by** a fixer, a model, by reading, and with random pauses of the tests' processes and a slow `fsync`.
+Only the first row's failure was reproduced.
+
+| Test | Assumption | Fix |
+|---|---|---|
+| The stops in `test_operations`, `test_machines` and `test_verification` | Once a rank has run a step, a stop takes a checkpoint | Wait for `running` |
+| `test_job_identity`, `test_machines` | All machines start before a quorum has finished or served the job | Wait for their storage nodes |
+| `test_launches`, `test_whole_termination` | A stop or drain arrives before the gate opens | Wait for it in the workers |
+| `test_lost_leader` | The lost time in a status is committed | Wait for the record |
+| `test_stale_standby` | Step 2 precedes the standby's import | Edit before the loop |
+| `test_command_exit_codes` | The spare has registered | Wait for it |
+| The trial restore in `test_verification` | The flag precedes the repeated step | Hold generation 2 |
+| The audit's `retract_commit` and `retract_generation` | A background poll saw the final values | Append a status |
+
+**Cost.** None. No assertion changed.
