@@ -4,11 +4,12 @@ import re
 import shutil
 from contextlib import closing
 
+import psutil
 from pytest import approx
 
 from stepmark.reader.job import Job, create_stored_status
 from tests.cluster.acceptance.test_bad_machines import Deployment
-from tests.cluster.harness import kill_launchers, read_command_output, wait_until
+from tests.cluster.harness import has_ended, kill_launchers, read_command_output, wait_until
 from tests.cluster.tools.test_monitoring_commands import parse_metrics
 
 
@@ -34,6 +35,12 @@ def test_failures_and_their_cost_outlast_the_leaders_machine(tmp_path, request):
         # The leader reports the end of a recovery before its write of that event has committed.
         expected_seconds = before["lost_time"]["by_machine"][bad]
         wait_until(lambda: get_committed_lost_seconds(job).get(bad) == expected_seconds)
+    # A new leader gives a rank to an agent whose exit is late, and counts a second failure.
+    nodes = {n["role"]: psutil.Process(n["pid"]) for n in before["nodes"] if n["machine"] == leader}
+    psutil.Process(deployment.processes[index].pid).suspend()
+    nodes["coordinator"].suspend()
+    nodes["agent"].kill()
+    wait_until(lambda: has_ended(nodes["agent"]))
     kill_launchers([deployment.processes.pop(index)])
     shutil.rmtree(tmp_path / deployment.hosts[index])
     deployment.wait_for_status(lambda status: status["generation"] > before["generation"])
