@@ -129,10 +129,13 @@ def test_machine_that_missed_the_end_does_not_end_the_next_launch(machines):
     machines.wait_for_status(lambda s: s["has_quorum"] and s["generation"] > 1)
     machines.hold_at(None)
     machines.wait(0, range(1, 5))
+    machines.configure(epochs=2)
+    for node in processes[0].children():
+        for worker in node.children():  # It has imported epochs=1, and may get the rank.
+            worker.kill()
     for process in processes:
         with suppress(psutil.NoSuchProcess):
             process.resume()
-    machines.configure(epochs=2)
     machines.hold_at("end")  # Otherwise the job may end before its last machine has started.
     machines.start(range(1, 5), *OPTIONS, workers=1)
     machines.wait_for_arrivals(1, describe=machines.read_logs)
