@@ -33,8 +33,6 @@ from stepmark.transport.sockets import Address
 
 EXTERNAL_KILL = "killed"
 """The error type of a worker that another process or the kernel has ended."""
-LOADER_PASS_ERROR = "LoaderPassError"
-"""The error type after which a generation has `Assignment.assumes_started_loaders`."""
 
 
 class Holder(Struct, frozen=True, array_like=True):
@@ -80,8 +78,6 @@ class Assignment(Struct, frozen=True, array_like=True):
     options: LaunchOptions = LaunchOptions()
     has_file_lists: bool = False
     """An earlier generation of this launch has opened a dataset."""
-    assumes_started_loaders: bool = False
-    """A repeated step has differed when the loaders in process_local began their first pass."""
 
 
 class Restore(Struct, frozen=True, array_like=True):

@@ -23,7 +23,7 @@ from stepmark.state.snapshot.paths import index_paths
 from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
-from stepmark.state.torch.data_loaders import DeclaredLoaders
+from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.torch.gradient_flags import GradientFlags
 from stepmark.state.torch.training_state import TrainingState
 from stepmark.state.variables.block_users import BlockUsers
@@ -59,8 +59,6 @@ class LoopState:
         changed_names: The undeclared variables that had changed at the last `capture_snapshot`.
         lost_names: The undeclared variables that lack their values after the restore. It is
             complete once the loop has asked for its first batch.
-        loaders: The data loaders in `process_local`, from that time on.
-        has_unknown_passes: The restored snapshot is of a release that saved nothing about them.
     """
 
     @suspend_garbage_collection()
@@ -96,10 +94,8 @@ class LoopState:
         self._saved_callables: dict[str, str] = {}
         self._placeholders: dict[str, Any] = {}
         self._list_verified_objects = list_verified_objects
-        self.loaders = DeclaredLoaders((), ())
-        self.has_unknown_passes = False
+        self._loaders: dict[str, Any] = {}
         self._started_loaders: list[str] = []
-        self._loader_values: dict[str, bytes | int] = {}
         self._reported_names: set[str] = set()
         self._placeholder_count = 0
         self._initial_callables: dict[str, str] | None = None
@@ -143,8 +139,6 @@ class LoopState:
         self._saved_settings = structure.library_settings
         self._check.mapped_files.writes = structure.mapped_writes
         self._started_loaders = structure.started_loaders
-        self._loader_values = structure.loader_values
-        self.has_unknown_passes = get_version(buffer) <= RELEASED_VERSION
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
             self._training_state = None if self._is_state_confirmed else TrainingState(graph)
@@ -193,8 +187,7 @@ class LoopState:
         structure.block_users = self._block_users.find_users(graph)
         structure.mapped_writes = dict(self._check.mapped_files.writes)
         structure.library_settings = self._settings.list_changes()
-        structure.started_loaders = self.loaders.list_started_paths()
-        structure.loader_values = self.loaders.list_changed_values()
+        structure.started_loaders = list_started_loaders(self._loaders)
         owners = self._origins.list_owners(graph)
         self._origins.forget_unreachable(graph)
         # A tensor whose last hook was removed has no description.
@@ -281,8 +274,8 @@ class LoopState:
         variables = self._check.scopes.list_variables()
         declared = [(v.name, v.value) for v in variables if self.declarations.covers_name(v.name)]
         if declared:
-            self.loaders = DeclaredLoaders(declared, [self._state, *self._list_verified_objects()])
-            self.loaders.restore_passes(self._started_loaders, self._loader_values)
+            self._loaders = find_loaders(declared, [self._state, *self._list_verified_objects()])
+            start_loaders(self._loaders, self._started_loaders)
         graph = self._read_state().graph
         self._settings = LibrarySettings(self._saved_settings)
         if self._saved_digests is not None and self._saved_check is not self._check:

@@ -44,10 +44,6 @@ class StepReplayError(ReplayError):
     """The difference began on this rank, and did not arrive through a collective."""
 
 
-class LoaderPassError(Exception):
-    """Unlike a StepmarkError, it starts another generation. Its name is LOADER_PASS_ERROR."""
-
-
 def _hash_settings(settings: dict[str, str]) -> int:
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(settings, order="sorted"))
 
@@ -109,8 +105,6 @@ class ReplayCheck:
         self._log = DigestLog(session.digest_descriptor, session.generation)
         self._log_start_step: int | None = None
         self._restored_digests: dict[str, int] | None = None
-        self._first_pass_paths: list[str] = []
-        """The loaders of all ranks that may wrongly repeat their first pass."""
 
     def has_input(self, fingerprint: dict[str, str]) -> bool:
         """Whether the checkpoint was taken with this input."""
@@ -140,23 +134,6 @@ class ReplayCheck:
                 f"state key {keys[0]!r}, which a run without this resume would not do. Move that "
                 "code before worker.steps(), or pass --allow-change state if it should run again"
             )
-
-    def prepare_loaders(self) -> None:
-        """Call it on all ranks before the first step.
-
-        Up to release 0.3.0, only the repeated steps show whether a loader had begun a pass. They
-        run without that assumption first, and if they differ, once more with it.
-        """
-        session, loaders = self._session, self._state.loaders
-        if not self._state.has_unknown_passes or session.machine.is_at_end():
-            return
-        if session.assignment.assumes_started_loaders:
-            self._log.steps.clear()  # The failed generation has logged them.
-            if self.reference_steps:
-                loaders.assume_started()
-        else:
-            gathered = session.run_all_gather(loaders.list_first_pass_paths())
-            self._first_pass_paths = sorted(set().union(*gathered))
 
     def begin_step(self, batch: object) -> None:
         self._send_reference = None
@@ -188,8 +165,6 @@ class ReplayCheck:
             actual.state = StateDigest.combine_digests(state_digests, size, version)
         if expected:
             self._compare_step(expected, actual, list(state_digests))
-        if step + 1 not in self.reference_steps or session.config.job.is_milestone(step + 1):
-            self._state.loaders.reset_unused_loaders()
         if machine.pending:
             self._extend_reference(machine.pending, actual, copier)
         if self._log_start_step != (committed_step := machine.committed_step or 0):
@@ -245,12 +220,6 @@ class ReplayCheck:
         fields = [name for name in _SUBJECTS if getattr(expected, name) != getattr(actual, name)]
         if not fields and expected.state in (None, actual.state):
             return
-        if self._first_pass_paths and actual.step in self.reference_steps:
-            raise LoaderPassError(
-                f"step {actual.step} ran again and differs. The checkpoint of an earlier release "
-                f"does not say whether {join_names(self._first_pass_paths)} had begun a pass, so "
-                "the next attempt assumes that. It needs a --restart-limit of at least 2."
-            )
         subjects, advice = [_SUBJECTS[name] for name in fields], []
         if "batch" in fields:
             advice.append(

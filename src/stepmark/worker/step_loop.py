@@ -105,7 +105,6 @@ class StepLoop(Generic[BatchT]):
             set_global_states(self._restored_generators)
         check_lost_variables(session, self._state)
         self._replay.check_restored_state()
-        self._replay.prepare_loaders()
         session.cleanup.enter_context(disable_persistent_workers())
         machine.start_stepping(len(self._replay.reference_steps))
         start_time, overlaps_checkpoint = time.perf_counter(), False

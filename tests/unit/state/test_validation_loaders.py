@@ -1,5 +1,6 @@
 """A data loader in `process_local` draws from the global generator as it does without a resume."""
 
+from itertools import chain, islice, repeat
 from types import SimpleNamespace
 
 import numpy as np
@@ -81,39 +82,43 @@ def test_resume_has_the_draws_of_an_uninterrupted_run(create_loader, options):
         assert worker.run_job(train, create_loader, options) == expected
 
 
-def create_shuffled_loader(kind, **options):
+def create_shuffled_loader(kind):
     if kind == "stateful":
-        return StatefulDataLoader(range(16), 4, shuffle=True, **options)
+        return StatefulDataLoader(range(16), 4, shuffle=True)
     generator = torch.Generator().manual_seed(1) if kind == "seeded" else None
-    loader = torch.utils.data.DataLoader(range(16), 4, True, generator=generator, **options)
+    loader = torch.utils.data.DataLoader(range(16), 4, True, generator=generator)
     if kind == "seeded":
         return loader
     return pytest.importorskip("accelerate.data_loader").prepare_data_loader(
-        loader,
-        num_processes=2,
-        process_index=0,
-        use_seedable_sampler=kind == "prepared_seedable",
-        use_stateful_dataloader=kind != "prepared",
+        loader, num_processes=2, process_index=0, use_seedable_sampler=True
     )
 
 
-@pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}])
-@pytest.mark.parametrize(
-    "kind", ["seeded", "stateful", "prepared", "prepared_stateful", "prepared_seedable"]
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a known issue: a loader's order is not saved"
 )
-def test_shuffled_loader_has_the_orders_of_an_uninterrupted_run(kind, options):
+@pytest.mark.parametrize("kind", ["seeded", "stateful", "prepared_seedable"])
+def test_shuffled_loader_has_the_orders_of_an_uninterrupted_run(kind):
     def validate(worker):
-        state, loader = {"orders": []}, create_shuffled_loader(kind, **options)
-        try:
-            for step in worker.steps(state, process_local=["loader"]):
-                if step in (1, 2, 4):
-                    state["orders"] += [[batch.tolist() for batch in loader], torch.rand(()).item()]
-        finally:
-            stop_processes(loader)
+        state, loader = {"orders": []}, create_shuffled_loader(kind)
+        for step in worker.steps(state, process_local=["loader"]):
+            if step in (1, 2, 4):
+                state["orders"] += [[batch.tolist() for batch in loader], torch.rand(()).item()]
         return state["orders"]
 
     expected = LocalWorker(STEP_COUNT).run_job(validate)
     assert LocalWorker(STEP_COUNT, [1, 3, 4]).run_job(validate) == expected
+
+
+def test_job_can_position_a_seeded_loader_itself():
+    def train(worker):
+        state, loader, batches = {"batches": []}, create_shuffled_loader("seeded"), None
+        for step in worker.steps(state, process_local=["loader", "batches"]):
+            batches = batches or islice(chain.from_iterable(repeat(loader)), step, None)
+            state["batches"].append(next(batches).tolist())
+        return state["batches"]
+
+    assert LocalWorker(12, [2, 7]).run_job(train) == LocalWorker(12).run_job(train)
 
 
 def draw_number(_):

@@ -60,9 +60,6 @@ class Attribution:
         """Without it, a retry before the first checkpoint would omit a shard that has vanished."""
         return next((e.input_fingerprint for e in self._retried if e.input_fingerprint), {})
 
-    def has_error_type(self, error_type: str) -> bool:
-        return any(failed.error_type == error_type for e in self._retried for failed in e.ranks)
-
     def list_failed_steps(self) -> set[int]:
         """Return the steps at which it matters whether all ranks fail or only some."""
         entries = () if self._is_single_host else self._retried

@@ -22,7 +22,7 @@ from stepmark.coordinator.scheduling.requirements import (
 from stepmark.coordinator.scheduling.spares import get_slowness, list_busy_machines
 from stepmark.errors import MismatchError, StepmarkError
 from stepmark.exchange.topology import get_peer_ranks
-from stepmark.protocol.agent import LOADER_PASS_ERROR, AgentReport, Assignment
+from stepmark.protocol.agent import AgentReport, Assignment
 from stepmark.protocol.launch import LaunchRequirements
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
@@ -107,7 +107,6 @@ class GroupFormation:
         evicted, history.evicted = history.evicted, set()
         recovers = is_recovery(self._context, record)
         accepted_changes = list_accepted_changes(self._context, record)
-        assumes_started_loaders = attribution.has_error_type(LOADER_PASS_ERROR)
         return {
             process_id: Assignment(
                 rank,
@@ -125,7 +124,6 @@ class GroupFormation:
                 accepted_changes=accepted_changes,
                 may_precede_input=bool(checkpoint and checkpoint.step < record.input_step),
                 options=requirements.options,
-                assumes_started_loaders=assumes_started_loaders,
             )
             for rank, process_id in enumerate(process_ids)
         }

@@ -143,8 +143,6 @@ class Structure(_CommonFields):
     trainable_nodes: list[Index] | None = None
     # By the node of an initial optimizer, the nodes in each of its groups at that time.
     parameter_groups: dict[Index, list[list[Index]]] = {}
-    # By path, the changed generator states and pass counts of the declared data loaders.
-    loader_values: dict[str, bytes | int] = {}
 
 
 class StructureV1(_CommonFields):
