@@ -1,4 +1,4 @@
-Status: open
+Status: open if the newest checkpoint of the copy looks readable
 
 # A disk from a copy of the job is adopted while too many of the job's own disks are missing
 
@@ -18,4 +18,17 @@ model checked this argument, and it holds. It does not show that the job must go
 | Wait for the missing disk without a deadline | Two lagging voters of five, a crash and one destroyed machine look the same. That job has lost one disk, and would wait for ever. |
 | Adopt the record, but keep the older one and its fragments until the newer checkpoint is readable | It would save the data. It needs a second stored record on each node, and a command that returns to it, which is no small fix. |
 
-**Test.** `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing` in `tests/simulation/test_copied_disk_scenarios.py` is an expected failure.
+**Fix.** A third option: wait only if the adoption would resume nothing. A node reports the newest object of the record that it started with. If fewer
+holders than that object needs are present and have heard of its generation, the nodes that are ahead stay excluded. In the second history that
+checkpoint is unreadable too, so the job would have waited anyway. Agents that saw a later commit end the wait, as does `--accept-bare-majority`.
+
+**Cost.** In the second history, a `rollback` from the unreadable checkpoint first needs a start with `--accept-bare-majority`.
+
+**Open.** The copy is still adopted if its checkpoint is of a generation that the job's own disks know, or if enough of the copy's disks are present
+to read it. Then a job whose disks merely lag can resume, and must.
+
+**Test.** In `tests/simulation/test_copied_disk_scenarios.py`, `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing` fails without
+the fix. The test after it is an expected failure. Neither was run on real processes.
+
+Simulator seed 43,100,611 fails with and without this fix: after a restart with `--accept-bare-majority`, the job overwrites the record on the disk of a
+copy. Its cause is not known.

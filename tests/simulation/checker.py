@@ -50,7 +50,7 @@ def _encode_content(record: ControlRecord) -> bytes:
     """Equal for a record and its write-backs."""
     version = Version(0, record.version.sequence)
     return msgspec.msgpack.encode(
-        replace(record, version=version, next_attempt=0, open_attempts=())
+        replace(record, version=version, next_attempt=0, open_attempts=(), member_process_ids={})
     )
 
 

@@ -101,12 +101,14 @@ def plant_no_unconfirmed_rule() -> AbstractContextManager:
     return _confirm_at_start(lambda _: True)
 
 
-def plant_no_probe_round() -> AbstractContextManager:
+@contextmanager
+def plant_no_probe_round() -> Iterator[None]:
     def advance_election(original, proposer, now, nodes) -> None:
         proposer._probe_rounds = [(0, {report.info.process_id for report in nodes.values()})]
         original(proposer, now, nodes)
 
-    return _wrap_method(Proposer, "_advance_election", advance_election)
+    with _wrap_method(Proposer, "_advance_election", advance_election), _omit_process_ids():
+        yield
 
 
 @contextmanager
@@ -314,12 +316,19 @@ def plant_lasting_request() -> AbstractContextManager:
     return patch.object(Operations, "discard_ended_requests", lambda *_: None)
 
 
-def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> AbstractContextManager:
+def _omit_process_ids() -> AbstractContextManager:
+    """The record's process ids are a second check, which would hide the planted bug."""
+    return patch("stepmark.quorum.proposer.update_process_ids", lambda record, _: record)
+
+
+@contextmanager
+def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> Iterator[None]:
     def initialize_instance(original, acceptor, state, process_id) -> None:
         original(acceptor, state, process_id)
         acceptor.confirmed = condition(state)
 
-    return _wrap_method(Acceptor, "__init__", initialize_instance)
+    with _wrap_method(Acceptor, "__init__", initialize_instance), _omit_process_ids():
+        yield
 
 
 PLANTED_BUGS: dict[str, Callable[[], AbstractContextManager]] = {

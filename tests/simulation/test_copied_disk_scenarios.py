@@ -7,7 +7,6 @@ from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.lineage import MAX_WRITERS
 from stepmark.quorum.messages import WriteRecord
 from stepmark.quorum.record import NO_VERSION, ControlRecord
-from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.job_copies import mount_copied_disk, run_copy
 from tests.simulation.scenario_steps import (
@@ -237,15 +236,7 @@ def isolate_with_standby(cluster, hosts):
     return standby
 
 
-@pytest.mark.parametrize(
-    "has_same_name",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_same_name", [False, True])
 def test_original_that_a_clone_has_replaced_forms_no_second_quorum(has_same_name):
     cluster = start_cluster(has_witnesses=False, step_count=200)
     original, lagging, _ = cluster.list_hosts("storage")
@@ -299,7 +290,6 @@ def test_bare_majority_resumes_on_other_hosts_after_an_orderly_shutdown():
     cluster.run_to_end()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing():
     cluster = start_stopped_cluster(4)
     *others, late, host = cluster.list_hosts("storage")
@@ -313,3 +303,22 @@ def test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing():
     cluster.run_for(LONG_WAIT_SECONDS)
     for other, image in zip(others, images, strict=True):
         assert other.disk.fragments.keys() >= image.fragments.keys()
+    cluster.start(late)
+    cluster.run_until(cluster.find_leader)
+    assert f"ignoring {host.name}-storage" in cluster.find_leader().get_status().message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_disks_of_a_copy_are_ignored_although_they_hold_its_whole_checkpoint():
+    cluster = start_stopped_cluster(3)
+    own, *hosts = cluster.list_hosts("storage")
+    image, disks = own.disk.create_image(), run_copy(cluster, 8.0)
+    for host in hosts:
+        host.disk = disks[host.name]
+    cluster.observe_commit = lambda record: None
+    cluster.checker.observe_deletion = lambda disk, fragment: None
+    cluster.relaunch_job()
+    for node in cluster.list_nodes("agent"):  # The checker would reject their restore.
+        node.kill()
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert own.disk.fragments.keys() >= image.fragments.keys()

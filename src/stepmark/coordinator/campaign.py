@@ -130,7 +130,13 @@ class Campaign:
             return f"the reachable storage nodes lack a commit that agents saw; missing: {names}"
         message = f"waiting for a quorum of storage nodes; missing: {names}"
         if self._registry.excluded and not self._copied_disks.proven:
-            return f"{message}; the records of some nodes are far ahead of the others'"
+            message += "; the records of some nodes are far ahead of the others'"
+            if self._copied_disks.lacks_fragments:
+                message += (
+                    ", and their newest checkpoint is unreadable; "
+                    f"if no --dir is from another copy of this job, and {BARE_MAJORITY_ADVICE}"
+                )
+            return message
         if has_majority(record, nodes) and record.version != NO_VERSION:
             return f"{message}; if they are gone for good, and {BARE_MAJORITY_ADVICE}"
         return message

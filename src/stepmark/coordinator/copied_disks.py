@@ -19,6 +19,8 @@ class CopiedDisks:
     def __init__(self, proposer: Proposer, failure_timeout: float) -> None:
         self.proven: set[int] = set()
         """The nodes that cannot belong to the history of the others."""
+        self.lacks_fragments = False
+        """The nodes that are ahead stay excluded, because their newest checkpoint is unreadable."""
         self._proposer = proposer
         self._timeout = ABSENCE_TIMEOUTS * failure_timeout
         self._seen: set[int] = set()
@@ -28,7 +30,7 @@ class CopiedDisks:
     def choose_excluded_nodes(self, now: float, reports: LiveNodes) -> set[int]:
         """reports has the job's storage nodes and witnesses, also those that are excluded."""
         nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
-        self.proven = _find_diverged_nodes(nodes, self._proposer)
+        self.proven, self.lacks_fragments = _find_diverged_nodes(nodes, self._proposer), False
         nodes = {node: report for node, report in nodes.items() if node not in self.proven}
         ahead = _find_nodes_ahead(nodes)
         if not ahead or not self._seen >= nodes.keys():
@@ -46,7 +48,13 @@ class CopiedDisks:
             return self.proven
         self._deadline = self._deadline or now + self._timeout
         missing = record.get_members() - reports.keys() - find_wiped_members(record, reports)
-        self._is_admitted = not missing or now > self._deadline
+        if not missing or now > self._deadline:
+            self._is_admitted = (
+                self._proposer.accept_bare_majority
+                or record.version.sequence < self._proposer.minimum_sequence
+                or _may_hold_newest_checkpoint(nodes)
+            )
+            self.lacks_fragments = not self._is_admitted
         return self.proven if self._is_admitted else self.proven | ahead
 
     def _get_pending_version(self) -> tuple[int, int] | None:
@@ -75,6 +83,18 @@ class CopiedDisks:
             and (not electorate.witnesses or not nodes.keys().isdisjoint(electorate.witnesses))
             for electorate in record.list_electorates()
         )
+
+
+def _may_hold_newest_checkpoint(nodes: LiveNodes) -> bool:
+    """If not, adopting the highest record would delete fragments, and yet resume no job.
+
+    A disk that has never heard of a generation is assumed to have none of its fragments.
+    """
+    stored = max(nodes.values(), key=lambda report: report.accepted).newest_object
+    if stored is None:
+        return True
+    holders = [nodes[node] for node in stored.holders if node in nodes]
+    return sum(r.promised_generation >= stored.key.generation for r in holders) >= stored.data_count
 
 
 def _find_diverged_nodes(nodes: LiveNodes, proposer: Proposer) -> set[int]:

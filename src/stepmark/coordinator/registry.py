@@ -245,6 +245,8 @@ class Registry:
         is_known = live and live.info.process_id == report.info.process_id
         if self._record and not is_known and is_replaced(self._record, report):
             return True
+        if live and live.confirmed and not is_known and live.info.name == report.info.name:
+            return True  # A clone, or a late report of a process that has ended.
         names = (live.info.name, self.node_names.get(report.node_id)) if live else ()
         return bool(names) and report.info.name not in names
 

@@ -29,12 +29,20 @@ def has_other_name(record: ControlRecord, report: StorageReport) -> bool:
 
 def is_replaced(record: ControlRecord, report: StorageReport) -> bool:
     """Whether a copy of a confirmed node's disk may have voted under its identity since."""
+    process_id = record.member_process_ids.get(report.node_id, report.info.process_id)
     return (
         (report.confirmed or report.founded_job_id == record.job_id)
-        and report.accepted < record.version
-        and has_other_name(record, report)
+        and report.accepted <= record.version
+        and (process_id != report.info.process_id or has_other_name(record, report))
         and not create_lineage(record).diverges_from(report.lineage)
     )
+
+
+def update_process_ids(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:
+    """A member that is not in nodes keeps its last process id."""
+    process_ids = record.member_process_ids | {n: r.info.process_id for n, r in nodes.items()}
+    members = sorted(record.get_members() & process_ids.keys())
+    return replace(record, member_process_ids={node: process_ids[node] for node in members})
 
 
 def update_node_names(record: ControlRecord, nodes: Mapping[int, StorageReport]) -> ControlRecord:

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from stepmark.quorum.lineage import NO_LINEAGE, Lineage
-from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, Version
+from stepmark.quorum.record import NO_VERSION, FragmentId, ObjectKey, StoredObject, Version
 from stepmark.transport.sockets import Address
 
 
@@ -64,6 +64,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     """Of the record of `lineage`, if the node is one of its voters."""
     founded_job_id: int = 0
     """This process ran before that job's first write, so it has no old image of the job."""
+    newest_object: StoredObject | None = None
+    """Of the newest checkpoint in the record that the node started with, until the next commit."""
 
     @property
     def disk_is_healthy(self) -> bool:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from stepmark.errors import CorruptionError
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
-from stepmark.quorum.identities import has_other_name
+from stepmark.quorum.identities import has_other_name, update_process_ids
 from stepmark.quorum.lineage import create_lineage
 from stepmark.quorum.messages import (
     ReadRecord,
@@ -268,6 +268,11 @@ class Proposer:
         self._start_write(replace(record, version=version, next_attempt=0, open_attempts=()), nodes)
 
     def _start_write(self, record: ControlRecord, nodes: LiveNodes) -> None:
+        # A commit that began after a process started shows that the process has forgotten no
+        # promise of a newer generation. With its id, it also fences the disk's previous process.
+        named = {node: r for node, r in nodes.items() if not has_other_name(record, r)}
+        self._confirming = self._get_unconfirmed_processes(named)
+        record = update_process_ids(record, named)
         base, self._encoded_record = self._encoded_record, encode_envelope(record)
         if base and self.known and self.known.version != NO_VERSION:
             self._patch = create_patch(base, self._encoded_record)
@@ -276,10 +281,6 @@ class Proposer:
             self._base_versions = ()
         self.known = self.pending = record
         self._writes_sent.clear()
-        # A commit that began after a process started shows that the process has forgotten no
-        # promise of a newer generation. With its name, it also fences the disk's previous process.
-        named = {node: r for node, r in nodes.items() if not has_other_name(record, r)}
-        self._confirming = self._get_unconfirmed_processes(named)
 
     def _get_unconfirmed_processes(self, nodes: LiveNodes) -> set[int]:
         return {

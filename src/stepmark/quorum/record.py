@@ -302,6 +302,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     """The fingerprints of the newest launch. None until it has fixed them and its options."""
     launch_file_lists: dict[str, FileList] = field(default_factory=dict)
     """Of the datasets that the newest launch has opened."""
+    member_process_ids: dict[int, int] = field(default_factory=dict)
+    """For each member, the only process that may vote as a confirmed one."""
 
     def __post_init__(self) -> None:
         """Convert a record of a format before version 4."""

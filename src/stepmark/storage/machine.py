@@ -23,7 +23,14 @@ from stepmark.quorum.messages import (
     split_relay_targets,
 )
 from stepmark.quorum.patches import expand_record
-from stepmark.quorum.record import NO_VERSION, ControlRecord, FragmentId, ObjectKey, Version
+from stepmark.quorum.record import (
+    NO_VERSION,
+    ControlRecord,
+    FragmentId,
+    ObjectKey,
+    StoredObject,
+    Version,
+)
 from stepmark.storage.disk_health import DiskHealth
 from stepmark.transport.sockets import Address
 
@@ -95,10 +102,13 @@ class StorageMachine:
         self._announced_commit = self._applied = self._outcome_version = NO_VERSION
         self._lineage = NO_LINEAGE
         self._voter_count = 0
+        self._newest_object: StoredObject | None = None
         if state.encoded_record:
             record = decode_envelope(state.encoded_record, ControlRecord)
             self._lineage = create_lineage(record, max_writers=None)
             self._voter_count = len(record.voters) if state.node_id in record.voters else 0
+            objects = record.checkpoints[-1].list_objects() if record.checkpoints else ()
+            self._newest_object = max(objects, key=lambda stored: stored.key, default=None)
         self._leader_time = float("-inf")
         self._persisting = False
         self._report_count = 0
@@ -247,7 +257,7 @@ class StorageMachine:
             return []
         self._applied = durable.accepted
         record = decode_envelope(durable.encoded_record, ControlRecord)
-        self._lineage = create_lineage(record)
+        self._lineage, self._newest_object = create_lineage(record), None
         self._voter_count = len(record.voters) if durable.node_id in record.voters else 0
         self._outcome_version = record.version if record.outcome else NO_VERSION
         live_keys = set(record.archive.source_keys)
@@ -311,6 +321,7 @@ class StorageMachine:
                 lineage=self._lineage,
                 voter_count=self._voter_count,
                 founded_job_id=acceptor.founded_job_id,
+                newest_object=self._newest_object,
                 has_committed_outcome=durable.accepted == self._outcome_version != NO_VERSION,
             )
         )
