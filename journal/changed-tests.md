@@ -227,6 +227,7 @@ Read by another model, which wrote none of these changes. Moved cases and messag
 | `test_new_job_yields_to_a_majority_...` | A job with its own commit yields too | New behaviour. A minority must still be ignored. |
 | `test_job_identity`: a checkpoint every 4 steps | A slow upload could skip step 4 | The test was wrong. The assertions are equal. |
 | `move_rank_to_spare` plants its error half a failure timeout later | A cancelled preload cleared it | The assertions are equal. The reason was not checked on real processes. |
+| The simulator's checker, and the planted bugs `voting_empty_disk`, `no_unconfirmed_rule` and `no_probe_round` | A write-back may change `member_process_ids`, and those ids would hide the three bugs | Strict after two additions by the second reader: the record's size counts the ids, and each of the three scenarios also passes without them |
 | `test_spare_copies`, `test_launch_lists`, the audit's `ignore_local_set`, the Slurm stand-ins | Races in the setup; new calls | Strict: no assertion is weaker |
 
 Each script that was deleted from `tests/known_bugs` has a test of its cause, or an expected failure. Most of those are unit or

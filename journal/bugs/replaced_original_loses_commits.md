@@ -25,3 +25,6 @@ restart is confirmed no later than before: every later record descends from a wr
 A late report of an ended process could have put its id into the record, and so excluded its live successor. A confirmed process is therefore
 preferred to another with its name until its connection closes or times out. That costs up to T for a machine that restarts within T without closing
 its connections. The ids cost about 18 bytes for each member.
+
+One false exclusion remains, found by reading. A node restarts twice within T, and its first, unconfirmed process leaves its connection open. A standby
+that hears only that process is elected, and records its id. The second process is then ignored, and named in `status`, until it restarts.

@@ -46,12 +46,11 @@ def get_step(record: ControlRecord | None) -> int:
     return record.checkpoints[-1].step if record and record.checkpoints else 0
 
 
-def _encode_content(record: ControlRecord) -> bytes:
-    """Equal for a record and its write-backs."""
+def _encode_content(record: ControlRecord, process_ids: dict[int, int] | None = None) -> bytes:
+    """Without process_ids, equal for a record and its write-backs."""
     version = Version(0, record.version.sequence)
-    return msgspec.msgpack.encode(
-        replace(record, version=version, next_attempt=0, open_attempts=(), member_process_ids={})
-    )
+    record = replace(record, version=version, next_attempt=0, open_attempts=())
+    return msgspec.msgpack.encode(replace(record, member_process_ids=process_ids or {}))
 
 
 class Checker:
@@ -229,7 +228,7 @@ class Checker:
             self._check_checkpoint(checkpoint)
         self._check_new_manifest(record)
         self._check_output(record)
-        self._check_bounds(record, len(content))
+        self._check_bounds(record, len(_encode_content(record, record.member_process_ids)))
         if record.finished:
             is_done = len(self._returned_ranks) == self._world_size
             require(is_done, "complete", f"finished with {self._returned_ranks} returned")

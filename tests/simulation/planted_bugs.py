@@ -107,7 +107,7 @@ def plant_no_probe_round() -> Iterator[None]:
         proposer._probe_rounds = [(0, {report.info.process_id for report in nodes.values()})]
         original(proposer, now, nodes)
 
-    with _wrap_method(Proposer, "_advance_election", advance_election), _omit_process_ids():
+    with _wrap_method(Proposer, "_advance_election", advance_election), omit_process_ids():
         yield
 
 
@@ -316,7 +316,7 @@ def plant_lasting_request() -> AbstractContextManager:
     return patch.object(Operations, "discard_ended_requests", lambda *_: None)
 
 
-def _omit_process_ids() -> AbstractContextManager:
+def omit_process_ids() -> AbstractContextManager:
     """The record's process ids are a second check, which would hide the planted bug."""
     return patch("stepmark.quorum.proposer.update_process_ids", lambda record, _: record)
 
@@ -327,7 +327,7 @@ def _confirm_at_start(condition: Callable[[AcceptorState], bool]) -> Iterator[No
         original(acceptor, state, process_id)
         acceptor.confirmed = condition(state)
 
-    with _wrap_method(Acceptor, "__init__", initialize_instance), _omit_process_ids():
+    with _wrap_method(Acceptor, "__init__", initialize_instance), omit_process_ids():
         yield
 
 

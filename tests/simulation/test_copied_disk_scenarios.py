@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stepmark.coordinator.copied_disks import _may_hold_newest_checkpoint
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.lineage import MAX_WRITERS
 from stepmark.quorum.messages import WriteRecord
@@ -17,6 +18,7 @@ from tests.simulation.scenario_steps import (
     heal_network,
     start_cluster,
     stop_and_shut_down,
+    wait_until_repaired,
 )
 
 
@@ -322,3 +324,80 @@ def test_disks_of_a_copy_are_ignored_although_they_hold_its_whole_checkpoint():
         node.kill()
     cluster.run_for(LONG_WAIT_SECONDS)
     assert own.disk.fragments.keys() >= image.fragments.keys()
+
+
+def start_older_clone(cluster, original):
+    """Start a host from an image of original that lacks the newest checkpoint."""
+    (clone,) = cluster.add_hosts([("storage",)])
+    cluster.cut_power(clone)
+    clone.disk = original.disk.create_image()
+    cluster.run_until_step(cluster.get_committed_step() + 6)
+    cluster.start(clone)
+    cluster.run_until(lambda: "ignoring" in cluster.find_leader().get_status().message)
+    return clone
+
+
+def is_confirmed(host):
+    return host.find_acceptor().machine.acceptor.confirmed
+
+
+@pytest.mark.parametrize("restarts_clone", [False, True])
+def test_older_clone_stays_ignored_while_its_original_restarts(restarts_clone):
+    cluster = start_cluster(step_count=200)
+    original = cluster.list_hosts("storage")[0]
+    clone = start_older_clone(cluster, original)
+    original.find_acceptor().kill()
+    if restarts_clone:
+        clone.find_acceptor().kill()
+        cluster.start(clone)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.start(original)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert is_confirmed(original) and not is_confirmed(clone)
+    assert f"ignoring {clone.name}-storage, whose" in cluster.find_leader().get_status().message
+
+
+def test_older_clone_replaces_an_original_that_stays_away():
+    cluster = start_cluster(step_count=200)
+    original = cluster.list_hosts("storage")[0]
+    clone = start_older_clone(cluster, original)
+    cluster.cut_power(original)
+    cluster.hosts.remove(original)
+    cluster.run_until(lambda: is_confirmed(clone))
+    wait_until_repaired(cluster)
+    cluster.run_to_end()
+
+
+def test_disk_that_moves_to_another_host_joins_before_it_loses_its_vote():
+    cluster = start_cluster(storage_nodes=5, step_count=200)
+    host = cluster.list_hosts("storage")[0]
+    cluster.cut_power(host)
+    host.name = f"new-{host.name}"
+    cluster.start(host)
+    cluster.run_until(lambda: is_confirmed(host), 2 * FAILURE_TIMEOUT)
+
+
+def test_write_back_that_reaches_one_own_disk_and_one_of_a_copy_does_not_overwrite_the_copy():
+    cluster = start_stopped_cluster(5)
+    *others, own, host = cluster.list_hosts("storage")
+    copied = run_copy(cluster, 8.0)[host.name]
+    cluster.relaunch_job()
+    cluster.run_until_step(cluster.get_committed_step() + 1)
+    mount_copied_disk(cluster, host, copied)
+    drop_writes_to(cluster, [*others, own])
+    cluster.relaunch_job()
+    proposers = [node.machine.proposer for node in cluster.list_nodes("coordinator")]
+    cluster.run_until(lambda: any(proposer.pending for proposer in proposers))
+    cluster.partition_network(others)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    heal_network(cluster)
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize(("holders", "expected"), [((), True), ((1, 2, 3), False)])
+def test_checkpoint_that_is_still_being_imported_needs_no_holder(holders, expected):
+    cluster = start_cluster()
+    report = next(iter(cluster.find_leader().machine.registry.storage.values()))
+    stored = replace(cluster.checker.newest.checkpoints[-1].parts[0].base, holders=holders)
+    nodes = {report.node_id: replace(report, newest_object=stored)}
+    assert _may_hold_newest_checkpoint(nodes) == expected

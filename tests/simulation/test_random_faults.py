@@ -20,7 +20,7 @@ from tests.simulation import test_sharing_scenarios as sharing
 from tests.simulation.checker import Violation
 from tests.simulation.disk_faults import DISK_FAULT_KINDS
 from tests.simulation.machine_faults import MACHINE_FAULT_KINDS
-from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.planted_bugs import PLANTED_BUGS, omit_process_ids
 from tests.simulation.random_faults import (
     ARCHIVE_SEEDS,
     BAD_MACHINE_SEEDS,
@@ -231,6 +231,10 @@ def test_empty_disks_do_not_decide_which_history_is_the_jobs():
     assert run_seed(43_001_995).error is None
 
 
+def test_write_back_of_a_leader_that_lost_its_quorum_does_not_reach_a_copy():
+    assert run_seed(43_100_611).error is None
+
+
 def test_majority_is_not_reported_lost_while_a_witness_with_newer_voters_is_unreachable():
     assert run_seed(19_000_941).error is None
 
@@ -241,6 +245,13 @@ def test_planted_bug_is_caught_by_its_scenario(bug):
     with PLANTED_BUGS[bug](), pytest.raises(Violation) as raised:
         scenario()
     assert raised.value.check == check
+
+
+@pytest.mark.parametrize("bug", ["voting_empty_disk", "no_unconfirmed_rule", "no_probe_round"])
+def test_scenario_passes_without_the_process_ids_that_would_hide_its_planted_bug(bug):
+    scenario, _ = DETECTING_SCENARIOS[bug]
+    with omit_process_ids():
+        scenario()
 
 
 def test_failing_seed_replays_exactly_in_other_processes():

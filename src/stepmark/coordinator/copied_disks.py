@@ -91,7 +91,7 @@ def _may_hold_newest_checkpoint(nodes: LiveNodes) -> bool:
     A disk that has never heard of a generation is assumed to have none of its fragments.
     """
     stored = max(nodes.values(), key=lambda report: report.accepted).newest_object
-    if stored is None:
+    if stored is None or not stored.holders:  # An import reads the latter from its archive.
         return True
     holders = [nodes[node] for node in stored.holders if node in nodes]
     return sum(r.promised_generation >= stored.key.generation for r in holders) >= stored.data_count
@@ -99,7 +99,8 @@ def _may_hold_newest_checkpoint(nodes: LiveNodes) -> bool:
 
 def _find_diverged_nodes(nodes: LiveNodes, proposer: Proposer) -> set[int]:
     unconfirmed = {node: report for node, report in nodes.items() if not report.confirmed}
-    if not unconfirmed or not (reference := _choose_reference(nodes, proposer.committed)):
+    elected = proposer.committed or proposer.pending
+    if not unconfirmed or not (reference := _choose_reference(nodes, elected)):
         return set()
     lineage, version = reference
     lineages = [lineage]
@@ -116,12 +117,12 @@ def _find_diverged_nodes(nodes: LiveNodes, proposer: Proposer) -> set[int]:
 
 
 def _choose_reference(
-    nodes: LiveNodes, committed: ControlRecord | None
+    nodes: LiveNodes, elected: ControlRecord | None
 ) -> tuple[Lineage, Version] | None:
-    """Prefer a known commit to the history that most storage nodes have."""
+    """Prefer a known commit, or a write-back, to the history that most storage nodes have."""
     reports = [report for report in nodes.values() if report.confirmed]
-    if committed and not reports:
-        return create_lineage(committed), committed.version
+    if elected and not reports:
+        return create_lineage(elected), elected.version
     if not reports:
         stored = [r for r in nodes.values() if r.lineage.writers and not r.is_witness]
         counts = Counter(report.lineage.get_committed_writer() for report in stored)

@@ -58,6 +58,8 @@ class Registry:
         """Of this coordinator."""
         self._removed: dict[str, tuple[float, Role, NodeInfo]] = {}
         """By name: the processes that have recently ended or timed out, with their last report."""
+        self._removed_disks: dict[int, tuple[float, StorageReport]] = {}
+        """The same for storage nodes and witnesses, by node identity."""
         self._verification_failures: Counter[int] = Counter()
         self._stage_counts: Counter[tuple[object, ...] | None] = Counter()
         self._failure_timeout = failure_timeout
@@ -96,10 +98,10 @@ class Registry:
         self.excluded.pop(process_id, None)
         self.duplicates.pop(process_id, None)
         if isinstance(report, StorageReport) and self.storage.get(report.node_id) is report:
-            del self.storage[report.node_id]
+            self._removed_disks[report.node_id] = (report_time, self.storage.pop(report.node_id))
             self.storage_revision += 1
         if isinstance(report, StorageReport) and self.witnesses.get(report.node_id) is report:
-            del self.witnesses[report.node_id]
+            self._removed_disks[report.node_id] = (report_time, self.witnesses.pop(report.node_id))
 
     def find_agent(self, process_id: int) -> AgentReport | None:
         return self.agents.get(process_id) or self.repair_agents.get(process_id)
@@ -149,6 +151,7 @@ class Registry:
             self.remove_process(process_id)
         deadline = now - ABSENCE_TIMEOUTS * self._failure_timeout
         self._removed = {name: e for name, e in self._removed.items() if e[0] > deadline}
+        self._removed_disks = {n: e for n, e in self._removed_disks.items() if e[0] > deadline}
 
     def list_expected_nodes(self) -> list[tuple[Role, NodeInfo]]:
         """Return the live nodes, and those whose launcher may be restarting them."""
@@ -247,6 +250,9 @@ class Registry:
             return True
         if live and live.confirmed and not is_known and live.info.name == report.info.name:
             return True  # A clone, or a late report of a process that has ended.
+        _, removed = self._removed_disks.get(report.node_id, (0.0, None))
+        if not live and removed and report.accepted < removed.accepted:
+            live = removed  # It may be restarting. A disk that has moved is not older than it was.
         names = (live.info.name, self.node_names.get(report.node_id)) if live else ()
         return bool(names) and report.info.name not in names
 

@@ -1,0 +1,18 @@
+# An ignored clone took the place of its original during a restart
+
+**Found by** the history tester, a model, on real processes. A storage directory was copied, and the copy later started under another node name, where
+it was ignored. When the original's storage process restarted, the clone took the node id. It lacked the newest fragments, so one more lost disk made
+the newest checkpoint unreadable, and `status` called the original a copy.
+
+**Cause.** A process counted as a duplicate only while another with its node id was live. The next write then stored the clone's name, which wins.
+
+**Fix.** A coordinator remembers the last report of a removed node for 3 T, the time for which that node keeps its vote. Meanwhile it ignores a process
+under another name whose record is older than that report. A disk that has moved is not older, so it joins as early as before.
+
+**Test.** `test_older_clone_stays_ignored_while_its_original_restarts` in `tests/simulation/test_copied_disk_scenarios.py`. The two tests after it show
+that a replacement and a move need no operator.
+
+**Cost.** An older image under a new name replaces a lost machine after 3 T, not T.
+
+**Limit.** The clone still takes the node id if the original stays away for 3 T, or if a coordinator that has never heard the original commits first,
+as after a restart of all machines. Both look like a machine that was replaced by an old image. The job repairs the missing fragments, as for a lost disk.
