@@ -480,3 +480,21 @@ def test_strings_keep_their_memory_order_and_writeable_flag(axes, is_writeable, 
         return labels is initial, labels.tolist(), [*labels.ravel("K")], labels.flags.writeable
 
     check_job(run_job, step_count=2)
+
+
+@pytest.mark.parametrize("axes", [(0, 1), (1, 0)])
+@pytest.mark.parametrize("broadcast_axis", range(3))
+def test_broadcast_strings_keep_their_iteration_order(axes, broadcast_axis):
+    def create_labels():
+        rows = np.arange(6).reshape(2, 3).transpose(axes).astype(np.dtypes.StringDType())
+        shape = np.insert(rows.shape, broadcast_axis, 4)
+        return np.broadcast_to(np.expand_dims(rows, broadcast_axis), shape)
+
+    def run_job(worker):
+        for _ in worker.steps(state := []):
+            if not state:
+                state.append(create_labels())
+        labels = state[0]
+        return labels.tolist(), [*labels.ravel("K")], np.strings.str_len(labels).strides
+
+    check_job(run_job, step_count=2)

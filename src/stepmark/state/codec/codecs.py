@@ -56,8 +56,11 @@ def split_value(value: Any) -> tuple[str, list[Any]] | None:
 
 
 def split_strings(strings: Any) -> list[Any]:
-    """Unlike a digest, a snapshot also has the axes by descending stride and the writeable flag."""
-    axes = sorted(range(strings.ndim), key=lambda axis: -abs(strings.strides[axis]))
+    """Unlike a digest, a snapshot also has the axes in iteration order and the writeable flag."""
+    # A broadcast axis has stride 0 at any position, so use the strides of an output for the array.
+    iterator = np.nditer([strings, None], ["refs_ok", "zerosize_ok"], op_dtypes=[None, np.bool_])
+    strides = iterator.operands[1].strides
+    axes = sorted(range(strings.ndim), key=lambda axis: -strides[axis])
     return [strings.shape, strings.ravel().tolist(), tuple(axes), is_writeable(strings)]
 
 
