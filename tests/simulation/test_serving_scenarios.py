@@ -91,23 +91,26 @@ def test_interrupted_job_is_served_as_stopped():
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("coordinator_count", [2, 1])
 @pytest.mark.parametrize("are_agents_late", [False, True])
+@pytest.mark.parametrize("is_new_launch", [False, True])
+@pytest.mark.parametrize("options", [{}, {"snapshot_seconds": 0.1}], ids=["default", "snapshots"])
 def test_restarted_leader_with_a_target_does_not_reopen_a_served_job(
-    are_agents_late, coordinator_count, seed
+    options, is_new_launch, are_agents_late, coordinator_count, seed
 ):
     layout = {"workers": 3, "colocated": True, "coordinators": coordinator_count}
-    cluster = start_cluster(seed=seed, **layout, step_count=10, options={"snapshot_seconds": 0.1})
+    cluster = start_cluster(seed=seed, **layout, step_count=10, options=options)
     cluster.run_to_end()
     serve_job(cluster)
     host = cluster.find_leader().host
     cluster.cut_power(host)
     for agent in cluster.list_nodes("agent") if are_agents_late else ():
         cluster.crash_node(agent)
-    cluster.launch_id += 1
+    serving_launch_id = cluster.launch_id
+    cluster.launch_id += is_new_launch
     host.has_target = True
     cluster.start(host)
     cluster.run_for(LONG_WAIT_SECONDS)
     if are_agents_late:
-        cluster.launch_id -= 1
+        cluster.launch_id = serving_launch_id
         cluster.start(*cluster.hosts)
         cluster.run_for(LONG_WAIT_SECONDS)
     assert cluster.find_leader().get_status().state == "finished"
