@@ -2,12 +2,22 @@
 
 Testers and the authors of the fixes, all models, noticed these. Most come from reading the code.
 
+## Windows that tests avoid
+
+These orders of events are possible in the product. The tests [wait them out](acceptance_test_races.md), so none covers them.
+
+- A stop that arrives before every agent has reported its rank's restore takes no checkpoint, although a rank may have run steps.
+- After SIGTERM to all machines, the leader's launcher may exit without waiting for the others, if its own drain arrives after the job's end.
+- One lost machine may be counted twice: if its agent outlives its leader, the new leader gives it a rank. That was seen in 3 of 26 overloaded runs.
+
 ## Storage and voters
 
 - A partial first write during `--create` may exclude a node.
 - Unreadable marks are lost at a node's restart, until the next read or scrub. An unserved job exits with its repairs pending.
 - A leader that is deposed during a read could make `verify` report retired objects as lost. A leftover coordinator of an ended launch could answer `stop`
   with its outcome, if the command reaches no other. Neither was run.
+- Not tried: `stop` and `drain` may trust the old record of a coordinator that is cut off.
+- Not tried: a failure domain is unusable for a rank that reaches none of the [three nodes that it is offered](cut_links_block_rack_checkpoints.md).
 - Broken links count toward no limit of failures. A rank whose uploads always fail is named, but not moved.
 - These were read again and not run. They cost time or accuracy of reports: a disk that reads slowly delays every read-back; a gated upload below
   0.25 MB/s is aborted once; a `drain` that aborts a milestone repeats its interval; a spinning rank is found after 10 minutes; a failure can repeat the trial
@@ -16,6 +26,7 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
 ## Processes and stops
 
 - With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.
+- Not tried: SIGTERM 0.3 s after a rollback may make a serving node print `finished` and exit 0.
 - An agent that was cut off while a replay check failed may fail the next launch once, despite `--allow-change replay`.
 - A failure that also restarts the launcher counts toward no limit. A standby that is killed during its import is not replaced.
 - A stop during a long reference step can commit an earlier snapshot as unverified.
@@ -28,6 +39,7 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
   lease, can retire that checkpoint, and the read fails. Neither was run.
 - From reading only: a requeue keeps `--accept-lost-output`, so a second loss could end with exit code 0. A finished Slurm job whose last copy can
   never succeed may requeue without end. A rollback, a launch with another `--archive`, and a refused launch with the first may delete its milestones.
+- Not tried: `output --follow` that starts while the job has no quorum waits only 10 to 30 s.
 - A job of 0.2.0 whose archive lags may run without any copy. `--overwrite` may fail on SMB.
 
 ## Input and state
@@ -40,6 +52,7 @@ Testers and the authors of the fixes, all models, noticed these. Most come from 
   check of variables named the buffer in all three, and refused the recovery. Listing it in `process_local` would skip records.
 - By reading: a scheduler that repeats `--allow-change dataset` accepts a second change. Its command equals that of a user who
   intends one, so a fix needs an option that names the accepted fingerprint.
+- Not tried: a read through `os.environ.setdefault` does not count as a read, so that variable is not checked.
 - A `drain` ends a job that has an undeclared variable.
 - By reading: a changed number is not named while it stays in a clock's range, which is seconds wide when the loop starts.
   Changes of Accelerate's singletons are never named.
