@@ -85,7 +85,7 @@ class AgentMachine:
         self._progress_text = self._store_error = self.restore_error = ""
         self._progress = Progress()
         self._steps = StepWindow(sample_seconds)
-        self._progress_time = self._snapshot_time = 0.0
+        self._progress_time = self._snapshot_time = self._running_time = 0.0
         self._report_count = 0
         self._published: tuple[object, ...] = ()
 
@@ -196,6 +196,8 @@ class AgentMachine:
     def handle_tick(self, now: float, progress: Progress) -> list[AgentAction]:
         if progress.change_count != self._progress.change_count or self.buffers.running_restore:
             self._progress_time = now
+        if not progress.suspended:
+            self._running_time = now
         self._progress = progress
         self._steps.observe_progress(progress)
         self._published = ()
@@ -307,7 +309,10 @@ class AgentMachine:
         return not (requirements and requirements.describe_environment_differences(environment))
 
     def _is_worker_unresponsive(self, now: float) -> bool:
-        return self._progress.suspended and now - self._progress_time > self._failure_timeout
+        return self._progress.suspended and self._get_suspended_seconds(now) > self._failure_timeout
+
+    def _get_suspended_seconds(self, now: float) -> float:
+        return now - max(self._running_time, self._progress_time)
 
     def _get_runnable_assignment(self) -> Assignment | None:
         assignment = self.directive.assignment
@@ -365,5 +370,6 @@ class AgentMachine:
             file_list_requests=self.file_list_requests,
             rewrite_progress=self.rewrite_progress,
             retries_import=self._retries_import(),
+            suspended_seconds=self._get_suspended_seconds(now),
         )
         return [Publish(report)]

@@ -358,6 +358,8 @@ class AgentReport(Struct, frozen=True, tag=True):
     first_input: FirstInput | None = None
     restore_error: str = ""
     """Why the download of the part is being retried."""
+    suspended_seconds: float = math.inf
+    """If progress.suspended, the part of stalled_seconds since the worker was last seen to run."""
 
     def has_local_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a recovery could commit snapshot."""

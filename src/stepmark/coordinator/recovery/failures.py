@@ -198,7 +198,8 @@ class FailureDetector:
             progress, stalled_seconds = report.progress, min(report.stalled_seconds, redo_seconds)
             if stalled_seconds < minimum_delay or _is_blocked(report):
                 continue
-            delay = stalled_seconds if progress.suspended else min(group_wait, stalled_seconds)
+            delay = report.suspended_seconds if progress.suspended else group_wait
+            delay = min(delay, stalled_seconds)
             compute_seconds = 0.0 if is_step_limited else self._get_compute_seconds(report, delay)
             work_seconds = redo_seconds - max(delay, waits[0]) + compute_seconds
             timeout = self._get_timeout(report, work_seconds + history.recovery_seconds)
