@@ -237,3 +237,29 @@ the leader's crash at the job's end.
 
 Two later changes had no second reader. The audit's `crash` probe observes `handle_worker_death`, which now records the failure.
 `test_environment_variable_is_named_only_if_the_job_reads_it` has one more key, and its keys start unset.
+
+## After `9dac637`
+
+Read up to `9016f87` by another model, which wrote only the last change in each of the first two rows. *Narrower* means equal assertions, but
+an order of events that the test no longer meets. [leads.md](bugs/leads.md#windows-that-tests-avoid) lists those orders.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_tutorial` | It accepted a run that did not repeat step 100. Rank 0 now waits for each of the two kills. | Looser, and since undone. It also asserts the failure's cause and rank. |
+| `test_restarted_leader_with_a_target_...` | A new launch id and local snapshots replaced the old case. It now has all four combinations. | Tightened. One coordinator is no longer an expected failure, and late agents are new. |
+| `test_variable_digest`, `test_fault_choice`, `test_digest_log` | `deadline=None` | The examples and assertions are equal. Hypothesis's default limit of 200 ms for each example is gone; it was no promise of the product. |
+| `test_lost_leader` | Waits until the lost time is committed, and ends the leader's agent before its coordinator | Narrower: an agent that outlives its leader counts twice. It passed 12 of 12 runs under load. |
+| `test_machine_that_missed_the_end_...` | Kills the paused machine's worker, and holds the job until all machines have started | Strict: that worker had imported the test's old `epochs`. The stale launcher and nodes still wake, and `test_paused_worker_is_rejected_everywhere` wakes a worker. It passed 12 of 12 runs under load. |
+| The stops in `test_operations`, `test_machines` and `test_verification` | Wait for `running` | Narrower: an earlier stop takes no checkpoint |
+| `test_whole_termination` | The leader's machine gets SIGTERM first | Narrower: its drain is never late |
+| `test_coordinator_that_was_paused_during_a_stop_...`, `pass_gate` | Waits until the stop has reached each rank | Strict: the test had assumed that order |
+| `test_job_with_tls_...`, `test_command_exit_codes` | Wait for all storage nodes, or for the spare | Strict: no assertion changed |
+| `test_trial_restore_finds_a_difference_...`, `verified_jobs` | Generation 2 waits until the defect is planted | Strict |
+| `test_stale_standby` | The job edits its file before the loop | Strict: the standby must still import the edit |
+| `test_byte_that_changes_during_the_upload_...`, `test_corrupt_local_snapshot_...` | `list_snapshot_buffers` ignores descriptors that close meanwhile | Strict: each buffer still gets a flipped bit |
+| The audit's `retract_commit` and `retract_generation` | They append a lower status, and leave the last one | Strict: the same checks must fail |
+| `test_stored_derived_digests` | No skip. Without pandas 3.1, `days` is in `process_local`. | Stricter |
+| Expected failures in `test_code_fingerprints`, `test_loader_records`, `test_launch_lists`, `test_program` and `test_read_ahead` | `strict=True`, with the exception's type | Stricter |
+| `test_first_restore_in_a_later_batch_needs_prefetch_0` | Seeds PyTorch first | Strict: the expected failure no longer depends on earlier tests |
+| `test_shuffled_loader_...`, `test_persistent_validation_loader_...` | Expected failures, because their fix was undone. Both were new after `9dac637`. | Weaker behaviour, and known issues |
+| `tests/ports.py`; the helpers of `test_serving` | A process reserves its block of ports; an argument for options | No assertion changed |
