@@ -263,3 +263,4 @@ an order of events that the test no longer meets. [leads.md](bugs/leads.md#windo
 | `test_first_restore_in_a_later_batch_needs_prefetch_0` | Seeds PyTorch first | Strict: the expected failure no longer depends on earlier tests |
 | `test_shuffled_loader_...`, `test_persistent_validation_loader_...` | Expected failures, because their fix was undone. Both were new after `9dac637`. | Weaker behaviour, and known issues |
 | `tests/ports.py`; the helpers of `test_serving` | A process reserves its block of ports; an argument for options | No assertion changed |
+| `track_state` in `tests/unit/state/helpers.py` | The job's code is the running test's file, as for `create_loop_state`, and no longer every test module | No assertion, input or limit changed. Scanning all test modules 600 times took `test_malformed_structure_...` past its 300 s on a loaded machine. |

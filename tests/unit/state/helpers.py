@@ -10,7 +10,6 @@ import numpy as np
 import pytest
 
 from stepmark.state.loop_state import LoopState
-from stepmark.state.sources import is_installed_module
 from stepmark.state.variables.declarations import Declarations
 from tests.unit.state.step_function_job import run_step_function
 
@@ -18,7 +17,7 @@ from tests.unit.state.step_function_job import run_step_function
 def track_state(state, program=""):
     """Return the LoopState of a job with save_variables=False, which ignores the test's frames."""
     declarations = Declarations(covers_all=True)
-    return LoopState(state, program, lambda name: not is_installed_module(name), declarations)
+    return LoopState(state, program, is_job_module, declarations)
 
 
 def capture_state(state, cursor=None):
