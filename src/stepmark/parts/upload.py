@@ -1,5 +1,6 @@
 """Stores an object on storage nodes. Redundancy is never lowered to finish."""
 
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,11 +22,17 @@ from stepmark.transport.sockets import send_message
 AVOID_SECONDS = 60.0
 
 
+class _ConnectTimeoutError(TimeoutError):
+    """It says nothing about the time that a reachable node needs to store a fragment."""
+
+
 class Uploader:
     def __init__(self, credentials: Credentials, config: JobConfig) -> None:
         self._config = config
         self._pool = ConnectionPool(credentials)
         self._timeout = config.failure_timeout
+        self._connect_timeout = config.failure_timeout
+        """It grows only while uploads fail, so that unreachable nodes leave time for others."""
         self._avoid_until: dict[int, float] = {}
 
     def upload_object(
@@ -54,13 +61,19 @@ class Uploader:
                 code, stored, placement, nodes, failed_streams, transfer
             ):
                 self._timeout = max(self._config.failure_timeout, self._timeout * 0.9)
+                self._connect_timeout = self._config.failure_timeout
                 return msgspec.structs.replace(stored, holders=holders)
             if len(nodes) <= parity_count and placement.alternates:
                 nodes = _replace_candidates(placement, {s.holder.node_id for s in failed_streams})
+        if any(isinstance(stream.error, _ConnectTimeoutError) for stream in failed_streams):
+            self._connect_timeout = self._double_timeout(self._connect_timeout)
         errors = [f"{stream.holder.name}: {stream.error}" for stream in failed_streams]
         raise TransferError(
             f"fewer than {parity_count + 1} storage nodes accept fragments: {'; '.join(errors)}"
         )
+
+    def _double_timeout(self, timeout_seconds: float) -> float:
+        return min(2 * timeout_seconds, 64 * self._config.failure_timeout)
 
     def _select_nodes(self, placement: Placement) -> list[Holder]:
         now = time.monotonic()
@@ -101,7 +114,7 @@ class Uploader:
                 if reason == "write_failed" or isinstance(stream.error, TimeoutError):
                     self._avoid_until[stream.holder.node_id] = time.monotonic() + AVOID_SECONDS
             if _count_timeouts(failed) and _count_timeouts(failed_streams) > width / 3:
-                self._timeout = min(2 * self._timeout, 64 * self._config.failure_timeout)
+                self._timeout = self._double_timeout(self._timeout)
             if len(spares) < len(failed):
                 return None
             streams = [Stream(s.number, spare) for s, spare in zip(failed, spares, strict=False)]
@@ -145,13 +158,20 @@ class Uploader:
 
     def _open_stream(self, stream: Stream, request: WriteFragment) -> None:
         try:
-            if stream.holder.address is None:
-                raise ConnectionError("node is unreachable")
-            stream.connection = self._pool.acquire_connection(stream.holder.address, self._timeout)
+            stream.connection = self._acquire_connection(stream.holder)
+            stream.connection.settimeout(self._timeout)
             send_message(stream.connection, request)
             stream.expect_acceptance()
         except OSError as error:
             stream.close_with_error(error)
+
+    def _acquire_connection(self, holder: Holder) -> socket.socket:
+        if holder.address is None:
+            raise ConnectionError("node is unreachable")
+        try:
+            return self._pool.acquire_connection(holder.address, self._connect_timeout)
+        except TimeoutError as error:
+            raise _ConnectTimeoutError(str(error)) from error
 
     def _finish_streams(self, streams: list[Stream]) -> None:
         for stream in streams:
@@ -182,4 +202,5 @@ def _replace_candidates(placement: Placement, excluded_ids: set[int]) -> list[Ho
 
 
 def _count_timeouts(streams: list[Stream]) -> int:
-    return sum(isinstance(stream.error, TimeoutError) for stream in streams)
+    errors = (stream.error for stream in streams if isinstance(stream.error, TimeoutError))
+    return sum(not isinstance(error, _ConnectTimeoutError) for error in errors)
