@@ -85,7 +85,10 @@ def retain_progress(previous: JobStatus | None, status: JobStatus) -> JobStatus:
         or status.generation >= previous.generation
     ):
         return status
-    keeps_reported_state = status.state in ("waiting", *FINAL_STATES)
+    # A deposed leader's outcome is an earlier launch's. A standby's names its launchers.
+    is_deposed = status.is_leader and not status.has_quorum
+    has_outcome = status.state in FINAL_STATES and not is_deposed
+    keeps_reported_state = status.state == "waiting" or has_outcome
     return replace(
         previous,
         state=status.state if keeps_reported_state else "recovering",
