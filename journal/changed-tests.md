@@ -264,3 +264,4 @@ an order of events that the test no longer meets. [leads.md](bugs/leads.md#windo
 | `test_shuffled_loader_...`, `test_persistent_validation_loader_...` | Expected failures, because their fix was undone. Both were new after `9dac637`. | Weaker behaviour, and known issues |
 | `tests/ports.py`; the helpers of `test_serving` | A process reserves its block of ports; an argument for options | No assertion changed |
 | `track_state` in `tests/unit/state/helpers.py` | The job's code is the running test's file, as for `create_loop_state`, and no longer every test module | No assertion, input or limit changed. Scanning all test modules 600 times took `test_malformed_structure_...` past its 300 s on a loaded machine. |
+| `test_earlier_outcome_without_a_quorum_...`, `test_stop_is_repeated_until_the_partition_ends` | A real `Job` with a stub client replaces the stub job, because `Job` now confirms outcomes. The first also has `failed`, in generation 1. | Stricter: no assertion changed |

@@ -11,8 +11,7 @@ job had not ended. Otherwise it repeats its request until `--timeout`. The last 
 exit after a stop, so the quorum may be gone at the next poll. `checkpoint` also waits for a quorum, and
 `output --follow` gets its first record, which needs one, before its first status.
 
-**Limit.** From reading, not reproduced: a cut-off coordinator that learns the earlier outcome only while `stop` is
-polling, as just after its own restart, still satisfies it.
+**Limit.** The last case was wrong: see [stop_succeeds_after_pause.md](stop_succeeds_after_pause.md).
 
 **Test.** `test_earlier_outcome_without_a_quorum_leaves_the_command_pending` and
 `test_stop_is_repeated_until_the_partition_ends` in `tests/unit/cli/test_repeated_commands.py`, and

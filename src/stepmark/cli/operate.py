@@ -34,15 +34,12 @@ Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
 def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint and end the job. The same run command resumes it."""
     reached_step: int | None = None
-    was_active = False
 
     def has_ended(status: JobStatus) -> bool:
-        nonlocal reached_step, was_active
+        nonlocal reached_step
         if reached_step is None and status.state in ("running", "waiting"):
             reached_step = status.step
-        was_active = was_active or not _has_ended(status)
-        # The machines exit after a stop, so its own outcome may be reported without a quorum.
-        return _has_ended(status) and (was_active or not _is_outcome_unconfirmed(job, status))
+        return _has_ended(status)
 
     deadline = time.monotonic() + timeout
     status = _repeat_until(job, Command("stop"), timeout, has_ended)
@@ -67,10 +64,7 @@ def save_checkpoint(job: Job, timeout: Timeout = 600.0) -> None:
     deadline = time.monotonic() + timeout
     # A deposed leader's step may be older than a checkpoint that its successor has committed.
     status = _repeat_until(
-        job,
-        Command("checkpoint"),
-        timeout,
-        lambda s: s.has_quorum or (_has_ended(s) and not _is_outcome_unconfirmed(job, s)),
+        job, Command("checkpoint"), timeout, lambda s: s.has_quorum or _has_ended(s)
     )
     if _has_ended(status):
         raise UsageError(f"the job is not running: {format_status_line(status)}")
@@ -178,11 +172,6 @@ def _has_ended(status: JobStatus) -> bool:
     return status.state in (*FINAL_STATES, "interrupted")
 
 
-def _is_outcome_unconfirmed(job: Job, status: JobStatus) -> bool:
-    """Whether machines behind a partition may have resumed the job since status's outcome."""
-    return status.state in ("stopped", "finished") and not (status.has_quorum or job.local_dir)
-
-
 def _repeat_until(
     job: Job,
     command: Command,
@@ -196,8 +185,6 @@ def _repeat_until(
     while not is_done(status):
         if time.monotonic() > deadline:
             line = format_status_line(status)
-            if _is_outcome_unconfirmed(job, status):
-                line = f"no quorum confirms the last known outcome ({line})"
             raise StepmarkError(f"{command.action} is pending after {timeout:g} s: {line}")
         time.sleep(POLL_SECONDS)
         try:

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.fragment_source import RemoteFragmentSource
 from stepmark.parts.transfer import TransferError
-from stepmark.protocol.control import Command, JobState, JobStatus
+from stepmark.protocol.control import FINAL_STATES, Command, JobState, JobStatus
 from stepmark.protocol.text import join_names
 from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import decode_envelope
-from stepmark.quorum.record import NO_VERSION, ControlRecord
+from stepmark.quorum.record import NO_VERSION, ControlRecord, Version
 from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
 from stepmark.reader.disk import (
     DiskFragmentSource,
@@ -108,6 +108,8 @@ class Job:
             coordinators, credentials, leader_wait_seconds=wait_seconds, job_id=job_id
         )
         self._leader_status: JobStatus | None = None
+        self._quorum_version: Version | None = None
+        """The record version of the last reply that had a quorum."""
         self._remote_source = RemoteFragmentSource(credentials, READ_TIMEOUT_SECONDS)
         self._view: CommittedView | None = None
         self._view_error: StepmarkError | None = None
@@ -156,7 +158,8 @@ class Job:
         with self._lock:
             status = self._client.get_status(commands=commands)
             if self.local_dir is None:
-                return self._retain_progress(status or self._raise_unreachable())
+                status = self._confirm_outcome(status or self._raise_unreachable(), bool(commands))
+                return self._retain_progress(status)
         if commands and status is None and (holder := find_remote_holder(self.local_dir)):
             raise UsageError(f"the job runs on host {holder.host}; run this command there")
         status = merge_status(status, self._get_stored_status(self.local_dir))
@@ -164,13 +167,17 @@ class Job:
 
     def wait_for_status(self, timeout_seconds: float = FAILOVER_SECONDS) -> JobStatus:
         """Like get_status, but wait out a pause or a restart of a job that has answered before."""
+        silence_seconds = 0.0  # The part of the wait before the coordinators began to refuse.
 
         def should_stop(state: tenacity.RetryCallState) -> bool:
-            has_exited = self._client.are_coordinators_refusing(excluded=())
-            is_overdue = tenacity.stop_after_delay(
-                FAILOVER_SECONDS if has_exited else max(timeout_seconds, self._min_timeout_seconds)
-            )
-            return not self._has_answered() or is_overdue(state)
+            nonlocal silence_seconds
+            elapsed_seconds = state.seconds_since_start or 0.0
+            if not self._has_answered():
+                return True
+            if self._client.are_coordinators_refusing(excluded=()):
+                return elapsed_seconds - silence_seconds >= FAILOVER_SECONDS
+            silence_seconds = elapsed_seconds
+            return elapsed_seconds >= max(timeout_seconds, self._min_timeout_seconds)
 
         retry = tenacity.Retrying(
             retry=tenacity.retry_if_exception_type(UnreachableError),
@@ -255,6 +262,28 @@ class Job:
         """
         return any(self.get_view(refresh).record != view.record for refresh in (False, True))
 
+    def _confirm_outcome(self, status: JobStatus, has_commands: bool) -> JobStatus:
+        """Replace a final state by `recovering` if it may be the outcome of an earlier launch.
+
+        Machines exit at the job's end, so an outcome needs no quorum of its own if it is at least
+        as new as a reply that had one. Before such a reply, only a query gets the last known one.
+        """
+        version = Version(status.generation, status.record_sequence)
+        if status.has_quorum:
+            self._quorum_version = version
+        if status.state not in FINAL_STATES:
+            return status
+        # No record holds the failure of a job that cannot elect a leader, so no quorum confirms it.
+        # A reader of records waits instead: it would take a later leader's record for the last.
+        if status.state == "failed" and not (status.generation or self._view):
+            return status
+        is_confirmed = self._quorum_version is not None and version >= self._quorum_version
+        if is_confirmed or (self._quorum_version is None and not has_commands):
+            return status
+        outcome = ": ".join(filter(None, (status.state, status.message)))
+        message = f"no quorum confirms the last known outcome ({outcome})"
+        return replace(status, state="recovering", message=message)
+
     def _retain_progress(self, status: JobStatus) -> JobStatus:
         """A standby, or a leader without a quorum, may know less than an earlier reply showed."""
         previous = self._leader_status
@@ -293,6 +322,8 @@ class Job:
         record, reply = max(decoded, key=lambda pair: pair[0].version)
         if self._view and not reply.has_quorum and record.version < self._view.record.version:
             return self._view
+        if any(other.has_quorum for other in replies):
+            self._quorum_version = record.version
         self._remote_source.job_id = record.job_id
         self._remote_source.update_holders(reply.holders)
         return CommittedView(record, self._remote_source, reply.timeline)

@@ -7,7 +7,9 @@ from stepmark.cli import operate
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import Command, JobStatus, NodeStatus
 from stepmark.quorum.record import Checkpoint, ControlRecord, Drain, Version
+from stepmark.reader.job import Job
 from stepmark.reader.view import CommittedView
+from stepmark.transport.handshake import Credentials
 
 SILENCE = StepmarkError("no coordinator answers")
 
@@ -144,12 +146,19 @@ def test_stop_succeeds_only_if_it_commits_all_but_the_reference_step(state):
         stop_at(7)
 
 
+def create_remote_job(get_reply):
+    """Its client opens no connection."""
+    job = Job([("a", 1)], Credentials("token"), None)
+    job._client.get_status = lambda **_: get_reply()
+    return job
+
+
 @pytest.mark.parametrize("command", [operate.stop_job, operate.save_checkpoint])
-@pytest.mark.parametrize("state", ["stopped", "finished"])
+@pytest.mark.parametrize("state", ["stopped", "finished", "failed"])
 @pytest.mark.parametrize("is_leader", [False, True])
 def test_earlier_outcome_without_a_quorum_leaves_the_command_pending(command, state, is_leader):
-    stale = JobStatus(state=state, is_leader=is_leader)
-    job = SimpleNamespace(local_dir=None, get_status=lambda _: stale)
+    stale = JobStatus(state=state, is_leader=is_leader, generation=1)
+    job = create_remote_job(lambda: stale)
     with pytest.raises(StepmarkError, match=r"is pending .* no quorum confirms"):
         command.__wrapped__(job, timeout=0.01)
 
@@ -159,5 +168,35 @@ def test_stop_is_repeated_until_the_partition_ends(is_resumed):
     replies = [JobStatus(state="stopped", committed_step=17)] * 2
     replies += [JobStatus(state="running", step=200, has_quorum=True)] * is_resumed
     replies += [JobStatus(state="stopped", committed_step=200, has_quorum=not is_resumed)]
-    operate.stop_job.__wrapped__(create_job(replies))
+    operate.stop_job.__wrapped__(create_remote_job(lambda: replies.pop(0)))
     assert not replies
+
+
+@pytest.mark.parametrize("outcome", ["stopped", "failed"])
+@pytest.mark.parametrize(
+    "first_reply",
+    [
+        JobStatus(state="starting"),
+        JobStatus(state="waiting", generation=1, is_leader=True),
+        JobStatus(state="running", generation=2, is_leader=True, has_quorum=True),
+    ],
+    ids=["standby", "deposed leader", "current leader"],
+)
+def test_stop_accepts_only_an_outcome_as_new_as_a_quorum(first_reply, outcome):
+    running = JobStatus(state="running", generation=2, is_leader=True, has_quorum=True)
+    stopped = replace(running, state="stopped", record_sequence=1, has_quorum=False)
+    replies = [first_reply, JobStatus(state=outcome, generation=1), running, stopped]
+    operate.stop_job.__wrapped__(create_remote_job(lambda: replies.pop(0)))
+    assert not replies
+
+
+def test_stop_reports_at_once_that_no_leader_can_be_elected():
+    replies = [JobStatus(state="failed", message="storage nodes lost their data")]
+    with pytest.raises(StepmarkError, match=r"before stop took effect: failed.*lost their data"):
+        operate.stop_job.__wrapped__(create_remote_job(replies.pop))
+
+
+@pytest.mark.parametrize("state", ["stopped", "finished", "failed"])
+def test_query_gets_the_last_known_outcome_without_a_quorum(state):
+    reply = JobStatus(state=state, generation=1)
+    assert create_remote_job(lambda: reply).get_status() == reply

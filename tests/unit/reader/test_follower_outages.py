@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+import tenacity
 
 from stepmark.cli import inspect
 from stepmark.errors import StepmarkError, UsageError
@@ -98,6 +99,42 @@ def test_follower_ignores_an_outcome_from_before_its_first_quorum(job):
     )
     list(follow_views(job))
     assert not statuses
+
+
+@pytest.mark.parametrize("is_first_reply", [False, True])
+@pytest.mark.parametrize(
+    ("state", "generation"), [("failed", 0), ("failed", 1), ("stopped", 1), ("finished", 1)]
+)
+def test_follower_ignores_an_outcome_older_than_its_record(job, is_first_reply, state, generation):
+    record = ControlRecord(7, Version(2, 1), 1, ())
+    job._client.get_records = lambda: [RecordReply(encode_envelope(record), (), True)]
+    statuses = [JobStatus(state="running", generation=2, is_leader=True, has_quorum=True)]
+    statuses *= not is_first_reply
+    statuses += [JobStatus(state=state, generation=generation)]
+    statuses += [JobStatus(state="failed", generation=2, record_sequence=2, is_leader=True)]
+    job._client.get_status = lambda **_: statuses.pop(0)
+    list(follow_views(job))
+    assert not statuses
+
+
+@pytest.mark.parametrize(("silence_seconds", "refusal_seconds"), [(40, 25), (40, 35), (0, 35)])
+def test_timeout_for_refusals_starts_at_the_first_refusal(
+    job, clock, monkeypatch, silence_seconds, refusal_seconds
+):
+    def get_status(**_):
+        clock.sleep(5)
+        error = TimeoutError if clock.seconds <= silence_seconds else ConnectionRefusedError
+        job._client._errors = dict.fromkeys(ADDRESSES, error)
+        return RUNNING if clock.seconds > silence_seconds + refusal_seconds else None
+
+    monkeypatch.setattr(tenacity, "time", clock)
+    job.get_view()
+    job._client.get_status = get_status
+    if refusal_seconds < job_module.FAILOVER_SECONDS:
+        assert job.wait_for_status(SILENCE_TIMEOUT_SECONDS) == RUNNING
+    else:
+        with pytest.raises(StepmarkError, match="no coordinator answers"):
+            job.wait_for_status(SILENCE_TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize(("has_answered", "rejection_count"), [(True, 1), (True, 3), (False, 1)])
