@@ -1,0 +1,107 @@
+"""Code between `worker.steps` and the first batch resets no number that a step has changed."""
+
+import time
+
+import pytest
+
+from tests.unit.state.helpers import LocalWorker, check_job
+
+
+class Tracker:
+    def __init__(self):
+        self.best, self.size, self.cache = 0, 0, []
+
+    def state_dict(self):
+        return {}
+
+    def load_state_dict(self, values):
+        pass
+
+
+def test_number_that_a_step_has_changed_is_kept():
+    def train(worker):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.best, tracker.size = 0.0, 1
+        for step in steps:
+            tracker.best = max(tracker.best, step % 3 / (1 + step))
+            if step == 1:
+                tracker.size = 0  # A snapshot omits this initial value.
+        return tracker.best, tracker.size
+
+    check_job(train)
+
+
+def test_number_that_an_override_of_train_assigns_is_kept():
+    torch = pytest.importorskip("torch")
+
+    class NoisyLinear(torch.nn.Linear):
+        def train(self, mode=True):
+            self.noise_scale = 0.5 if mode else 0.0
+            return super().train(mode)
+
+    def train(worker):
+        steps = worker.steps({"model": (model := torch.nn.Sequential(NoisyLinear(1, 1)))})
+        model.train()
+        for step in steps:
+            if step == 1:
+                model.eval()
+        return model.training, model[0].noise_scale
+
+    check_job(train, step_count=3)
+
+
+def test_values_of_the_new_process_are_kept():
+    def train(worker):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.last_time = start_time = time.monotonic_ns()
+        tracker.port, tracker.best = worker.generation, 0
+        for _ in steps:
+            assert tracker.port == worker.generation
+            assert tracker.last_time >= start_time
+            tracker.best += 1
+            tracker.last_time = time.monotonic_ns()
+        return tracker.best
+
+    check_job(train, step_count=3)
+
+
+@pytest.mark.parametrize("process_local", [[], ["state/tracker<attributes>/cache"]])
+def test_size_of_a_cleared_cache_is_not_restored(process_local):
+    def train(worker):
+        tracker = Tracker()
+        steps = worker.steps(state := {"tracker": tracker, "total": 0}, process_local=process_local)
+        tracker.size = 0
+        tracker.cache.clear()
+        for step in steps:
+            tracker.cache += range(tracker.size, step + 1)
+            tracker.size = step + 1
+            state["total"] += tracker.cache[step]
+        return state["total"]
+
+    check_job(train, step_count=3)
+
+
+def test_changed_program_may_assign_another_number():
+    def train(worker, size):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.size = size
+        for _ in steps:
+            tracker.size += 1
+        return tracker.size
+
+    (first := LocalWorker(2, [9], program="before")).run_job(train, 0)
+    second = LocalWorker(3, program="after")
+    second.snapshot = first.snapshot
+    assert second.run_job(train, 10) == 11
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_reset_before_first_batch")
+def test_list_that_a_step_has_changed_is_kept():
+    def train(worker):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.cache = []
+        for step in steps:
+            tracker.cache.append(step)
+        return tracker.cache
+
+    check_job(train, step_count=2)
