@@ -10,7 +10,13 @@ HEADER = "# API reference\n\nGenerated from the docstrings by `scripts/generate_
 FIRST_NAMES = ["Worker", "Loader", "Batch", "load_state"]
 # Stepmark constructs these classes and calls these members; a job does not.
 INTERNAL_CONSTRUCTORS = {"Worker", "Batch", "Dataset"}
-INTERNAL_MEMBERS = {"get_step_count", "invalidate", "list_verified_objects", "prefetched_count"}
+INTERNAL_MEMBERS = {
+    "get_step_count",
+    "invalidate",
+    "list_verified_objects",
+    "prefetched_count",
+    "save_generators",
+}
 
 
 def format_signature(name, value):

@@ -3,7 +3,7 @@
 import sys
 import time
 import weakref
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Generic, TypeVar
@@ -92,6 +92,9 @@ class StepLoop(Generic[BatchT]):
         if may_continue or not machine.is_at_end() or hasattr(source, "list_verified_objects"):
             source.start(session.step, cursor)
             machine.step_count = source.get_step_count()
+        self._restore_source_generators: Callable[[], None] | None = None
+        if session.step and hasattr(source, "save_generators"):
+            self._restore_source_generators = source.save_generators()
         control = session.run_barrier(0 if replay.reference_steps else UNVERIFIED)
         if restored and assignment.rank == 0:
             self._explain_resume(is_unverified=bool(control & UNVERIFIED))
@@ -103,6 +106,8 @@ class StepLoop(Generic[BatchT]):
         session, machine = self._session, self._session.machine
         if self._restored_generators:  # The code since worker.steps had run before the snapshot.
             set_global_states(self._restored_generators)
+        if self._restore_source_generators:
+            self._restore_source_generators()
         check_lost_variables(session, self._state)
         self._replay.check_restored_state()
         session.cleanup.enter_context(disable_persistent_workers())

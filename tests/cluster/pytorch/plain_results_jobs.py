@@ -1,6 +1,9 @@
 """Jobs for test_plain_results.py."""
 
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import torch
 import torch.distributed as dist
@@ -121,3 +124,23 @@ def train_sharded(worker):
         if variant == "evaluation":
             dist.all_gather_object(values, values[0])
         worker.emit(f"{[value.item() for value in values]}\n".encode())
+
+
+def read_loader_outside_the_loop(worker):
+    """Record the order of a pass after the loop. The first process then kills itself."""
+    from torchdata.stateful_dataloader import StatefulDataLoader
+
+    from stepmark.integrations.torch import TorchLoader
+
+    torch.manual_seed(0)
+    loader = StatefulDataLoader(range(24), 8, shuffle=True)
+    batches = worker.steps({}, TorchLoader(loader))
+    next(iter(loader))
+    for _ in batches:
+        worker.emit(b".")
+    path = Path(worker.args[0])
+    is_first_process = not path.exists()
+    with path.open("a") as file:
+        print(torch.cat(list(loader)).tolist(), file=file)
+    if is_first_process:
+        os.kill(os.getpid(), signal.SIGKILL)

@@ -14,7 +14,7 @@ from torch.utils import data  # noqa: E402
 from torchdata.stateful_dataloader import StatefulDataLoader  # noqa: E402
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler  # noqa: E402
 
-from stepmark import DataError  # noqa: E402
+from stepmark import DataError, MismatchError  # noqa: E402
 from stepmark.data.source import InputContext  # noqa: E402
 from stepmark.integrations.torch import TorchLoader  # noqa: E402
 from stepmark.state.codec.generators import get_global_states, set_global_states  # noqa: E402
@@ -255,3 +255,53 @@ def test_sampler_may_create_its_generator_in_the_first_epoch(create_sampler):
     sampler = create_sampler(RECORDS)
     expected = [list(sampler) for _ in range(EPOCH_COUNT)]
     assert group_by_epoch(check_resumes(create_job, [1, 11, 12, 13, 23, 30])) == expected
+
+
+@pytest.mark.parametrize("num_workers", [0, 1])
+def test_step_may_use_a_generator_that_the_sampler_has_created(num_workers):
+    def create_job():
+        sampler = LazyGeneratorSampler(RECORDS)
+        loader = StatefulDataLoader(RECORDS, 2, sampler=sampler, num_workers=num_workers)
+
+        def run_step(batch):
+            draw = torch.rand(1, generator=sampler.generator).item()
+            return draw, batch.step % 5 != 1 or torch.cat(list(loader)).tolist()
+
+        return loader, run_step
+
+    sampler = LazyGeneratorSampler(RECORDS)
+    batches = check_resumes(create_job, [3, 12, 13, 23])
+    assert group_by_epoch(batches) == [list(sampler) for _ in range(EPOCH_COUNT)]
+    assert len({draw for _, _, (draw, _) in batches}) == len(batches)
+
+
+class ReplacedGeneratorSampler(data.RandomSampler):
+    def set_epoch(self, epoch):
+        self.generator = torch.Generator().manual_seed(epoch)
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="step_iterates_over_late_generator")
+@pytest.mark.parametrize(
+    "create_sampler",
+    [
+        create_seedable_sampler,
+        lambda records: ReplacedGeneratorSampler(records, True, 96, torch.Generator()),
+    ],
+)
+def test_step_may_iterate_over_a_sampler_that_each_epoch_reseeds(create_sampler):
+    def create_job():
+        loader = StatefulDataLoader(RECORDS, 8, sampler=create_sampler(RECORDS))
+        return loader, lambda batch: len(list(loader))
+
+    check_resumes(create_job, [8])
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="step_iterates_over_late_generator")
+def test_pass_before_the_first_batch_may_create_the_generator_of_the_sampler():
+    loader = StatefulDataLoader(RECORDS, 2, sampler=LazyGeneratorSampler(RECORDS))
+    with closing(TorchLoader(loader, EPOCH_COUNT)) as source:
+        source.open(InputContext(0, 1, None, lambda own: [own], lambda *_: None))
+        next(iter(loader))
+        source.fetch_batch()
+        start = 1, deepcopy(source.get_cursor()), get_global_states()
+    run_job(StatefulDataLoader(RECORDS, 2, sampler=LazyGeneratorSampler(RECORDS)), start)

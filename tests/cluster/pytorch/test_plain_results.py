@@ -44,3 +44,11 @@ def test_documented_gradient_sum_leaves_frozen_parameters_unchanged():
     variables["worker"] = SimpleNamespace(all_reduce=torch.clone)
     exec(f"if True:\n{lines[0]}", variables)
     assert torch.equal(model[0].weight, frozen) and not torch.equal(model[1].weight, trained)
+
+
+def test_pass_over_the_loader_before_the_first_batch_applies_once(cluster, tmp_path):
+    pytest.importorskip("torchdata")
+    path = tmp_path / "orders.txt"
+    cluster.run(f"{REPOSITORY / JOBS}:read_loader_outside_the_loop", str(path), workers=1)
+    expected, actual = path.read_text().splitlines()
+    assert actual == expected

@@ -20,6 +20,7 @@ from stepmark.integrations.torch.loader_components import (
     choose_order_seed,
     has_own_order,
     list_generators,
+    list_loop_generators,
 )
 from stepmark.integrations.torch.loader_cursor import (
     LoaderCursor,
@@ -165,7 +166,7 @@ class LoaderBatchReader:
             )
             cursor.generator_states = [
                 generator.get_state().numpy().tobytes()
-                for generator in list_generators(self.loader)
+                for generator in list_loop_generators(self.loader)
             ]
         return encode_cursor(self.cursor)
 

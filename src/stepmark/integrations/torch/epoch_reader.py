@@ -93,6 +93,7 @@ class LoaderEpochReader:
         if self._loader.num_workers:
             self._iterator._shutdown_workers()
         self._iterator, self.has_ended = None, True
+        self._sampler_state.close()
         self._loader.load_state_dict({})  # Releases the loader's reference to the iterator.
 
     @contextmanager

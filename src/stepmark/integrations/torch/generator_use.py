@@ -9,10 +9,15 @@ from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
+import torch
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
 
 from stepmark.data.rules import get_rules_version
-from stepmark.integrations.torch.loader_components import list_components, list_generators
+from stepmark.integrations.torch.loader_components import (
+    list_components,
+    list_generators,
+    list_late_generators,
+)
 from stepmark.integrations.torch.process_seeds import seed_global_generators
 from stepmark.state.codec.generators import get_global_states, set_global_states
 
@@ -50,6 +55,10 @@ class SamplerState:
     """
 
     def __init__(self, loader: Any, seeds: list[int], epoch: int) -> None:
+        self._loader, self._epoch = loader, epoch
+        self._late_states: dict[torch.Generator, torch.Tensor] = {}
+        """For each generator that a sampler has created, the state that is not active."""
+        self._has_started = False
         generators = list_generators(loader)
         # Key the generators by epoch: torchdata does not restore them for later epochs.
         pairs = [
@@ -73,14 +82,38 @@ class SamplerState:
     def activate(self) -> Iterator[None]:
         for sampler, count in zip(self._samplers, self._counts, strict=True):
             sampler.yielded = count
+        earlier_generators = list_late_generators(self._loader) if self._has_started else []
+        self._has_started = True
         self._swap_states()
         try:
             yield
         finally:
+            self._add_late_generators(earlier_generators)
             self._swap_states()
             self._counts = [sampler.yielded for sampler in self._samplers]
+
+    def close(self) -> None:
+        """A generator that a sampler has created continues from this pass in the next one."""
+        for generator, state in self._late_states.items():
+            generator.set_state(state)
+        self._late_states = {}
+
+    def _add_late_generators(self, earlier_generators: list[torch.Generator]) -> None:
+        """Give the loop its own stream from each generator that this pass has begun to use."""
+        states, self._late_states = self._late_states, {}
+        for index, generator in enumerate(list_late_generators(self._loader)):
+            if generator in states:
+                self._late_states[generator] = states[generator]
+            elif generator not in earlier_generators:
+                sequence = np.random.SeedSequence([generator.initial_seed(), self._epoch, index])
+                stream = torch.Generator(generator.device)
+                stream.manual_seed(int(sequence.generate_state(1)[0]))
+                self._late_states[generator] = stream.get_state()
 
     def _swap_states(self) -> None:
         states, self._states = self._states, [g.get_state() for g in self._generators]
         for generator, state in zip(self._generators, states, strict=True):
+            generator.set_state(state)
+        for generator, state in self._late_states.items():
+            self._late_states[generator] = generator.get_state()
             generator.set_state(state)

@@ -1,6 +1,6 @@
 """Lets a torchdata StatefulDataLoader take the place of stepmark.Loader."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -12,6 +12,7 @@ from stepmark.data.batch import Batch
 from stepmark.data.source import InputContext
 from stepmark.errors import UsageError
 from stepmark.integrations.torch.batch_reader import LoaderBatchReader, get_length
+from stepmark.integrations.torch.loader_components import list_loop_generators
 from stepmark.integrations.torch.loader_cursor import RELEASED_DISCARD_COUNT, LoaderCursor
 from stepmark.integrations.torch.loader_resume import LoaderResume
 from stepmark.integrations.torch.prepared_loader import synchronize_seed, unwrap_loader
@@ -103,6 +104,17 @@ class TorchLoader:
             ).run_attempts()
         else:
             ReleasedCursorResume(reader, step, cursor, self._context).run_attempts()
+
+    def save_generators(self) -> Callable[[], None]:
+        """Return a function that resets the loader's generators to their present states."""
+        generators = list_loop_generators(self._loader)
+        states = [generator.get_state() for generator in generators]
+
+        def restore_generators() -> None:
+            for generator, state in zip(generators, states, strict=True):
+                generator.set_state(state)
+
+        return restore_generators
 
     def fetch_batch(self) -> Batch:
         self._invalidate_batch()

@@ -100,6 +100,19 @@ def list_generators(loader: Any) -> list[torch.Generator]:
     return generators
 
 
+def list_late_generators(loader: Any) -> list[torch.Generator]:
+    """Return the samplers' generators that list_generators omits, except for the global one."""
+    known_ids = set(map(id, [torch.default_generator, *list_generators(loader)]))
+    values = (getattr(component, "generator", None) for component in list_components(loader))
+    generators = {id(value): value for value in values if isinstance(value, torch.Generator)}
+    return [value for identity, value in generators.items() if identity not in known_ids]
+
+
+def list_loop_generators(loader: Any) -> list[torch.Generator]:
+    """Return those from which the loop may draw, in the order of a cursor's `generator_states`."""
+    return [*list_generators(loader), *list_late_generators(loader)]
+
+
 def choose_order_seed(loader: Any) -> int | None:
     """Return the seed for the global draws of samplers to which list_generators gave none."""
     return torch.initial_seed() if any(map(_lacks_generator, list_components(loader))) else None

@@ -53,7 +53,7 @@ class LoaderCursor(msgspec.Struct):
         changes: The variables in the worker. None in a cursor of version 0.2.0.
         reports: The latest report of each loader process that has not ended.
         hint: A recent position that precedes these reports.
-        generator_states: The states of the generators of `seeds`, from which the loop may draw too.
+        generator_states: The states of the loader's generators, as the loop sees them.
         endless_epoch: The first epoch after whose last step the loader had further batches.
         discard_count: The batches that are discarded there. It is 0 unless 0.2.0 began the job.
         step_offset: The step of the first position. It is 0 unless earlier batches or epochs had

@@ -19,7 +19,7 @@ from stepmark.data.source import InputContext
 from stepmark.errors import MismatchError
 from stepmark.integrations.torch.batch_reader import LoaderBatchReader
 from stepmark.integrations.torch.generator_use import preserve_global_generators
-from stepmark.integrations.torch.loader_components import can_seek, list_generators
+from stepmark.integrations.torch.loader_components import can_seek, list_loop_generators
 from stepmark.integrations.torch.loader_cursor import (
     LoaderCursor,
     LoaderPosition,
@@ -202,7 +202,7 @@ class LoaderResume:
             return ""
         if names := list_changed_names(self._state_digests, reader.monitor.compute_state_digests()):
             return f"reading earlier batches again would change {join_names(names)}"
-        generators = list_generators(reader.loader)
+        generators = list_loop_generators(reader.loader)
         for generator, state in zip(generators, saved.generator_states, strict=False):
             generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
         return self._compare_variables(attempt, process_digests)
