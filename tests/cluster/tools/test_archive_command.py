@@ -131,6 +131,15 @@ def test_failed_import_continues_from_another_location(archive, cluster, tmp_pat
     assert cluster.read_output() == EXPECTED_OUTPUT
 
 
+def test_failed_import_from_another_location_names_the_first(archive, cluster, tmp_path):
+    first, second = (copy_directory(archive, tmp_path / name) for name in ("first", "second"))
+    for directory in (first, second):
+        flip_byte(directory, min(directory.glob("objects/*")))
+        cluster.run(TARGET, *ARGUMENTS, **OPTIONS, from_archive=directory, exit_code=1)
+    expected = f"of {first}; unless {second} is a copy of that, import it with an empty --dir"
+    assert expected in cluster.read_log()
+
+
 def test_corrupt_object_fails_the_import_until_it_is_restored(archive, cluster, tmp_path):
     damaged = copy_directory(archive, tmp_path / "damaged")
     path = min(damaged.glob("objects/*"))

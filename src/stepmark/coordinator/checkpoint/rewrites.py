@@ -246,7 +246,14 @@ class Rewrites:
             return
         self._damage_counts[source.key] += self._is_archive_at_fault(record, process_id)
         if self._damage_counts[source.key] >= IMPORT_FAILURE_LIMIT:
-            raise StepmarkError(f"cannot import the archive: {self.last_error}")
+            message = f"cannot import the archive: {self.last_error}"
+            if (url := self._context.config.archive_url) and url != record.archive_url:
+                message = (
+                    f"this job imports step {record.get_committed_step()} of {record.archive_url}; "
+                    f"unless {url} is a copy of that, import it with an empty --dir. "
+                    f"As a copy, it fails with: {self.last_error}"
+                )
+            raise StepmarkError(message)
 
     def _is_archive_at_fault(self, record: ControlRecord, process_id: int) -> bool:
         """An agent that has imported nothing may lack the archive's mount."""
