@@ -265,3 +265,5 @@ an order of events that the test no longer meets. [leads.md](bugs/leads.md#windo
 | `tests/ports.py`; the helpers of `test_serving` | A process reserves its block of ports; an argument for options | No assertion changed |
 | `track_state` in `tests/unit/state/helpers.py` | The job's code is the running test's file, as for `create_loop_state`, and no longer every test module | No assertion, input or limit changed. Scanning all test modules 600 times took `test_malformed_structure_...` past its 300 s on a loaded machine. |
 | `test_earlier_outcome_without_a_quorum_...`, `test_stop_is_repeated_until_the_partition_ends` | A real `Job` with a stub client replaces the stub job, because `Job` now confirms outcomes. The first also has `failed`, in generation 1. | Stricter: no assertion changed |
+| `test_rollback_in_format_version_3_defers_the_copy_until_a_commit` | Its record names the launch that committed the step | No assertion changed. A commit of an earlier launch [no longer suffices](bugs/other_archive_forgets_rollback.md). |
+| `test_abandoned_archive_is_completed_by_the_next_launch` | First waits until the launch has reset `is_final`, which now [happens later](bugs/served_job_waits_for_archive.md) | Strict: no assertion changed |

@@ -114,6 +114,7 @@ def test_abandoned_archive_is_completed_by_the_next_launch(reason):
     cluster.shut_down()
     cluster.relaunch_job()
     cluster.run_until(lambda: not cluster.checker.newest.outcome)
+    cluster.run_until(lambda: not cluster.checker.newest.archive.is_final)
     assert not wait_for_final_status(cluster).archive.is_abandoned
     assert cluster.archive_store.list_steps() == [11, 22, 33, 40]
 

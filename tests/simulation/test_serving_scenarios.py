@@ -129,3 +129,53 @@ def test_minority_of_serving_machines_does_not_block_a_resume():
         cluster.start(host)
     cluster.run_until_step(100)
     assert cluster.find_leader().machine.registry.repair_agents
+
+
+def test_restored_outcome_of_a_served_job_needs_no_archive_copy():
+    layout = {"workers": 3, "colocated": True, "coordinators": 1}
+    cluster = start_cluster(**layout, step_count=10, options={"archive_destination": ARCHIVE_URL})
+    cluster.run_to_end()
+    serve_job(cluster)
+    host = cluster.find_leader().host
+    cluster.cut_power(host)
+    for agent in cluster.list_nodes("agent"):
+        cluster.crash_node(agent)
+    cluster.launch_id += 1
+    host.has_target = True
+    cluster.start(host)
+    cluster.run_until(lambda: cluster.checker.newest.cleared_outcome)
+    for agent in cluster.list_nodes("agent"):  # The machine has --agents 0.
+        cluster.crash_node(agent)
+    cluster.launch_id -= 1
+    cluster.start(*(other for other in cluster.hosts if other is not host))
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader().get_status().state == "finished"
+
+
+def test_launch_that_stops_before_its_ranks_are_assigned_archives_its_outcome():
+    cluster = start_cluster(step_count=10, options={"archive_destination": ARCHIVE_URL})
+    cluster.run_to_end()
+    cluster.shut_down()
+    cluster.relaunch_job()
+    cluster.crash_node(cluster.list_nodes("agent")[0])
+    cluster.run_until(lambda: cluster.checker.newest.cleared_outcome)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.run_until(lambda: cluster.checker.newest.archive.is_final)
+    assert cluster.archive_store.record.outcome.state == "stopped"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_serving_leader_does_not_report_its_outcome_to_a_majority_with_a_target():
+    cluster = start_cluster(workers=2, spares=1, colocated=True, coordinators=1, step_count=10)
+    cluster.run_to_end()
+    serve_job(cluster)
+    hosts = [host for host in cluster.hosts if host is not cluster.find_leader().host]
+    cluster.cut_power(*hosts)
+    cluster.launch_id += 1
+    for host in hosts:
+        host.has_target = True
+        cluster.start(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    status = cluster.find_leader().get_status()
+    assert cluster.launch_id in cluster.checker.newest.launch_ids or status.superseded_launch_ids

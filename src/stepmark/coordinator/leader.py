@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from stepmark.coordinator.archive.schedule import ArchiveSchedule
+from stepmark.coordinator.archive.schedule import ArchiveSchedule, reopen_archive
 from stepmark.coordinator.checkpoint.committer import Committer
 from stepmark.coordinator.checkpoint.local_sets import SetCommit
 from stepmark.coordinator.checkpoint.placement import StorageMap
@@ -87,6 +87,8 @@ class Leader:
         self._must_stop = False
         self._outcome: Outcome | None = None
         """Decided, and perhaps not yet committed."""
+        self._is_outcome_kept = False
+        """Whether _outcome is that of the previous launch, whose last archive copy has ended."""
 
     def get_outcome(self) -> Outcome | None:
         """Return the committed outcome if it applies to this launch."""
@@ -171,10 +173,11 @@ class Leader:
         """
         record = self.record
         outcome = record.outcome or record.cleared_outcome
-        if outcome is None or self.group or self.get_outcome():
+        if outcome is None or self.group or self._outcome or self.get_outcome():
             return
         if self._context.config.target is None or is_job_served(self._context, record):
             self._end_job(outcome.state, outcome.message, outcome.blocking)
+            self._is_outcome_kept = True
 
     def _advance_job(self, now: float) -> LeaderDecision:
         context, record = self._context, self.record
@@ -325,6 +328,8 @@ class Leader:
         outcome = self.get_outcome() or self._outcome
         if outcome != record.outcome:
             finished = outcome is not None and outcome.state == "finished"
+            if record.cleared_outcome and not self._is_outcome_kept:
+                record = replace(record, archive=reopen_archive(record.archive))
             record = replace(record, cleared_outcome=None if outcome else record.outcome)
             record = replace(record, outcome=outcome, finished=finished, running_generation=0)
             if outcome and outcome.state == "finished":

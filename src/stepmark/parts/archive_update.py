@@ -85,14 +85,14 @@ class ArchiveUpdate:
         """This chooses the epoch of the copy's id."""
         sizes = self._directory.list_sizes()
         # A refused copy writes nothing, unless the archive changes between the two listings.
-        _, base = self._read_base(sizes, work.version, work.state)
+        _, base, _ = self._read_base(sizes, work.version, work.state)
         is_own = base.job_id == self._id.job_id
         if is_own and get_untracked_time(base) not in (None, *work.commit_times):
             raise UsageError(describe_untracked_history(self._directory.url))
         self._id = self._id._replace(epoch=self._choose_epoch(sizes, base))
         self._directory.write(WRITER_NAME + self._id.format_suffix(), b"\n")
         sizes = self._list_unless_fenced()
-        base_id, base = self._read_base_or_withdraw(sizes, work.version, work.state)
+        base_id, base, deleted_time = self._read_base_or_withdraw(sizes, work.version, work.state)
         self._delete_files(self._list_older_files(sizes, WRITER_NAME))
         files = self._directory.list_sizes(OBJECT_DIRECTORY)
         named = {get_file_name(o) for c in base.checkpoints[-2:] for o in c.list_objects()}
@@ -108,7 +108,7 @@ class ArchiveUpdate:
 
         outputs = {rank: tuple(takewhile(is_present, s)) for rank, s in base.outputs.items()}
         later_outputs = {rank: s[len(outputs[rank]) :] for rank, s in base.outputs.items()}
-        return ArchiveInventory(self._id.epoch, outputs, objects, later_outputs)
+        return ArchiveInventory(self._id.epoch, outputs, objects, later_outputs, deleted_time)
 
     def check_writer_file(self) -> None:
         """Call it before an object is read: it fails quickly if the write would be useless."""
@@ -142,7 +142,7 @@ class ArchiveUpdate:
     def publish_copy(self, work: PublishCopy) -> None:
         """Call it at most once for an id."""
         addition = work.addition
-        _, base = self._read_base_or_withdraw(
+        _, base, _ = self._read_base_or_withdraw(
             self._list_unless_fenced(), addition.version, work.state
         )
         intact = {stored.digest: stored.archive_suffix for stored in addition.iterate_objects()}
@@ -200,7 +200,7 @@ class ArchiveUpdate:
 
     def _read_base_or_withdraw(
         self, sizes: Mapping[str, int], version: Version, state: ArchiveState
-    ) -> tuple[CopyId, ControlRecord]:
+    ) -> tuple[CopyId, ControlRecord, float]:
         """The writer file of a refused copy must not fence the archive's own job."""
         try:
             return self._read_base(sizes, version, state)
@@ -210,13 +210,16 @@ class ArchiveUpdate:
 
     def _read_base(
         self, sizes: Mapping[str, int], version: Version, state: ArchiveState
-    ) -> tuple[CopyId, ControlRecord]:
-        """Return the newest record, without what the job has rolled back since."""
+    ) -> tuple[CopyId, ControlRecord, float]:
+        """Return the newest record, without what the job has rolled back since.
+
+        The last value is ArchiveInventory.rolled_back_time.
+        """
         ids = list_copy_ids(sizes, RECORD_NAME)
         base = self._archive.read_record(ids[-1], sizes) if ids else _EMPTY_RECORD
         if not ids or compute_origin(base).is_origin_of(state):
             self._check_published(0, state)
-            return max(ids, default=COMMAND_COPY), base
+            return max(ids, default=COMMAND_COPY), base, 0.0
         if base.job_id != self._id.job_id:
             raise self._create_other_job_error()
         if not state.is_descendant_of(base.archive):
@@ -230,10 +233,11 @@ class ArchiveUpdate:
                 f"{OTHER_ARCHIVE_ADVICE}"
             )
         self._check_published(base.version.sequence, state)
+        newest = base.get_newest_checkpoint()
         for sequence, step in state.rollbacks:
             if sequence >= base.version.sequence:
                 base = base.truncate_history(step)
-        return ids[-1], base
+        return ids[-1], base, newest.unix_time if newest and newest not in base.checkpoints else 0.0
 
     def _check_published(self, sequence: int, state: ArchiveState) -> None:
         """The cluster has released milestones on account of the last copy, so it must be there."""

@@ -65,6 +65,8 @@ class ArchiveInventory(Struct, frozen=True):
     """By digest, the size and the suffix of each file that the new checkpoint may name."""
     later_outputs: dict[int, tuple[OutputSegment, ...]] = field(default_factory=dict)
     """By rank, the archived segments that follow those of outputs."""
+    rolled_back_time: float = 0.0
+    """The unix_time of the newest checkpoint if the copy would delete it for a rollback, or 0."""
 
 
 class ArchiveOrigin(NamedTuple):

@@ -213,7 +213,7 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
 
     url: str = ""
     step: int | None = None
-    """Of the newest checkpoint at url."""
+    """Of the newest checkpoint at url. None if the job has rolled that checkpoint back."""
     unix_time: float = 0.0
     """When that checkpoint was committed."""
     elapsed_seconds: float = 0.0
@@ -235,8 +235,9 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
     """Objects that the record has retired, and that stay on disk while the copy reads them."""
 
     def __post_init__(self) -> None:
-        """Format version 3 shows only that some record was written."""
-        if self.step is not None and not self.published_sequence:
+        """Format version 3 shows only that some record was written. A rollback may clear step."""
+        has_record = self.step is not None or (self.rollbacks and self.unix_time)
+        if has_record and not self.published_sequence:
             force_setattr(self, "published_sequence", 1)
 
     def is_descendant_of(self, other: Self) -> bool:

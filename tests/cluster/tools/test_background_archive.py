@@ -181,6 +181,36 @@ def test_readers_refuse_a_url_with_a_password(read_archive):
         read_archive("memory://user:hunter2@archive/run")
 
 
+@pytest.mark.parametrize("has_committed_elsewhere", [False, True])
+def test_refused_launch_applies_no_rollback_to_an_archive_at_another_url(
+    has_committed_elsewhere, cluster, tmp_path
+):
+    archive, arguments = tmp_path / "archive", (TARGET, STEP_COUNT, tmp_path)
+    options = {**OPTIONS, "keep_checkpoints": 100}
+    cluster.run(*arguments, **options, archive=archive)
+    expected_checkpoints = list_checkpoints("--archive", archive)
+    run_command("rollback", "--step", 11, "--dir", cluster.run_dir)
+    if has_committed_elsewhere:
+        cluster.run(*arguments, **options, archive=tmp_path / "other")
+    else:
+        archive = archive.rename(tmp_path / "moved")
+    record = read_archive_record(str(archive))
+    cluster.run(TARGET, STEP_COUNT + 1, tmp_path, **options, archive=archive, exit_code=1)
+    assert list_checkpoints("--archive", archive) == expected_checkpoints
+    assert read_archive_record(str(archive)) == record
+    cluster.run(*arguments, **options, archive=archive)
+    assert read_archive_record(str(archive)).archive.rollbacks
+
+
+def test_refused_launch_after_a_rollback_fills_a_new_archive(cluster, tmp_path):
+    options = {**OPTIONS, "keep_checkpoints": 100}
+    cluster.run(TARGET, STEP_COUNT, tmp_path, **options, archive=tmp_path / "first")
+    run_command("rollback", "--step", 11, "--dir", cluster.run_dir)
+    archive = tmp_path / "second"
+    cluster.run(TARGET, STEP_COUNT + 1, tmp_path, **options, archive=archive, exit_code=1)
+    assert list(list_checkpoints("--archive", archive)) == [11]
+
+
 def test_rollback_changes_the_archive_only_once_the_job_commits_again(cluster, tmp_path):
     archive, arguments = tmp_path / "archive", (TARGET, STEP_COUNT, tmp_path)
     options = {**OPTIONS, "archive": archive, "keep_checkpoints": 100}

@@ -10,10 +10,11 @@ from stepmark.coordinator.archive.checkpoint_copy import CheckpointCopy
 from stepmark.coordinator.checkpoint.placement import StorageMap
 from stepmark.coordinator.checkpoint.retention import retire_checkpoints
 from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.scheduling.launches import is_recovery
 from stepmark.errors import UsageError
 from stepmark.protocol.agent import ArchiveTask
 from stepmark.protocol.archive import CopyObject
-from stepmark.quorum.record import NO_VERSION, Checkpoint, ControlRecord, ObjectKey
+from stepmark.quorum.record import NO_VERSION, ArchiveState, Checkpoint, ControlRecord, ObjectKey
 
 MAX_RETRY_DOUBLINGS = 5
 NONCE_BITS = 32
@@ -48,6 +49,8 @@ class ArchiveSchedule:
         self._blocked_time = -math.inf
         self._outdated_version = NO_VERSION
         """The write that follows this record notes the end of a copy."""
+        self._rolled_back_time = 0.0
+        """Of the last inventory, until a copy is complete. A new URL may hold an old archive."""
 
     def get_tasks(self) -> dict[int, ArchiveTask]:
         return self.copy.get_tasks() if self.copy else {}
@@ -93,6 +96,9 @@ class ArchiveSchedule:
             return
         if copy := self.copy:
             self._advance_copy(now, record, storage, copy)
+        if self._rolled_back_time and not self._may_apply_rollbacks(record):
+            self._set_copy(None)
+            return
         if now >= self._retry_time:
             self._start_attempt(now, record, storage, elapsed_seconds)
         copy = self.copy
@@ -114,11 +120,13 @@ class ArchiveSchedule:
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
         """Note a copy that has ended. The caller must propose the result."""
         state, final_error, self._final_error = record.archive, self._final_error, ""
-        if record.outcome is None and state.is_final:
-            # The archive shows the previous launch's outcome until the next copy.
-            state = replace(state, is_final=False, final_error="", elapsed_seconds=-math.inf)
+        if record.outcome is None and record.cleared_outcome is None:
+            state = reopen_archive(state)
         if self._url and state.url != self._url:
             state = replace(state, url=self._url, step=None, unix_time=0.0, published_sequence=0)
+        if self._rolled_back_time and not self._may_apply_rollbacks(record):
+            state = replace(state, step=None, unix_time=self._rolled_back_time)
+            state = replace(state, published_sequence=state.published_sequence or 1)
         if record is not self._committed or not self.copy:
             state = replace(state, source_keys=self._list_source_keys(record))
         if self.copy and self.copy.published:
@@ -136,16 +144,18 @@ class ArchiveSchedule:
         return replace(record, archive=state)
 
     def _is_deferred(self, record: ControlRecord) -> bool:
-        """The copy after a rollback deletes the later milestones, so it waits for a new commit."""
+        """Whether the archive is known to hold rolled-back checkpoints that must stay for now."""
         state = record.archive
         is_rolled_back = state.rollbacks and state.unix_time and state.step is None
-        has_finished = record.outcome and record.outcome.state == "finished"
-        return bool(
-            is_rolled_back
-            and state.url == self._url
-            and not has_finished
-            and record.get_committed_step() == state.rollbacks[-1][1]
-        )
+        is_known = is_rolled_back and state.url == self._url
+        return bool(is_known and not self._may_apply_rollbacks(record))
+
+    def _may_apply_rollbacks(self, record: ControlRecord) -> bool:
+        """That deletes archived milestones, so this launch must first commit a step or finish."""
+        if record.outcome and record.outcome.state == "finished":
+            return True
+        is_at_target = record.get_committed_step() == record.archive.rollbacks[-1][1]
+        return not is_at_target and is_recovery(self._context, record)
 
     def _list_source_keys(self, record: ControlRecord) -> tuple[ObjectKey, ...]:
         """Return the objects that record retires although the copy reads them, or is about to.
@@ -169,6 +179,7 @@ class ArchiveSchedule:
             "archive", step=step, seconds=seconds, archived_bytes=copy.written_bytes
         )
         self._error, self._failure_count, self._outdated_version = "", 0, record.version
+        self._rolled_back_time = 0.0
         self._set_copy(None)
         checkpoints = tuple(
             replace(c, is_milestone=False) if c.step == step else c for c in record.checkpoints
@@ -201,6 +212,8 @@ class ArchiveSchedule:
             return
         copy.checkpoint = current
         copy.collect_results(now, record, storage)
+        if copy.inventory:
+            self._rolled_back_time = copy.inventory.rolled_back_time
         if copy.failure and not copy.get_tasks() and self._retry_time == math.inf:
             self._handle_failure(now, current.step, copy.failure.error)
 
@@ -265,6 +278,13 @@ class ArchiveSchedule:
         self._context.archiving_step = copy.checkpoint.step if copy else None
         if copy is None:
             self._ranking.clear_exclusions()
+
+
+def reopen_archive(state: ArchiveState) -> ArchiveState:
+    """The archive shows the previous launch's outcome until the next copy."""
+    if not state.is_final:
+        return state
+    return replace(state, is_final=False, final_error="", elapsed_seconds=-math.inf)
 
 
 def _list_required(record: ControlRecord) -> list[Checkpoint]:
