@@ -224,7 +224,8 @@ def test_digest_of_an_instance_covers_exactly_the_elements_of_its_views(tmp_path
 def test_value_that_exposes_no_contents_is_named_once(caplog):
     for _ in range(2):
         compute_digest([Record(zlib.compressobj()), Record(1)])
-    assert [record.args for record in caplog.records] == [("zlib.Compress",)]
+    records = [record for record in caplog.records if record.threadName == "MainThread"]
+    assert [record.args for record in records] == [("zlib.Compress",)]
 
 
 def test_digest_covers_ids_and_values_that_are_no_batch():

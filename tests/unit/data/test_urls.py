@@ -74,7 +74,9 @@ def test_server_without_range_requests_is_refused(tmp_path, server):
 def test_missing_http_file_is_not_retried(tmp_path, server, caplog):
     with pytest.raises(DataError, match="no file matches"):
         read_ids(f"{server.url}/absent.jsonl", tmp_path)
-    assert "retrying" not in caplog.text
+    assert not [
+        message for message in caplog.messages if "retrying" in message and server.url in message
+    ]
 
 
 @pytest.mark.parametrize("prefix", ["", "simplecache::"])

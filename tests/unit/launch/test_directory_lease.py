@@ -4,6 +4,7 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -56,7 +57,8 @@ def test_expired_lease_is_taken_over(tmp_path, monkeypatch, is_file_empty):
 
 def test_restart_on_the_same_mount_does_not_wait(tmp_path, monkeypatch):
     first = acquire_without_renewal(tmp_path)
-    monkeypatch.setattr(time, "sleep", pytest.fail)
+    clock = SimpleNamespace(time=time.time, monotonic=time.monotonic, sleep=pytest.fail)
+    monkeypatch.setattr(lease, "time", clock)  # Other tests' threads keep the real module.
     with closing(DirectoryLease(tmp_path)), pytest.raises(StepmarkError, match="has taken over"):
         first.check_ownership()
 

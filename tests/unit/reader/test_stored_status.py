@@ -1,5 +1,7 @@
 import shutil
+import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -63,9 +65,11 @@ def test_reader_waits_for_the_end_of_a_write_back(tmp_path, monkeypatch):
     for node_id, (version, step) in enumerate([((1, 1), 7), ((1, 2), 14), ((2, 2), 14)], 1):
         write_record(tmp_path / f"storage-{node_id}", node_id, Version(*version), step)
     assert disk.wait_for_committed_record(tmp_path, 0).checkpoints[-1].step == 7
-    monkeypatch.setattr(
-        disk.time, "sleep", lambda _: write_record(tmp_path / "storage-2", 2, Version(2, 2), 14)
+    clock = SimpleNamespace(
+        monotonic=time.monotonic,
+        sleep=lambda _: write_record(tmp_path / "storage-2", 2, Version(2, 2), 14),
     )
+    monkeypatch.setattr(disk, "time", clock)  # Other tests' threads keep the real module.
     assert disk.wait_for_committed_record(tmp_path, 60).checkpoints[-1].step == 14
 
 

@@ -88,7 +88,8 @@ def test_repeated_warning_is_logged_once(caplog):
     for number in range(3):
         warnings.log_warning("first %d", number)
         warnings.log_warning("second %d", number)
-    assert caplog.messages == ["first 0", "second 0"]
+    messages = [record.getMessage() for record in caplog.records if record.name == __name__]
+    assert messages == ["first 0", "second 0"]
 
 
 def test_restart_on_a_full_disk_reuses_the_space_of_the_last_staging_directory(

@@ -73,4 +73,7 @@ def test_server_that_closes_as_a_connection_arrives_logs_no_error(caplog):
                 await server.aclose()
 
     asyncio.run(close_server(create_listener("127.0.0.1", 0)))
-    assert not caplog.records
+    # The storage servers of earlier tests still scrub in their threads.
+    assert not [
+        record for record in caplog.records if not record.name.startswith("stepmark.storage")
+    ]
