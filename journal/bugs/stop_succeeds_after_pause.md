@@ -14,5 +14,6 @@ records, a failure that no record holds.
 **Test.** `test_stop_accepts_only_an_outcome_as_new_as_a_quorum` in `tests/unit/cli/test_repeated_commands.py`. The
 tester's script passes.
 
-**Cost.** `stop` exits 1 if it never reaches a leader with a quorum, even if its request has stopped the job. On a
+**Cost.** `stop` exits 1 if it reaches neither a leader with a quorum nor the one that committed the outcome after its
+request ([stop_fails_after_failover.md](stop_fails_after_failover.md)), even if that request has stopped the job. On a
 failed job without a quorum, `stop` and `checkpoint` wait for `--timeout`, or until 30 s after the machines exit.

@@ -165,3 +165,28 @@ def test_status_says_that_the_data_of_a_terminating_machine_cannot_be_moved():
     set_disks_full(cluster, False)
     cluster.run_until(lambda: not get_status(cluster).draining)
     assert get_status(cluster).drain_error == ""
+
+
+def test_successor_confirms_its_outcome_to_the_client_after_losing_its_quorum():
+    cluster = start_cluster(step_count=1000)
+    cluster.cut_power(cluster.find_leader().host)
+    cluster.send_command(Command("stop", client_id=7))
+    cluster.run_until(lambda: any(s.state == "stopped" for s in cluster.list_statuses()))
+    successor = cluster.find_leader()
+    for node in cluster.list_nodes("storage"):
+        node.kill()
+    cluster.run_for(LONG_WAIT_SECONDS)
+    status = successor.get_status()
+    assert (status.state, status.has_quorum) == ("stopped", False)
+    assert status.confirmed_client_ids == (7,)
+
+
+def test_outcome_is_not_confirmed_to_a_client_whose_command_follows_the_proposal():
+    cluster = start_cluster(step_count=1000)
+    machine = cluster.find_leader().machine
+    cluster.send_command(Command("stop", client_id=7))
+    cluster.run_until(lambda: machine.leader._outcome)
+    assert get_status(cluster).confirmed_client_ids == ()  # It is not yet committed.
+    machine.handle_message(machine._clock, Command("stop", client_id=8))
+    cluster.run_until(lambda: get_status(cluster).state == "stopped")
+    assert get_status(cluster).confirmed_client_ids == (7,)

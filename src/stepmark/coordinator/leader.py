@@ -87,6 +87,8 @@ class Leader:
         self._must_stop = False
         self._outcome: Outcome | None = None
         """Decided, and perhaps not yet committed."""
+        self._outcome_client_ids: tuple[int, ...] = ()
+        """The clients whose commands arrived before _outcome was decided."""
         self._is_outcome_kept = False
         """Whether _outcome is that of the previous launch, whose last archive copy has ended."""
 
@@ -99,6 +101,14 @@ class Leader:
             return outcome
         is_accepted = not {"replay", "dataset"}.isdisjoint(context.config.allowed_changes)
         return outcome if outcome.blocking and not is_accepted else None
+
+    def list_confirmed_client_ids(self) -> tuple[int, ...]:
+        """Return the clients for which the outcome cannot be that of an earlier launch.
+
+        A quorum has accepted it since their commands arrived. It is not enough that the
+        acceptances arrived later: they may have been delayed during a whole other launch.
+        """
+        return self._outcome_client_ids if self.get_outcome() else ()
 
     def handle_confirmation(self, reply: FragmentsConfirmed) -> bool:
         """Return whether the reply calls for a decision before the next tick."""
@@ -284,6 +294,8 @@ class Leader:
         message: str = "",
         blocking: bool = False,
     ) -> None:
+        if not (self._outcome or self.get_outcome()):
+            self._outcome_client_ids = tuple(self._operations.client_ids)
         launch_ids = list_launcher_ids(self._context)
         if is_launch_recorded(self._context, self.record):  # Some may be cut off from this leader.
             launch_ids = tuple(sorted({*launch_ids, *self.record.launch_ids}))

@@ -5,6 +5,7 @@ keeps an edit of the checkpoints, and only during its term.
 """
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,17 +19,20 @@ from stepmark.quorum.record_size import can_retain
 EDIT_ACTIONS = ("pin", "unpin", "rollback")
 MAX_RECORDED_EDITS = 32
 """A command finds its edit in the record unless this many follow within one of its polls."""
+MAX_CLIENT_IDS = 32
 
 
 class _Request(NamedTuple):
     command: Command
-    """With a generation of 0."""
+    """With a generation and a client_id of 0."""
     launch_id: int = 0
     """drain: of the machine's launcher. Its successor is not drained."""
 
 
 class Operations:
     def __init__(self, info: NodeInfo, registry: Registry) -> None:
+        self.client_ids: deque[int] = deque(maxlen=MAX_CLIENT_IDS)
+        """Of the latest senders of requests."""
         self._info = info
         self._registry = registry
         self._requests: dict[_Request, int] = {}
@@ -48,6 +52,8 @@ class Operations:
         if command.action in EDIT_ACTIONS:
             self._edit = command if is_leader else None
             return
+        if command.client_id and command.client_id not in self.client_ids:
+            self.client_ids.append(command.client_id)
         accepted = (report.accepted.generation for report in self._registry.storage.values())
         # A client's first message precedes its first reply, so it has no generation.
         generation = command.generation or max(accepted, default=0)
@@ -56,7 +62,7 @@ class Operations:
             processes = self._list_processes()
             launch_ids = {info.launch_id for info in processes if info.machine == command.machine}
         for launch_id in launch_ids:
-            request = _Request(replace(command, generation=0), launch_id)
+            request = _Request(replace(command, generation=0, client_id=0), launch_id)
             self._requests[request] = max(generation, self._requests.get(request, 0))
 
     def discard_ended_requests(self, record: ControlRecord) -> None:

@@ -40,6 +40,7 @@ def add_leader_status(
         message=message,
         is_leader=True,
         ended_launch_ids=_list_ended_launch_ids(context, leader),
+        confirmed_client_ids=leader.list_confirmed_client_ids(),
         step=max(status.step, group.step if group and state != "stopped" else 0),
         committed_step=0 if leader.rewrites.import_count else status.committed_step,
         step_count=group.step_count if group else None,

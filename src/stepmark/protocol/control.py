@@ -161,6 +161,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """They have this job's --join, but their directories belong to another job."""
     superseded_launch_ids: tuple[int, ...] = ()
     """If not empty, a final state applies only to these launchers: the others are a new launch."""
+    confirmed_client_ids: tuple[int, ...] = ()
+    """The leader proposed its committed outcome after it had received these clients' commands."""
 
     def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
         """error is that of a copy which the leader is still retrying."""
@@ -214,6 +216,8 @@ class Command(Struct, frozen=True, tag=True):
     """The edit applies only while this is the record's last one."""
     job_id: int = 0
     """Only that job obeys it. 0 while no job exists."""
+    client_id: int = 0
+    """Random, or 0 if the sender does not read JobStatus.confirmed_client_ids."""
 
 
 class RecordRequest(Struct, frozen=True, tag=True):

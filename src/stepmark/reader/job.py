@@ -1,5 +1,6 @@
 """A job as commands see it: through its run directory, or through its coordinators."""
 
+import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -107,6 +108,7 @@ class Job:
         self._client = ControlClient(
             coordinators, credentials, leader_wait_seconds=wait_seconds, job_id=job_id
         )
+        self._client_id = 1 + secrets.randbits(62)
         self._leader_status: JobStatus | None = None
         self._quorum_version: Version | None = None
         """The record version of the last reply that had a quorum."""
@@ -155,6 +157,7 @@ class Job:
             return self._client.get_status(include_nodes=False, commands=commands)
 
     def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
+        commands = [replace(command, client_id=self._client_id) for command in commands]
         with self._lock:
             status = self._client.get_status(commands=commands)
             if self.local_dir is None:
@@ -267,9 +270,11 @@ class Job:
 
         Machines exit at the job's end, so an outcome needs no quorum of its own if it is at least
         as new as a reply that had one. Before such a reply, only a query gets the last known one.
+        An outcome that was proposed after this client's command counts as such a reply.
         """
         version = Version(status.generation, status.record_sequence)
-        if status.has_quorum:
+        is_own_outcome = self._client_id in status.confirmed_client_ids
+        if status.has_quorum or (is_own_outcome and self._quorum_version is None):
             self._quorum_version = version
         if status.state not in FINAL_STATES:
             return status

@@ -200,3 +200,19 @@ def test_stop_reports_at_once_that_no_leader_can_be_elected():
 def test_query_gets_the_last_known_outcome_without_a_quorum(state):
     reply = JobStatus(state=state, generation=1)
     assert create_remote_job(lambda: reply).get_status() == reply
+
+
+def test_stop_accepts_an_outcome_that_was_proposed_after_its_own_request():
+    stopped = JobStatus(state="stopped", generation=2, is_leader=True)
+    client_ids = []
+
+    def get_status(commands):
+        client_ids.append(commands[0].client_id)
+        assert len(client_ids) <= 2
+        confirmed_id = client_ids[0] + (len(client_ids) == 1)  # First, that of another client.
+        return replace(stopped, confirmed_client_ids=(confirmed_id,))
+
+    job = Job([("a", 1)], Credentials("token"), None)
+    job._client.get_status = get_status
+    operate.stop_job.__wrapped__(job)
+    assert len(client_ids) == 2
