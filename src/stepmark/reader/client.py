@@ -96,6 +96,13 @@ class ControlClient:
         replies = self._find_leader([RecordRequest()], RecordReply)
         return [reply for reply in replies if reply.encoded_record]
 
+    def get_addresses(self) -> set[Address]:
+        return set(self._addresses)
+
+    def add_addresses(self, addresses: Iterable[Address]) -> None:
+        """They are asked until a reply lists the coordinators. Any thread may call it."""
+        self._addresses = self._addresses.union(addresses)
+
     def are_coordinators_refusing(self, excluded: Iterable[Address]) -> bool:
         """Whether others are known, and each refused the connection of its last request."""
         addresses = self._addresses.difference(excluded)

@@ -19,7 +19,12 @@ from stepmark.protocol.text import join_names
 from stepmark.protocol.timeline_builder import add_failure_history
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Version
-from stepmark.reader.client import LEADER_WAIT_SECONDS, TIMEOUT_SECONDS, ControlClient
+from stepmark.reader.client import (
+    GRACE_SECONDS,
+    LEADER_WAIT_SECONDS,
+    TIMEOUT_SECONDS,
+    ControlClient,
+)
 from stepmark.reader.disk import (
     DiskFragmentSource,
     find_accepted_step,
@@ -108,6 +113,10 @@ class Job:
         self._client = ControlClient(
             coordinators, credentials, leader_wait_seconds=wait_seconds, job_id=job_id
         )
+        self._renewal_client = ControlClient(
+            coordinators, credentials, leader_wait_seconds=GRACE_SECONDS
+        )
+        self._renewal_lock = threading.Lock()
         self._client_id = 1 + secrets.randbits(62)
         self._leader_status: JobStatus | None = None
         self._quorum_version: Version | None = None
@@ -135,6 +144,7 @@ class Job:
 
     def close(self) -> None:
         self._client.close()
+        self._renewal_client.close()
         self._remote_source.close()
 
     @contextmanager
@@ -155,6 +165,18 @@ class Job:
         """Return a coordinator's own answer, without the nodes; None if none answers."""
         with self._lock:
             return self._client.get_status(include_nodes=False, commands=commands)
+
+    def renew_leases(self, commands: Sequence[Command]) -> None:
+        """Like send_commands, but wait neither for a silent leader nor for another thread's poll.
+
+        Either wait is as long as the lease of a `read` command.
+        """
+        with self._renewal_lock:
+            client = self._renewal_client
+            client.job_id = self._client.job_id or client.job_id
+            client.add_addresses(self._client.get_addresses())
+            if status := client.get_status(include_nodes=False, commands=commands):
+                self._client.add_addresses(status.coordinators)
 
     def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
         commands = [replace(command, client_id=self._client_id) for command in commands]

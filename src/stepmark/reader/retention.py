@@ -21,7 +21,7 @@ def keep_readable(job: Job, step: int | None = None) -> Iterator[None]:
 
     def renew_periodically() -> None:
         while not is_done.wait(RENEWAL_SECONDS):
-            job.send_commands(commands)
+            job.renew_leases(commands)
 
     # A read that starts after the end does not delay the exit, or a polling client would forever.
     status = job.send_commands(commands)

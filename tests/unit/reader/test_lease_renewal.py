@@ -1,0 +1,56 @@
+"""The renewal of a reader's leases while the leading coordinator is silent."""
+
+import queue
+import threading
+from contextlib import contextmanager
+
+from stepmark.protocol.control import Command, JobStatus
+from stepmark.reader import client, retention
+from stepmark.reader import job as job_module
+from stepmark.reader.job import Job
+from stepmark.transport.handshake import Credentials
+from stepmark.transport.pool import ConnectionPool
+
+LEADER, STANDBY = ("leader", 1), ("standby", 1)
+TEST_TIMEOUT_SECONDS = 60.0
+
+
+def test_renewals_wait_neither_for_a_silent_leader_nor_for_a_poll(monkeypatch):
+    """Only the leader's reply names the standby. No connection is opened."""
+    is_leader_silent, is_test_over = threading.Event(), threading.Event()
+    standby_commands = queue.SimpleQueue()
+
+    @contextmanager
+    def borrow_connection(_pool, address, _timeout_seconds):
+        if address == LEADER and is_leader_silent.is_set():
+            is_test_over.wait()
+        yield address
+
+    def send_message(address, message):
+        if address == STANDBY and is_leader_silent.is_set() and isinstance(message, Command):
+            standby_commands.put(message)
+
+    monkeypatch.setattr(ConnectionPool, "borrow_connection", borrow_connection)
+    monkeypatch.setattr(client, "send_message", send_message)
+    status = JobStatus(state="running", job_id=7, coordinators=(LEADER, STANDBY))
+    monkeypatch.setattr(client, "receive_message", lambda *_: status)
+    monkeypatch.setattr(retention, "RENEWAL_SECONDS", 0.01)
+    long_seconds = 2 * TEST_TIMEOUT_SECONDS
+    monkeypatch.setattr(job_module, "TIMEOUT_SECONDS", long_seconds)
+    job = Job([LEADER], Credentials("token"), None)
+    job._client._timeout_seconds = job._renewal_client._timeout_seconds = long_seconds
+    send_commands = job.send_commands
+
+    def send_commands_and_silence_leader(commands):
+        reply = send_commands(commands)
+        if commands:  # The last request before the renewals start.
+            is_leader_silent.set()
+        return reply
+
+    job.send_commands = send_commands_and_silence_leader
+    with retention.keep_readable(job), job._lock:  # A poll holds the lock.
+        try:
+            commands = [standby_commands.get(timeout=TEST_TIMEOUT_SECONDS) for _ in range(5)]
+        finally:
+            is_test_over.set()
+    assert {(command.action, command.job_id) for command in commands} == {("read", 7)}
