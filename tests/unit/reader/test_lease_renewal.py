@@ -18,6 +18,7 @@ TEST_TIMEOUT_SECONDS = 60.0
 def test_renewals_wait_neither_for_a_silent_leader_nor_for_a_poll(monkeypatch):
     """Only the leader's reply names the standby. No connection is opened."""
     is_leader_silent, is_test_over = threading.Event(), threading.Event()
+    earlier_threads = set(threading.enumerate())
     standby_commands = queue.SimpleQueue()
 
     @contextmanager
@@ -53,4 +54,7 @@ def test_renewals_wait_neither_for_a_silent_leader_nor_for_a_poll(monkeypatch):
             commands = [standby_commands.get(timeout=TEST_TIMEOUT_SECONDS) for _ in range(5)]
         finally:
             is_test_over.set()
+    for thread in set(threading.enumerate()) - earlier_threads:  # They use the stubs.
+        if thread.is_alive():  # Another test's thread may be about to start one.
+            thread.join(TEST_TIMEOUT_SECONDS)
     assert {(command.action, command.job_id) for command in commands} == {("read", 7)}
