@@ -1,20 +1,16 @@
-Status: open for values other than numbers, for fields of nested instances, and for a changed program or an earlier release's checkpoint.
+Status: open, except for an override of `train()`.
 
-# Code before the first batch overwrote restored attributes
+# Code before the first batch overwrites restored attributes
 
 **Found by** the tester of the worker library, a model. `tracker.reset()`, `dropout.p = 0.4` or an override of `train()` after
 `worker.steps` gave other results after a recovery, with exit code 0. Release 0.3.0 has it too.
 
 **Cause.** A resume repeats that code on the restored state, and the state's digests omit attributes.
 
-**Fix, in part.** A snapshot lists the attributes that a step has changed from an `int` or `float` (`changed_numbers`). An unchanged
-program gets those back at the first request for a batch, if that code has changed only numbers of their owner.
+**Fix, in part.** A module's restored mode is set again through its `train` method, and no longer through the flag alone.
 
-**Attempt.** Writing back every attribute, or refusing each difference, would break jobs that resume exactly. That code may
-assign a temporary directory, clear a cache, reset the flag of something that each process initializes, or bind a buffer
-to both an attribute and a local.
+**Attempt.** The numbers that a step had changed were written back at the first batch. The tester of that fix, a model, broke four
+jobs that 0.3.0 resumes exactly, two of them silently: they reset a size or a descriptor there, so that each process rebuilds what it
+describes. The two kinds of reset look alike, so refusing each difference would end those jobs too. The attempt was undone.
 
-**Test.** `tests/unit/state/test_numeric_attributes.py`. Its last test shows the rest.
-
-**Cost.** Each snapshot reads the attributes of the owners of numbers once more. A resume digests the other attributes of the owners
-of changed numbers. A job that resets a counter there, to repeat an initialization in each process, must list it in `process_local`.
+**Test.** `tests/unit/state/test_attribute_resets.py` has two expected failures, and one job that the attempt broke.

@@ -18,7 +18,6 @@ from stepmark.state.library_settings import LibrarySettings, Settings
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.format import Structure, get_version
-from stepmark.state.snapshot.numeric_attributes import NumericAttributes
 from stepmark.state.snapshot.origins import Origins, Target, name_code
 from stepmark.state.snapshot.paths import index_paths
 from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
@@ -91,7 +90,6 @@ class LoopState:
         origins.add_code(self._check.job_code.values())
         self._saved_settings: Settings = {}
         self._training_state: TrainingState | None = None
-        self._numbers = NumericAttributes(job, origins.find_path)
         self._saved_digests: dict[str, int | None] | None = None
         self._saved_callables: dict[str, str] = {}
         self._placeholders: dict[str, Any] = {}
@@ -141,12 +139,9 @@ class LoopState:
         self._saved_settings = structure.library_settings
         self._check.mapped_files.writes = structure.mapped_writes
         self._started_loaders = structure.started_loaders
-        self._numbers.changed_names = dict(structure.changed_numbers)
         if structure.program == self._origins.program:
             self._saved_digests = structure.derived_digests
-            if not self._is_state_confirmed:
-                self._training_state = TrainingState(graph)
-                self._numbers.record_restored_values(graph)
+            self._training_state = None if self._is_state_confirmed else TrainingState(graph)
         self.lost_names += [
             n for n in structure.changed_names if not self.declarations.covers_name(n)
         ]
@@ -189,7 +184,6 @@ class LoopState:
         self._check.compare_variables(graph)
         structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         structure.derived_digests = self._check.derived_digests
-        structure.changed_numbers = self._numbers.list_changed_names(graph)
         structure.block_users = self._block_users.find_users(graph)
         structure.mapped_writes = dict(self._check.mapped_files.writes)
         structure.library_settings = self._settings.list_changes()
@@ -277,14 +271,12 @@ class LoopState:
         if self._training_state:
             self._training_state.restore_values()
             self._training_state = None
-        self._numbers.restore_values()
         variables = self._check.scopes.list_variables()
         declared = [(v.name, v.value) for v in variables if self.declarations.covers_name(v.name)]
         if declared:
             self._loaders = find_loaders(declared, [self._state, *self._list_verified_objects()])
             start_loaders(self._loaders, self._started_loaders)
         graph = self._read_state().graph
-        self._numbers.start_loop(graph)
         self._settings = LibrarySettings(self._saved_settings)
         if self._saved_digests is not None and self._saved_check is not self._check:
             self._saved_check.start_loop(graph, iterator)

@@ -143,8 +143,6 @@ class Structure(_CommonFields):
     trainable_nodes: list[Index] | None = None
     # By the node of an initial optimizer, the nodes in each of its groups at that time.
     parameter_groups: dict[Index, list[list[Index]]] = {}
-    # By the origin of their owner, the attributes that a step has changed from a number.
-    changed_numbers: dict[str, list[str]] = {}
 
 
 class StructureV1(_CommonFields):

@@ -31,9 +31,6 @@ class Owner:
     def write_attributes(self, values: dict[str, Any], deleted_names: Iterable[str]) -> None:
         instances.set_fields(self.root, values | {instances.DELETED_FIELD: deleted_names})
 
-    def write_attribute(self, name: str, value: Any) -> None:
-        instances.set_field(self.root, name, value)
-
     def loads_attribute(self, _name: str) -> bool:
         """Whether the object's own code may restore that attribute from the `state_dict`."""
         return True

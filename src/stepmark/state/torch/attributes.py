@@ -80,17 +80,14 @@ class TorchOwner(Owner):
 
     def write_attributes(self, values: dict[str, Any], deleted_names: Iterable[str]) -> None:
         for name, value in values.items():
-            self.write_attribute(name, value)
+            member, key = self._find_member(name)
+            cls: Any = type(member)
+            if key not in _get_excluded_names(cls):  # Format version 2 has some of them.
+                vars(member)[key] = value
         for member, key in map(self._find_member, deleted_names):
             vars(member).pop(key, None)
         for member in self.members.values():
             replay_usage(member)
-
-    def write_attribute(self, name: str, value: Any) -> None:
-        member, key = self._find_member(name)
-        cls: Any = type(member)
-        if key not in _get_excluded_names(cls):  # Format version 2 has some of them.
-            vars(member)[key] = value
 
     def loads_attribute(self, name: str) -> bool:
         default = torch.nn.Module.get_extra_state

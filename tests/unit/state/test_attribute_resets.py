@@ -1,10 +1,8 @@
-"""Code between `worker.steps` and the first batch resets no number that a step has changed."""
-
-import time
+"""A resume repeats the code between `worker.steps` and the first batch on the restored state."""
 
 import pytest
 
-from tests.unit.state.helpers import LocalWorker, check_job
+from tests.unit.state.helpers import check_job
 
 
 class Tracker:
@@ -18,6 +16,7 @@ class Tracker:
         pass
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_reset_before_first_batch")
 def test_number_that_a_step_has_changed_is_kept():
     def train(worker):
         steps = worker.steps({"tracker": (tracker := Tracker())})
@@ -50,17 +49,16 @@ def test_number_that_an_override_of_train_assigns_is_kept():
     check_job(train, step_count=3)
 
 
-def test_values_of_the_new_process_are_kept():
+def test_reset_size_of_a_process_local_table_is_not_restored():
     def train(worker):
-        steps = worker.steps({"tracker": (tracker := Tracker())})
-        tracker.last_time = start_time = time.monotonic_ns()
-        tracker.port, tracker.best = worker.generation, 0
-        for _ in steps:
-            assert tracker.port == worker.generation
-            assert tracker.last_time >= start_time
-            tracker.best += 1
-            tracker.last_time = time.monotonic_ns()
-        return tracker.best
+        table, state = [], {"tracker": (tracker := Tracker()), "total": 0}
+        steps = worker.steps(state, process_local=["table"])
+        tracker.size = 0
+        for step in steps:
+            table += range(tracker.size, step + 1)
+            tracker.size = step + 1
+            state["total"] += sum(table)
+        return state["total"]
 
     check_job(train, step_count=3)
 
@@ -79,20 +77,6 @@ def test_size_of_a_cleared_cache_is_not_restored(process_local):
         return state["total"]
 
     check_job(train, step_count=3)
-
-
-def test_changed_program_may_assign_another_number():
-    def train(worker, size):
-        steps = worker.steps({"tracker": (tracker := Tracker())})
-        tracker.size = size
-        for _ in steps:
-            tracker.size += 1
-        return tracker.size
-
-    (first := LocalWorker(2, [9], program="before")).run_job(train, 0)
-    second = LocalWorker(3, program="after")
-    second.snapshot = first.snapshot
-    assert second.run_job(train, 10) == 11
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_reset_before_first_batch")
