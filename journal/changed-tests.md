@@ -265,7 +265,6 @@ an order of events that the test no longer meets. [leads.md](bugs/leads.md#windo
 | `tests/ports.py`; the helpers of `test_serving` | A process reserves its block of ports; an argument for options | No assertion changed |
 | `track_state` in `tests/unit/state/helpers.py` | The job's code is the running test's file, as for `create_loop_state`, and no longer every test module | No assertion, input or limit changed. Scanning all test modules 600 times took `test_malformed_structure_...` past its 300 s on a loaded machine. |
 | `test_earlier_outcome_without_a_quorum_...`, `test_stop_is_repeated_until_the_partition_ends` | A real `Job` with a stub client replaces the stub job, because `Job` now confirms outcomes. The first also has `failed`, in generation 1. | Stricter: no assertion changed |
-| `test_rollback_in_format_version_3_defers_the_copy_until_a_commit` | Its record names the launch that committed the step | No assertion changed. A commit of an earlier launch [no longer suffices](bugs/other_archive_forgets_rollback.md). |
-| `test_abandoned_archive_is_completed_by_the_next_launch` | First waits until the launch has reset `is_final`, which now [happens later](bugs/served_job_waits_for_archive.md) | Strict: no assertion changed |
+| `test_rollback_in_format_version_3_defers_the_copy_until_a_commit` | Its record names the launch that committed the step | Narrower, as its second reader found: a commit of 0.3.0 [no longer suffices](bugs/other_archive_forgets_rollback.md). `test_commit_of_an_earlier_launch_...` has that case for this release. |
 | `test_reader_waits_for_the_end_of_a_write_back`, `test_restart_on_the_same_mount_does_not_wait` | They replace one module's `time`, and no longer the global `time.sleep` | Strict. The threads of earlier tests' storage servers called the replacement too, which failed the first test once. |
 | `test_repeated_warning_is_logged_once`, `test_value_that_exposes_no_contents_is_named_once`, `test_server_that_closes_...`, `test_missing_http_file_is_not_retried` | They ignore the log records of earlier tests' threads | Strict: all records of the tested code still count |

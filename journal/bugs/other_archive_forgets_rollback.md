@@ -12,5 +12,5 @@ current launch has committed a step or finished. Deferring every copy to an unkn
 **Tests.** `test_refused_launch_applies_no_rollback_to_an_archive_at_another_url`, and `test_refused_launch_after_a_rollback_fills_a_new_archive`
 as a guard. Both scripts hold, also with `--commit`.
 
-**Cost.** The dropped copy leaves its writer file. A commit of an earlier launch no longer ends the deferral, so a launch that fails before its first
-commit does not make up for a copy that the earlier one missed.
+**Cost.** The dropped copy leaves its writer file. A commit of 0.3.0 does not end the deferral. See also
+[relaunch_leaves_rolled_back_archive.md](relaunch_leaves_rolled_back_archive.md).

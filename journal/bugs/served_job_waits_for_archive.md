@@ -10,4 +10,4 @@ The job stayed `running` until `--archive-timeout`, although its archive was com
 **Tests.** `test_restored_outcome_of_a_served_job_needs_no_archive_copy`, and `test_launch_that_stops_before_its_ranks_are_assigned_archives_its_outcome`
 as a guard. The script holds with `--one` and `--one --repair`.
 
-**Cost.** A resume that still waits for agents starts no copy, and shows the previous launch's archive error.
+**Cost.** A resume that still waits for agents starts no copy, [unless the last one failed](waiting_launch_makes_no_archive_copy.md).

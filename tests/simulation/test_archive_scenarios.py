@@ -98,6 +98,20 @@ def test_unreachable_archive_delays_only_the_exit():
     assert cluster.archive_store.list_steps() == [11, 22, 33, 40]
 
 
+def test_launch_that_lacks_an_agent_completes_an_abandoned_archive():
+    cluster = create_cluster(archive_timeout=20.0)
+    cluster.archive_store.outages.append(cluster.hosts)
+    cluster.run_until_step(40)
+    assert wait_for_final_status(cluster).archive.is_abandoned
+    cluster.archive_store.outages.clear()
+    cluster.shut_down()
+    cluster.relaunch_job()
+    cluster.crash_node(cluster.list_nodes("agent")[0])
+    cluster.run_for(30)
+    assert get_status(cluster).state == "waiting"
+    assert cluster.archive_store.list_steps() == [40]
+
+
 @pytest.mark.parametrize("reason", ["timeout", "stop"])
 def test_abandoned_archive_is_completed_by_the_next_launch(reason):
     cluster = create_cluster(
@@ -114,7 +128,6 @@ def test_abandoned_archive_is_completed_by_the_next_launch(reason):
     cluster.shut_down()
     cluster.relaunch_job()
     cluster.run_until(lambda: not cluster.checker.newest.outcome)
-    cluster.run_until(lambda: not cluster.checker.newest.archive.is_final)
     assert not wait_for_final_status(cluster).archive.is_abandoned
     assert cluster.archive_store.list_steps() == [11, 22, 33, 40]
 

@@ -36,3 +36,39 @@ def test_rollback_in_format_version_3_still_requires_the_last_copy(rollbacks, ex
     """Without a rollback, only a new URL has cleared the step."""
     encoded = msgpack.encode({"url": "archive", "unix_time": 1.0, "rollbacks": rollbacks})
     assert msgpack.decode(encoded, type=ArchiveState).published_sequence == expected_sequence
+
+
+def create_schedule(url, launch_id):
+    context = Mock(config=Mock(archive_destination=url), info=Mock(launch_id=launch_id))
+    return ArchiveSchedule(context, 2, lambda: False)
+
+
+@pytest.mark.parametrize(
+    ("step", "url", "is_copy_expected"),
+    [(30, "archive", True), (20, "archive", False), (30, None, False)],
+)
+def test_commit_of_an_earlier_launch_with_the_url_ends_the_deferral(step, url, is_copy_expected):
+    archive = ArchiveState(url="archive", step=None, unix_time=1.0, rollbacks=((8, 20),))
+    checkpoints = (Checkpoint(step, 1, 1, 0.0, ()),)
+    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive)
+    record = replace(record, launch_generation=1, launch_ids=(4,))
+    record = create_schedule(url, 4).update_record(record, 0.0)
+    record = replace(record, launch_generation=2, launch_ids=(5,), outcome=Outcome("failed"))
+    assert create_schedule("archive", 5).is_pending(record) == is_copy_expected
+
+
+def test_another_url_forgets_the_confirmed_rollback():
+    archive = ArchiveState(url="other", rollbacks=((8, 20),), confirmed_rollback=(8, 20))
+    record = ControlRecord(7, Version(2, 9), 1, (), archive=archive)
+    assert (
+        create_schedule("archive", 5).update_record(record, 0.0).archive.confirmed_rollback is None
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade_refuses_new_archive_url")
+def test_new_url_after_an_archived_rollback_in_format_version_3_requires_no_copy():
+    """The job has finished beyond the rollback's target, and 0.3.0 kept the first URL's time."""
+    archive = {"url": "new", "unix_time": 2.0, "rollbacks": [[8, 20]]}
+    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=(Checkpoint(40, 1, 1, 2.0, ()),))
+    encoded = msgpack.encode(msgpack.decode(msgpack.encode(record)) | {"archive": archive})
+    assert msgpack.decode(encoded, type=ControlRecord).archive.published_sequence == 0

@@ -120,10 +120,14 @@ class ArchiveSchedule:
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
         """Note a copy that has ended. The caller must propose the result."""
         state, final_error, self._final_error = record.archive, self._final_error, ""
-        if record.outcome is None and record.cleared_outcome is None:
+        may_retry = state.final_error and self._context.registry.agents
+        if record.outcome is None and (record.cleared_outcome is None or may_retry):
             state = reopen_archive(state)
         if self._url and state.url != self._url:
             state = replace(state, url=self._url, step=None, unix_time=0.0, published_sequence=0)
+            state = replace(state, confirmed_rollback=None)
+        elif self._url and state.rollbacks and self._has_committed_since_rollback(record):
+            state = replace(state, confirmed_rollback=state.rollbacks[-1])
         if self._rolled_back_time and not self._may_apply_rollbacks(record):
             state = replace(state, step=None, unix_time=self._rolled_back_time)
             state = replace(state, published_sequence=state.published_sequence or 1)
@@ -151,9 +155,14 @@ class ArchiveSchedule:
         return bool(is_known and not self._may_apply_rollbacks(record))
 
     def _may_apply_rollbacks(self, record: ControlRecord) -> bool:
-        """That deletes archived milestones, so this launch must first commit a step or finish."""
+        """That deletes archived milestones, so a launch with the URL must commit or finish."""
+        state = record.archive
         if record.outcome and record.outcome.state == "finished":
             return True
+        is_confirmed = state.url == self._url and state.confirmed_rollback == state.rollbacks[-1]
+        return is_confirmed or self._has_committed_since_rollback(record)
+
+    def _has_committed_since_rollback(self, record: ControlRecord) -> bool:
         is_at_target = record.get_committed_step() == record.archive.rollbacks[-1][1]
         return not is_at_target and is_recovery(self._context, record)
 
