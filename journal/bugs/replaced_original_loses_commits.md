@@ -26,5 +26,4 @@ A late report of an ended process could have put its id into the record, and so 
 preferred to another with its name until its connection closes or times out. That costs up to T for a machine that restarts within T without closing
 its connections. The ids cost about 18 bytes for each member.
 
-One false exclusion remains, found by reading. A node restarts twice within T, and its first, unconfirmed process leaves its connection open. A standby
-that hears only that process is elected, and records its id. The second process is then ignored, and named in `status`, until it restarts.
+The ids caused the bugs in restarted_node_stays_ignored.md, new_voter_stays_ignored.md and rebooted_machine_called_copy.md.

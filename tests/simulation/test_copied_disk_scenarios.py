@@ -401,3 +401,85 @@ def test_checkpoint_that_is_still_being_imported_needs_no_holder(holders, expect
     stored = replace(cluster.checker.newest.checkpoints[-1].parts[0].base, holders=holders)
     nodes = {report.node_id: replace(report, newest_object=stored)}
     assert _may_hold_newest_checkpoint(nodes) == expected
+
+
+def test_new_leader_does_not_record_an_ended_process_in_place_of_its_successor():
+    cluster = start_cluster(has_witnesses=False, step_count=200)
+    host, leader = cluster.list_hosts("storage")[0], cluster.find_leader()
+    standby = next(node for node in cluster.list_nodes("coordinator") if node is not leader)
+    cluster.network.partitions.append({(host, leader.host)})
+    cluster.crash_node(host.find_acceptor())
+    cluster.start(host)
+    ended_id = host.find_acceptor().info.process_id
+    cluster.run_for(FAILURE_TIMEOUT / 2)
+    cluster.network.partitions[:] = [{(host, standby.host)}]
+    cluster.crash_node(host.find_acceptor())
+    cluster.start(host)
+    cluster.run_until(lambda: is_confirmed(host))
+    cluster.crash_node(leader)
+    cluster.run_until(lambda: standby.machine.proposer.pending)
+    assert standby.machine.registry.storage[host.disk.state.node_id].info.process_id == ended_id
+    cluster.run_until(cluster.find_leader)
+    heal_network(cluster)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert "ignoring" not in standby.get_status().message
+    assert standby.get_status().redundancy == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_new_leader_does_not_make_an_ended_process_a_voter():
+    for seed in range(6):  # About half of the seeds have the timing that shows it.
+        cluster = start_cluster(seed, has_witnesses=False, step_count=200)
+        host, leader = cluster.list_hosts("storage")[0], cluster.find_leader()
+        standby = next(node for node in cluster.list_nodes("coordinator") if node is not leader)
+        cluster.replace_disk(host)
+        cluster.start(host)
+        wait_until_reported_confirmed(cluster, host, standby)
+        cluster.network.partitions.append({(host, standby.host)})
+        cluster.crash_node(host.find_acceptor())
+        cluster.start(host)
+        wait_until_reported_confirmed(cluster, host, leader)
+        cluster.crash_node(leader)
+        cluster.run_for(2 * FAILURE_TIMEOUT)
+        heal_network(cluster)
+        cluster.run_for(LONG_WAIT_SECONDS)
+        assert "ignoring" not in standby.get_status().message
+        assert host.disk.state.node_id in cluster.checker.newest.voters
+
+
+def wait_until_reported_confirmed(cluster, host, coordinator):
+    process_id, reports = host.find_acceptor().info.process_id, coordinator.machine.registry.storage
+    cluster.run_until(
+        lambda: any(r.confirmed and r.info.process_id == process_id for r in reports.values())
+    )
+
+
+@pytest.mark.parametrize("is_leader_notified", [False, True])
+def test_node_that_restarts_without_closing_its_connections_is_not_called_a_copy(
+    is_leader_notified,
+):
+    cluster = start_cluster(step_count=200)
+    host = cluster.list_hosts("storage")[0]
+    predecessor = host.find_acceptor()
+    cluster.cut_power(host)
+    cluster.run_for(FAILURE_TIMEOUT / 10)
+    if is_leader_notified:
+        cluster.find_leader().handle_disconnect(predecessor)
+    cluster.start(host)
+    assert not cluster.loop.run_until(
+        lambda: any("ignoring" in status.message for status in cluster.list_statuses()),
+        2 * FAILURE_TIMEOUT,
+    )
+    assert is_confirmed(host)
+
+
+def test_live_clone_with_the_name_of_its_original_is_called_a_copy():
+    cluster = start_cluster(step_count=200)
+    original = cluster.list_hosts("storage")[0]
+    (clone,) = cluster.add_hosts([("storage",)])
+    cluster.cut_power(clone)
+    clone.disk, clone.name = original.disk.create_image(), original.name
+    cluster.start(clone)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    expected = f"ignoring {original.name}-storage, whose --dir is a copy"
+    assert expected in cluster.find_leader().get_status().message

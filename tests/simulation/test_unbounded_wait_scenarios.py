@@ -110,6 +110,8 @@ def test_progress_of_the_index_is_no_blocked_download():
     cluster.destroy_host(find_agent(cluster, 0).host)
     [agent] = cluster.list_nodes("agent")
     cluster.run_until(lambda: agent.machine.directive.assignment)
+    # The end of the cancelled early download would clear the progress text.
+    cluster.run_until(lambda: len(cluster.list_events("download")) == 2)
     agent.send_from_worker(ProgressMessage("Indexing shards 1/1"))
     cluster.add_hosts([("agent",)])
     cluster.run_for(LONG_WAIT_SECONDS)

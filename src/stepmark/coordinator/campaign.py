@@ -96,7 +96,7 @@ class Campaign:
                 f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
                 "keep that directory, and restart with the right one or a new one"
             )
-        duplicates = self._registry.duplicates.values()
+        duplicates = self._registry.list_proven_duplicates()
         if names := [report.info.name for report in duplicates if report.confirmed]:
             return (
                 f"ignoring {join_names(names)}, which a copy of its --dir has replaced; "

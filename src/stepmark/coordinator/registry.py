@@ -66,6 +66,7 @@ class Registry:
         self._record: ControlRecord | None = None
         self._reports: dict[int, Report] = {}
         self._report_times: dict[int, float] = {}
+        self._first_report_times: dict[int, float] = {}
 
     def add_report(self, now: float, report: Report) -> bool:
         """Return whether the report calls for a decision before the next tick."""
@@ -75,6 +76,7 @@ class Registry:
             return False
         self._reports[process_id] = report
         self._report_times[process_id] = now
+        self._first_report_times.setdefault(process_id, now)
         self.launch_ids.add(report.info.launch_id)
         if isinstance(report, StorageReport):
             return self._add_storage_report(report)
@@ -86,6 +88,7 @@ class Registry:
     def remove_process(self, process_id: int) -> None:
         report = self._reports.pop(process_id, None)
         report_time = self._report_times.pop(process_id, 0.0)
+        self._first_report_times.pop(process_id, None)
         if report and (role := self._find_role(report)):
             self._removed[report.info.name] = (report_time, role, report.info)
         if agent := self.agents.pop(process_id, None):
@@ -118,6 +121,10 @@ class Registry:
         """Return the storage nodes and witnesses of this job, or of none, also if excluded."""
         reports = (*self.excluded.values(), *self.witnesses.values(), *self.storage.values())
         return {report.node_id: report for report in reports if report.job_id in (0, self.job_id)}
+
+    def list_proven_duplicates(self) -> list[StorageReport]:
+        """Leave out a process that may be the predecessor or successor of the one in use."""
+        return [report for report in self.duplicates.values() if not self._may_be_restart(report)]
 
     def set_known_record(self, record: ControlRecord) -> None:
         self._record, self.node_names = record, record.node_names
@@ -177,6 +184,7 @@ class Registry:
         """Discount time in which this process was paused and could hear nobody."""
         for process_id in self._report_times:
             self._report_times[process_id] += seconds
+            self._first_report_times[process_id] += seconds
 
     def get_silence_seconds(self, now: float, process_id: int) -> float:
         return now - self._report_times[process_id]
@@ -255,6 +263,15 @@ class Registry:
             live = removed  # It may be restarting. A disk that has moved is not older than it was.
         names = (live.info.name, self.node_names.get(report.node_id)) if live else ()
         return bool(names) and report.info.name not in names
+
+    def _may_be_restart(self, report: StorageReport) -> bool:
+        """Whether the node's process in use has the name of report, and no overlapping reports."""
+        live = self.storage.get(report.node_id) or self.witnesses.get(report.node_id)
+        if live is None or live.info.name != report.info.name:
+            return False
+        process_ids = (live.info.process_id, report.info.process_id)
+        overlap_start = max(self._first_report_times[key] for key in process_ids)
+        return min(self._report_times[key] for key in process_ids) <= overlap_start
 
     def _add_storage_report(self, report: StorageReport) -> bool:
         if report.info.process_id in self.excluded:

@@ -272,7 +272,15 @@ class Proposer:
         # promise of a newer generation. With its id, it also fences the disk's previous process.
         named = {node: r for node, r in nodes.items() if not has_other_name(record, r)}
         self._confirming = self._get_unconfirmed_processes(named)
-        record = update_process_ids(record, named)
+        # A process that has not promised this generation may have ended, and an earlier leader
+        # may have confirmed its successor. A new member needs an id in any case.
+        recorded = {
+            node: report
+            for node, report in named.items()
+            if report.promised_generation == self.generation
+            or (report.confirmed and node not in record.member_process_ids)
+        }
+        record = update_process_ids(record, recorded)
         base, self._encoded_record = self._encoded_record, encode_envelope(record)
         if base and self.known and self.known.version != NO_VERSION:
             self._patch = create_patch(base, self._encoded_record)
@@ -286,7 +294,7 @@ class Proposer:
         return {
             report.info.process_id
             for report in nodes.values()
-            if not report.confirmed and report.promised_generation <= self.generation
+            if not report.confirmed and report.promised_generation == self.generation
         }
 
     def _send_directives(
