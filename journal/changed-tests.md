@@ -269,3 +269,4 @@ an order of events that the test no longer meets. [leads.md](bugs/leads.md#windo
 | `test_reader_waits_for_the_end_of_a_write_back`, `test_restart_on_the_same_mount_does_not_wait` | They replace one module's `time`, and no longer the global `time.sleep` | Strict. The threads of earlier tests' storage servers called the replacement too, which failed the first test once. |
 | `test_repeated_warning_is_logged_once`, `test_value_that_exposes_no_contents_is_named_once`, `test_server_that_closes_...`, `test_missing_http_file_is_not_retried` | They ignore the log records of earlier tests' threads | Strict: all records of the tested code still count |
 | `test_progress_of_the_index_is_no_blocked_download` | Sends the progress text once the assigned download has begun | Strict: no assertion changed. The end of the cancelled early download cleared the text in 4 of 16 seeds, and in the default seed after a [change of the write-back](bugs/restarted_node_stays_ignored.md). |
+| `test_attribute_resets.py` | Three expected failures, because their fix was undone. `test_values_of_the_new_process_are_kept` no longer resets `best`. All were new after `9dac637`. | Weaker behaviour, and a known issue |

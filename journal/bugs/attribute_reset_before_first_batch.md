@@ -1,4 +1,4 @@
-Status: open, except for an override of `train()`.
+Status: open
 
 # Code before the first batch overwrites restored attributes
 
@@ -7,10 +7,11 @@ Status: open, except for an override of `train()`.
 
 **Cause.** A resume repeats that code on the restored state, and the state's digests omit attributes.
 
-**Fix, in part.** A module's restored mode is set again through its `train` method, and no longer through the flag alone.
+**Attempts.** Setting a restored mode through `train()` broke overrides that count their calls or take no argument, as a tester, a model,
+showed. It was undone.
 
-**Attempt.** The numbers that a step had changed were written back at the first batch. The tester of that fix, a model, broke four
+The numbers that a step had changed were written back at the first batch. The tester of that fix, a model, broke four
 jobs that 0.3.0 resumes exactly, two of them silently: they reset a size or a descriptor there, so that each process rebuilds what it
 describes. The two kinds of reset look alike, so refusing each difference would end those jobs too. The attempt was undone.
 
-**Test.** `tests/unit/state/test_attribute_resets.py` has two expected failures, and one job that the attempt broke.
+**Test.** `tests/unit/state/test_attribute_resets.py` has three expected failures, and one job that the attempt broke.

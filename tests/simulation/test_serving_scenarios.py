@@ -152,6 +152,30 @@ def test_restored_outcome_of_a_served_job_needs_no_archive_copy():
     assert cluster.find_leader().get_status().state == "finished"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served_job_reopens_abandoned_copy")
+def test_restored_outcome_of_a_served_job_keeps_its_abandoned_copy():
+    layout = {"workers": 3, "colocated": True, "coordinators": 1}
+    options = {"archive_destination": ARCHIVE_URL, "archive_timeout": 1e9}
+    cluster = start_cluster(**layout, step_count=10, options=options)
+    cluster.archive_store.outages.append(cluster.hosts)
+    cluster.run_until(lambda: cluster.checker.newest and cluster.checker.newest.outcome)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.archive.final_error)
+    serve_job(cluster)
+    host = cluster.find_leader().host
+    cluster.cut_power(host)
+    for agent in cluster.list_nodes("agent"):
+        cluster.crash_node(agent)
+    cluster.launch_id += 1
+    host.has_target = True
+    cluster.start(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.launch_id -= 1
+    cluster.start(*cluster.hosts)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader().get_status().state == "finished"
+
+
 def test_launch_that_stops_before_its_ranks_are_assigned_archives_its_outcome():
     cluster = start_cluster(step_count=10, options={"archive_destination": ARCHIVE_URL})
     cluster.run_to_end()

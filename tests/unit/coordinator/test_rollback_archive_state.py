@@ -65,6 +65,15 @@ def test_another_url_forgets_the_confirmed_rollback():
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other_url_forgets_confirmation")
+def test_confirmed_rollback_outlasts_a_launch_with_another_url():
+    archive = ArchiveState(url="archive", rollbacks=((8, 20),), confirmed_rollback=(8, 20))
+    record = ControlRecord(7, Version(2, 9), 1, (), archive=archive)
+    for launch_id, url in enumerate(("other", "archive"), 5):
+        record = create_schedule(url, launch_id).update_record(record, 0.0)
+    assert record.archive.confirmed_rollback == (8, 20)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade_refuses_new_archive_url")
 def test_new_url_after_an_archived_rollback_in_format_version_3_requires_no_copy():
     """The job has finished beyond the rollback's target, and 0.3.0 kept the first URL's time."""

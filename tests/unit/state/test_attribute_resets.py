@@ -1,8 +1,10 @@
 """A resume repeats the code between `worker.steps` and the first batch on the restored state."""
 
+import time
+
 import pytest
 
-from tests.unit.state.helpers import check_job
+from tests.unit.state.helpers import LocalWorker, check_job
 
 
 class Tracker:
@@ -30,6 +32,7 @@ def test_number_that_a_step_has_changed_is_kept():
     check_job(train)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_reset_before_first_batch")
 def test_number_that_an_override_of_train_assigns_is_kept():
     torch = pytest.importorskip("torch")
 
@@ -47,6 +50,35 @@ def test_number_that_an_override_of_train_assigns_is_kept():
         return model.training, model[0].noise_scale
 
     check_job(train, step_count=3)
+
+
+def test_values_of_the_new_process_are_kept():
+    def train(worker):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.last_time = start_time = time.monotonic_ns()
+        tracker.port = worker.generation
+        for _ in steps:
+            assert tracker.port == worker.generation
+            assert tracker.last_time >= start_time
+            tracker.best += 1
+            tracker.last_time = time.monotonic_ns()
+        return tracker.best
+
+    check_job(train, step_count=3)
+
+
+def test_changed_program_may_assign_another_number():
+    def train(worker, size):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.size = size
+        for _ in steps:
+            tracker.size += 1
+        return tracker.size
+
+    (first := LocalWorker(2, [9], program="before")).run_job(train, 0)
+    second = LocalWorker(3, program="after")
+    second.snapshot = first.snapshot
+    assert second.run_job(train, 10) == 11
 
 
 def test_reset_size_of_a_process_local_table_is_not_restored():

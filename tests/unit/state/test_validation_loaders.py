@@ -82,28 +82,38 @@ def test_resume_has_the_draws_of_an_uninterrupted_run(create_loader, options):
         assert worker.run_job(train, create_loader, options) == expected
 
 
-def create_shuffled_loader(kind):
+def create_shuffled_loader(kind, **options):
     if kind == "stateful":
-        return StatefulDataLoader(range(16), 4, shuffle=True)
+        return StatefulDataLoader(range(16), 4, shuffle=True, **options)
     generator = torch.Generator().manual_seed(1) if kind == "seeded" else None
-    loader = torch.utils.data.DataLoader(range(16), 4, True, generator=generator)
+    loader = torch.utils.data.DataLoader(range(16), 4, True, generator=generator, **options)
     if kind == "seeded":
         return loader
     return pytest.importorskip("accelerate.data_loader").prepare_data_loader(
-        loader, num_processes=2, process_index=0, use_seedable_sampler=True
+        loader,
+        num_processes=2,
+        process_index=0,
+        use_seedable_sampler=kind == "prepared_seedable",
+        use_stateful_dataloader=kind != "prepared",
     )
 
 
 @pytest.mark.xfail(
     raises=AssertionError, strict=True, reason="a known issue: a loader's order is not saved"
 )
-@pytest.mark.parametrize("kind", ["seeded", "stateful", "prepared_seedable"])
-def test_shuffled_loader_has_the_orders_of_an_uninterrupted_run(kind):
+@pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}])
+@pytest.mark.parametrize(
+    "kind", ["seeded", "stateful", "prepared", "prepared_stateful", "prepared_seedable"]
+)
+def test_shuffled_loader_has_the_orders_of_an_uninterrupted_run(kind, options):
     def validate(worker):
-        state, loader = {"orders": []}, create_shuffled_loader(kind)
-        for step in worker.steps(state, process_local=["loader"]):
-            if step in (1, 2, 4):
-                state["orders"] += [[batch.tolist() for batch in loader], torch.rand(()).item()]
+        state, loader = {"orders": []}, create_shuffled_loader(kind, **options)
+        try:
+            for step in worker.steps(state, process_local=["loader"]):
+                if step in (1, 2, 4):
+                    state["orders"] += [[batch.tolist() for batch in loader], torch.rand(()).item()]
+        finally:
+            stop_processes(loader)
         return state["orders"]
 
     expected = LocalWorker(STEP_COUNT).run_job(validate)

@@ -24,4 +24,4 @@ class TrainingState:
                 tensor.grad = gradient
         for module, is_training in self._modes:
             if module.training != is_training:
-                module.train(is_training)  # An override may set more. Its children follow here.
+                module.training = is_training
