@@ -426,7 +426,6 @@ def test_new_leader_does_not_record_an_ended_process_in_place_of_its_successor()
     assert standby.get_status().redundancy == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_new_leader_does_not_make_an_ended_process_a_voter():
     for seed in range(6):  # About half of the seeds have the timing that shows it.
         cluster = start_cluster(seed, has_witnesses=False, step_count=200)

@@ -89,13 +89,14 @@ class Membership:
     def _list_eligible_nodes(
         self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan
     ) -> LiveNodes:
-        members = record.get_members()
+        """A node that has not promised this generation may have restarted unnoticed."""
+        members, generation = record.get_members(), record.version.generation
         return {
             node: report
             for node, report in nodes.items()
             if report.disk_is_healthy
             and report.info.process_id not in drains.process_ids
-            and (report.confirmed or node in members)
+            and (node in members or (report.confirmed and report.promised_generation == generation))
         }
 
     def _choose_members(
