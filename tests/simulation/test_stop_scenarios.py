@@ -190,3 +190,16 @@ def test_outcome_is_not_confirmed_to_a_client_whose_command_follows_the_proposal
     machine.handle_message(machine._clock, Command("stop", client_id=8))
     cluster.run_until(lambda: get_status(cluster).state == "stopped")
     assert get_status(cluster).confirmed_client_ids == (7,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stop_succeeds_after_losing_steps")
+def test_stop_during_a_failover_commits_or_reports_the_completed_steps():
+    cluster = start_cluster(step_count=1000)
+    committed_step = cluster.get_committed_step()
+    cluster.run_until(lambda: get_status(cluster).step >= committed_step + 3)
+    reached_step = get_status(cluster).step
+    cluster.crash_node(cluster.find_leader())
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.run_for(1)
+    assert get_status(cluster).step >= reached_step

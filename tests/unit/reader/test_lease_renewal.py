@@ -3,6 +3,9 @@
 import queue
 import threading
 from contextlib import contextmanager
+from unittest.mock import Mock
+
+import pytest
 
 from stepmark.protocol.control import Command, JobStatus
 from stepmark.reader import client, retention
@@ -58,3 +61,12 @@ def test_renewals_wait_neither_for_a_silent_leader_nor_for_a_poll(monkeypatch):
         if thread.is_alive():  # Another test's thread may be about to start one.
             thread.join(TEST_TIMEOUT_SECONDS)
     assert {(command.action, command.job_id) for command in commands} == {("read", 7)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late_reader_gets_no_lease")
+def test_reader_has_a_lease_if_the_job_ends_during_its_first_poll():
+    """The job runs when the read starts, and has ended once the silent leader's reply times out."""
+    job = Mock(local_dir=None, **{"send_commands.return_value": JobStatus(state="stopped")})
+    with retention.keep_readable(job):
+        calls = job.send_commands.call_args_list + job.renew_leases.call_args_list
+        assert any(Command("read") in call.args[0] for call in calls)
