@@ -153,7 +153,7 @@ def run_machine(
     ] = DEFAULT_PORT,
     failure_domain: Annotated[
         str | None,
-        Option(help="A rack or zone. Default: the value of --host.", rich_help_panel=CLUSTER),
+        Option(help="A rack or zone. Default: as before, or --host.", rich_help_panel=CLUSTER),
     ] = None,
     keep_serving: Annotated[
         bool,

@@ -1,6 +1,7 @@
 """Decides which nodes run on this machine, and reserves their directory and ports."""
 
 import errno
+import logging
 import os
 import resource
 import secrets
@@ -21,10 +22,12 @@ from stepmark.protocol.gate import create_gate
 from stepmark.reader.lease import DirectoryLease
 from stepmark.reader.run_directory import (
     CREATED_NAME,
+    LAUNCH_NAME,
     TOKEN_NAME,
     list_storage_directories,
     list_witness_directories,
     read_job_id,
+    read_launch_info,
     write_launch_info,
 )
 from stepmark.transport.handshake import Credentials, TlsFiles
@@ -53,6 +56,8 @@ class LaunchPlan:
     job_id: int = 0
     """The job of a machine's run directory, or 0. No other job can reach a local cluster."""
     launch_id: int = field(default_factory=lambda: 1 + secrets.randbits(62))
+    failure_domains: dict[str, str] = field(default_factory=dict)
+    """See LaunchInfo.failure_domains."""
 
     def add_node(
         self, role: Role, name: str, directory: str, bind: Address, host: str, domain: str | None
@@ -115,7 +120,9 @@ class LaunchPlan:
             for node in self.nodes
         ]
         is_local = self.machine is None
-        write_launch_info(self.run_dir, coordinators, is_local, token_file, self.credentials)
+        write_launch_info(
+            self.run_dir, coordinators, is_local, token_file, self.credentials, self.failure_domains
+        )
 
 
 @dataclass(frozen=True)
@@ -181,9 +188,10 @@ def plan_machine(
     own_entry = next((entry for entry in options.join if _is_same(entry, (host, port))), None)
     plan = LaunchPlan(run_dir, job, options.credentials, f"{host}:{port}", resources, lease)
     plan.job_id = job_id
+    plan.failure_domains = _merge_failure_domains(run_dir, options)
 
     # No other machine reaches LOOPBACK, so each command there counts as one, as in a local run.
-    domain = options.failure_domain or (None if host in (LOOPBACK, "localhost") else host)
+    domain = plan.failure_domains.get(host, None if host in (LOOPBACK, "localhost") else host)
 
     def add_node(role: Role, directory: str, offset: int, advertised_host: str = host) -> None:
         bind, name = (options.bind_host, port + offset), f"{plan.machine}/{directory}"
@@ -204,6 +212,19 @@ def plan_machine(
     plan.add_gate()
     plan.finalize_nodes(options.join, options.token_file)
     return plan
+
+
+def _merge_failure_domains(run_dir: Path, options: MachineOptions) -> dict[str, str]:
+    """Return the stored domain of each host, updated with options.failure_domain."""
+    domains = {options.host: options.failure_domain} if options.failure_domain else {}
+    try:
+        return read_launch_info(run_dir).failure_domains | domains
+    except (UsageError, OSError) as error:
+        if not domains and os.path.lexists(run_dir / LAUNCH_NAME):
+            logging.getLogger(__name__).warning(
+                "cannot read the previous --failure-domain, so the default applies: %s", error
+            )
+        return domains
 
 
 def _is_same(first: Address, second: Address) -> bool:

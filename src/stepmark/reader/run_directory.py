@@ -40,6 +40,8 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     is_network_trusted: bool = False
     directory_inode: int | None = None
     """Tells the run directory from a copy of it."""
+    failure_domains: dict[str, str] = {}
+    """The last --failure-domain of each --host that has used the run directory."""
 
     def load_credentials(self) -> Credentials:
         secret = read_secret(Path(self.token_file), self.job_name)
@@ -61,6 +63,7 @@ def write_launch_info(
     is_local: bool,
     token_file: Path,
     credentials: Credentials,
+    failure_domains: dict[str, str] | None = None,
 ) -> None:
     pid = os.getpid()
     info = LaunchInfo(
@@ -73,6 +76,7 @@ def write_launch_info(
         credentials.tls,
         credentials.is_network_trusted,
         run_dir.stat().st_ino,
+        failure_domains or {},
     )
     replace_file(run_dir / LAUNCH_NAME, msgspec.json.encode(info))
 
@@ -85,7 +89,7 @@ def read_launch_info(run_dir: Path, timeout_seconds: float = 0.0) -> LaunchInfo:
         return msgspec.json.decode((run_dir / LAUNCH_NAME).read_bytes(), type=LaunchInfo)
     except (FileNotFoundError, NotADirectoryError):
         raise UsageError(f"{run_dir} is not a run directory: it has no {LAUNCH_NAME}") from None
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise UsageError(
             f"{run_dir / LAUNCH_NAME} is damaged ({error}); the next launch writes it again"
         ) from None

@@ -122,3 +122,13 @@ def test_worker_machine_keeps_its_witness_while_it_serves(machines, expected_out
         lambda s: s["has_quorum"] and sum(n["role"] == "storage" for n in s["nodes"]) == 2
     )
     assert machines.call("output").stdout == expected_output
+
+
+def test_serving_machines_keep_their_failure_domains(machines):
+    for index in range(3):
+        machines.start([index], "--create", "--failure-domain", f"rack-{index}")
+    machines.wait(0)
+    machines.start(range(3), has_target=False)
+    machines.wait_for_storage_nodes(range(3))
+    nodes = machines.wait_for_status(lambda status: status["has_quorum"])["nodes"]
+    assert {node["failure_domain"] for node in nodes} == {"rack-0", "rack-1", "rack-2"}
