@@ -5,6 +5,6 @@ the store and failed. The next launch failed before its first commit, and left t
 
 **Cause.** That fix let only a commit of the current launch end the deferral.
 
-**Fix.** The record notes, as `confirmed_rollback`, that a launch with this URL has committed since the rollback.
+**Fix.** The record notes, in `confirmed_urls`, that a launch with this URL has committed since the rollback.
 
 **Test.** `test_commit_of_an_earlier_launch_with_the_url_ends_the_deferral`. The tester's script holds.

@@ -127,6 +127,7 @@ def _roll_back(record: ControlRecord, index: int, outcome: Outcome) -> ControlRe
             step=None if is_ahead else record.archive.step,
             elapsed_seconds=-math.inf,
             rollbacks=rollbacks,
+            confirmed_urls=(),
         ),
         finished=False,
         cleared_outcome=None,

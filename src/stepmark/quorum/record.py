@@ -233,8 +233,8 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
     """The sequence in the last record that the job has written to url, or 0."""
     source_keys: tuple[ObjectKey, ...] = ()
     """Objects that the record has retired, and that stay on disk while the copy reads them."""
-    confirmed_rollback: tuple[int, int] | None = None
-    """The last of rollbacks after which a launch with url has committed a step."""
+    confirmed_urls: tuple[str, ...] = ()
+    """The --archive of each launch that has committed a step since the last of rollbacks."""
 
     def __post_init__(self) -> None:
         """Format version 3 shows only that some record was written. A rollback may clear step."""

@@ -57,21 +57,34 @@ def test_commit_of_an_earlier_launch_with_the_url_ends_the_deferral(step, url, i
     assert create_schedule("archive", 5).is_pending(record) == is_copy_expected
 
 
-def test_another_url_forgets_the_confirmed_rollback():
-    archive = ArchiveState(url="other", rollbacks=((8, 20),), confirmed_rollback=(8, 20))
-    record = ControlRecord(7, Version(2, 9), 1, (), archive=archive)
-    assert (
-        create_schedule("archive", 5).update_record(record, 0.0).archive.confirmed_rollback is None
-    )
+def commit_after_rollback(url):
+    """Return the record of a launch with url that has committed step 30 after a rollback to 20."""
+    checkpoints = tuple(Checkpoint(step, 1, step, 0.0, ()) for step in (20, 30))
+    archive = ArchiveState(url=url, rollbacks=((8, 20),))
+    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=checkpoints, archive=archive)
+    record = replace(record, launch_generation=1, launch_ids=(4,))
+    return create_schedule(url, 4).update_record(record, 0.0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other_url_forgets_confirmation")
+def may_apply_rollbacks(record, *urls):
+    """Start a launch without a commit for each of urls, and return the decision of the last."""
+    for launch_id, url in enumerate(urls, 5):
+        schedule = create_schedule(url, launch_id)
+        record = schedule.update_record(record, 0.0)
+    return schedule._may_apply_rollbacks(record)
+
+
+def test_commit_with_another_url_confirms_no_rollback():
+    assert not may_apply_rollbacks(commit_after_rollback("other"), "archive")
+
+
 def test_confirmed_rollback_outlasts_a_launch_with_another_url():
-    archive = ArchiveState(url="archive", rollbacks=((8, 20),), confirmed_rollback=(8, 20))
-    record = ControlRecord(7, Version(2, 9), 1, (), archive=archive)
-    for launch_id, url in enumerate(("other", "archive"), 5):
-        record = create_schedule(url, launch_id).update_record(record, 0.0)
-    assert record.archive.confirmed_rollback == (8, 20)
+    assert may_apply_rollbacks(commit_after_rollback("archive"), "other", "archive")
+
+
+def test_next_rollback_needs_its_own_confirmation():
+    record = _roll_back(commit_after_rollback("archive"), 0, Outcome("stopped"))
+    assert not may_apply_rollbacks(record, "archive")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade_refuses_new_archive_url")

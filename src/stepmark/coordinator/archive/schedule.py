@@ -125,9 +125,8 @@ class ArchiveSchedule:
             state = reopen_archive(state)
         if self._url and state.url != self._url:
             state = replace(state, url=self._url, step=None, unix_time=0.0, published_sequence=0)
-            state = replace(state, confirmed_rollback=None)
         elif self._url and state.rollbacks and self._has_committed_since_rollback(record):
-            state = replace(state, confirmed_rollback=state.rollbacks[-1])
+            state = replace(state, confirmed_urls=tuple(sorted({*state.confirmed_urls, self._url})))
         if self._rolled_back_time and not self._may_apply_rollbacks(record):
             state = replace(state, step=None, unix_time=self._rolled_back_time)
             state = replace(state, published_sequence=state.published_sequence or 1)
@@ -156,10 +155,9 @@ class ArchiveSchedule:
 
     def _may_apply_rollbacks(self, record: ControlRecord) -> bool:
         """That deletes archived milestones, so a launch with the URL must commit or finish."""
-        state = record.archive
         if record.outcome and record.outcome.state == "finished":
             return True
-        is_confirmed = state.url == self._url and state.confirmed_rollback == state.rollbacks[-1]
+        is_confirmed = self._url in record.archive.confirmed_urls
         return is_confirmed or self._has_committed_since_rollback(record)
 
     def _has_committed_since_rollback(self, record: ControlRecord) -> bool:
