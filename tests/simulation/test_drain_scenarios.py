@@ -157,3 +157,19 @@ def test_drain_does_not_wait_for_an_object_that_is_lost():
     assert cluster.find_leader().get_status().redundancy == 1
     cluster.run_to_end()
     assert len(cluster.checker.newest.outputs[0]) < 20  # The other segments are still merged.
+
+
+def test_drain_of_the_old_launcher_does_not_complete_after_a_reboot():
+    cluster = start_cluster(storage_nodes=6, spares=4, colocated=True, step_count=150)
+    busy = {find_agent(cluster, rank).host for rank in range(2)}
+    host = next(host for host in reversed(cluster.hosts) if host not in busy)
+    cluster.crash_node(host.processes["storage"])  # The old agent looks live for longer.
+    cluster.cut_power(host)
+    cluster.send_command(Command("drain", machine=host.name))
+    cluster.run_until(lambda: cluster.checker.newest.drains)
+    cluster.launch_id += 1
+    cluster.start(host)
+    cluster.run_until(lambda: all(drain.is_complete for drain in cluster.checker.newest.drains))
+    assert not cluster.checker.newest.drains
+    drain_host(cluster, host)
+    assert_never_needed(cluster, host)

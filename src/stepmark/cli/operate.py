@@ -99,13 +99,14 @@ def drain_machine(
 
     def is_drained(status: JobStatus) -> bool:
         """A launcher that replaces the machine's during the drain is drained in its turn."""
-        launchers.update(
-            (n.machine, n.launch_id) for n in status.nodes if n.machine == command.machine
-        )
-        return any(
-            drain.is_complete and not drain.is_forced and drain.launcher in launchers
-            for drain in status.drains
-        )
+        nonlocal launchers
+        live = {(n.machine, n.launch_id) for n in status.nodes if n.machine == command.machine}
+        launchers = live or launchers
+        if not status.has_quorum or command.machine in status.draining:
+            return False
+        complete = {d.launcher for d in status.drains if d.is_complete and not d.is_forced}
+        # status.nodes omits a storage node until its predecessor has timed out.
+        return launchers <= complete and (not live or command.machine in status.drained)
 
     if not is_drained(status):
         check_can_drain(status, command.machine)

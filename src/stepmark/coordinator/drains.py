@@ -124,15 +124,18 @@ class Drains:
     def _list_idle_drains(
         self, record: ControlRecord, storage: StorageMap, ranks: Collection[int]
     ) -> list[Drain]:
-        """Return the pending drains of the machines that the job no longer depends on."""
+        """Return the pending drains of the machines that the job no longer depends on.
+
+        After a reboot, the processes of the old launcher look live beside those of the new one.
+        """
         pending = [drain for drain in self.plan.drains if not drain.is_complete]
         if not pending:
             return []
         busy_processes = {self._context.info.process_id, *ranks}
         busy = {
-            _get_launcher(info)
+            info.machine
             for info in _list_processes(self._context)
-            if info.process_id in busy_processes
+            if info.process_id in busy_processes or info.process_id not in self.plan.process_ids
         }
         recoverable = (s for s in record.iterate_objects() if not storage.is_lost(s))
         needed = {node for stored in recoverable for node in stored.holders}
@@ -146,15 +149,15 @@ class Drains:
         return [
             drain
             for drain in pending
-            if drain.launcher not in busy
+            if drain.machine not in busy
             and needed.isdisjoint(self._list_node_ids(record, drain))
             and ((drain.is_forced and may_keep_vote) or not self._has_vote(record, drain))
         ]
 
     def _list_node_ids(self, record: ControlRecord, drain: Drain) -> set[int]:
-        """Return the machine's storage node and witness, also if they are silent."""
+        """Return the machine's storage node and witness, under any launcher, also if silent."""
         nodes = self._registry.storage | self._registry.witnesses
-        live = {node for node, r in nodes.items() if _get_launcher(r.info) == drain.launcher}
+        live = {node for node, r in nodes.items() if r.info.machine == drain.machine}
         absent = record.node_names.keys() - nodes.keys()
         return live | {n for n in absent if record.get_location(n).machine == drain.machine}
 
@@ -187,12 +190,9 @@ class Drains:
                 return True
             if drain.launcher in live:
                 return False
-            is_relaunched = drain.machine in live_machines
-            if drain.is_forced:
-                return is_relaunched or not self._list_node_ids(record, drain)
-            # `stepmark drain` must see the result, even if the machine is relaunched at once.
-            is_new_result = drain.is_complete and drain.generation == record.version.generation
-            return is_relaunched and not is_new_result
+            if drain.machine in live_machines:
+                return True
+            return drain.is_forced and not self._list_node_ids(record, drain)
 
         return [drain for drain in record.drains if not has_expired(drain)]
 

@@ -49,19 +49,39 @@ def create_status(pids, **fields):
         NodeStatus(role, role, "b", 1, "", ("b", 1), failure_domain=str(index))
         for index, role in enumerate(("agent", "coordinator", "storage", "storage", "storage"))
     ]
-    return JobStatus(state="running", workers=1, is_leader=True, nodes=tuple(nodes), **fields)
+    status = JobStatus(state="running", workers=1, is_leader=True, has_quorum=True)
+    return replace(status, nodes=tuple(nodes), **fields)
 
 
-@pytest.mark.parametrize("pids", [[], [8], [7]], ids=["exited", "relaunched", "keeps serving"])
+@pytest.mark.parametrize("pids", [[], [7]], ids=["exited", "keeps serving"])
 def test_drain_is_repeated_until_the_record_has_its_completion(pids):
     replies = [
         create_status([7], drains=(Drain("a", 6, False, True),)),  # Of an earlier launcher.
         create_status([7], drains=(Drain("b", 7, False, True),)),
         create_status([7], drains=(Drain("a", 7, True, True),)),  # It may have kept its vote.
         create_status([], drains=(Drain("a", 7, False, False),)),  # It may have failed.
-        create_status(pids, drains=(Drain("a", 7, False, True),)),
+        create_status(pids, drains=(Drain("a", 7, False, True),), drained=("a",) * len(pids)),
     ]
     operate.drain_machine.__wrapped__(create_job(replies), "a")
+    assert not replies
+
+
+@pytest.mark.parametrize(
+    "statuses",
+    [
+        [create_status([7, 8])],
+        [create_status([7]), create_status([], draining=("a",))],
+        [create_status([7], drained=("a",), has_quorum=False)],
+        [create_status([7]), create_status([8]), create_status([])],
+    ],
+    ids=["both launchers listed", "successor not listed", "deposed leader", "successor silent"],
+)
+def test_drain_ignores_the_completion_for_an_earlier_launcher(statuses):
+    replies = [replace(status, drains=(Drain("a", 7, False, True),)) for status in statuses]
+    replies.append(create_status([8], drains=(Drain("a", 8, False, True),), drained=("a",)))
+    job = create_job(replies)
+    job.get_leader_status = lambda: replies.pop(0)
+    operate.drain_machine.__wrapped__(job, "a")
     assert not replies
 
 
