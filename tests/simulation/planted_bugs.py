@@ -69,7 +69,7 @@ def plant_no_write_back() -> AbstractContextManager:
         original(proposer, record, nodes)
         if record.version != NO_VERSION:
             proposer.committed, proposer.pending, proposer.known = proposer.pending, None, record
-            proposer.phase, proposer._confirmable = ProposerPhase.LEADING, set()
+            proposer.phase, proposer._confirmable = ProposerPhase.LEADING, {}
 
     return _wrap_method(Proposer, "_write_back", write_back)
 

@@ -211,7 +211,9 @@ def _compute_redundancy(context: CoordinatorContext, leader: Leader) -> int | No
     domains = {
         node: report.info.failure_domain
         for node, report in context.registry.get_acceptors().items()
-        if report.disk_is_healthy and report.info.process_id not in leader.draining
+        if report.disk_is_healthy
+        and report.is_confirmed_for(leader.record.job_id)
+        and report.info.process_id not in leader.draining
     }
     electorates = leader.record.list_electorates()
     voter_redundancy = min(compute_quorum_redundancy(e, domains) for e in electorates)

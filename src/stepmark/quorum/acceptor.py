@@ -43,10 +43,7 @@ class Acceptor:
         self.probe = max(self.probe, directive.probe)
         if directive.founder_process_id == self._process_id:
             self.founded_job_id = directive.job_id
-        if (
-            directive.confirmed_process_id == self._process_id
-            and self.durable.accepted >= directive.committed
-        ):
+        if directive.confirmed_process_id == self._process_id:
             self.confirmed = True
         return True
 

@@ -31,7 +31,7 @@ def is_replaced(record: ControlRecord, report: StorageReport) -> bool:
     """Whether a copy of a confirmed node's disk may have voted under its identity since."""
     process_id = record.member_process_ids.get(report.node_id, report.info.process_id)
     return (
-        (report.confirmed or report.founded_job_id == record.job_id)
+        report.is_confirmed_for(record.job_id)
         and report.accepted <= record.version
         and (process_id != report.info.process_id or has_other_name(record, report))
         and not create_lineage(record).diverges_from(report.lineage)

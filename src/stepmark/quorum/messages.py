@@ -71,6 +71,10 @@ class StorageReport(Struct, frozen=True, tag=True):
     def disk_is_healthy(self) -> bool:
         return not self.disk_error
 
+    def is_confirmed_for(self, job_id: int) -> bool:
+        """Whether the process is known not to run on an old disk image of job_id."""
+        return self.confirmed or self.founded_job_id == job_id
+
 
 class StorageDirective(Struct, frozen=True, tag=True):
     """Asks for a promise of generation, and is the leader's heartbeat and commit notice."""
@@ -83,6 +87,7 @@ class StorageDirective(Struct, frozen=True, tag=True):
     """False while the sender lacks a quorum, so that it does not hold off other candidates."""
     committed: Version = NO_VERSION
     confirmed_process_id: int = 0
+    """The recipient, once it has reported a commit that began after its start, or a later write."""
     coordinators: tuple[Address, ...] = ()
     founder_process_id: int = 0
     """The recipient, while no node has been sent a record of job_id."""

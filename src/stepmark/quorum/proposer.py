@@ -70,7 +70,8 @@ class Proposer:
         self._base_versions: tuple[Version, ...] = ()
         """The base of the patch, and then that of the previous write's patch."""
         self._confirming: set[int] = set()
-        self._confirmable: set[int] = set()
+        self._confirmable: dict[int, Version] = {}
+        """By process id: the first commit that confirms it. A slow disk may never hold the last."""
         self._shutdown_quorum: set[int] = set()
         self._wiped_members: set[int] = set()
         self._writes_sent: dict[int, float] = {}
@@ -118,10 +119,7 @@ class Proposer:
         is_current = bool(self._shutdown_quorum) and self._shutdown_quorum.issubset(
             report.info.process_id for report in nodes.values()
         )
-        votes = {
-            node: report.confirmed or is_current or report.founded_job_id == record.job_id
-            for node, report in nodes.items()
-        }
+        votes = {node: is_current or r.is_confirmed_for(record.job_id) for node, r in nodes.items()}
         if not self._wiped_members:
             return has_quorum(record, votes)
         confirmed = {node for node, report in nodes.items() if report.confirmed}
@@ -141,7 +139,7 @@ class Proposer:
         self.pending = None
         self._probe_rounds.clear()
         self._probe_time = self._read_time = float("-inf")
-        self._confirmable = set()
+        self._confirmable = {}
         self._directives_sent.clear()
 
     def release_leadership(self, nodes: LiveNodes) -> None:
@@ -194,7 +192,7 @@ class Proposer:
 
     def needs_confirming_write(self, nodes: LiveNodes) -> bool:
         return not (
-            self.is_proven() and self._get_unconfirmed_processes(nodes) <= self._confirmable
+            self.is_proven() and self._get_unconfirmed_processes(nodes) <= self._confirmable.keys()
         )
 
     def handle_reports(self, now: float, nodes: LiveNodes) -> None:
@@ -205,7 +203,9 @@ class Proposer:
             acceptors = {node: r for node, r in nodes.items() if r.accepted == record.version}
             if self.has_quorum(record, acceptors):
                 self.committed, self.pending = record, None
-                self._confirmable = self._confirming
+                self._confirmable = {
+                    key: self._confirmable.get(key, record.version) for key in self._confirming
+                }
                 if self.phase is ProposerPhase.LEADING:  # This write confirms moved disks too.
                     self._shutdown_quorum = set()
                 self.phase, self.is_incumbent = ProposerPhase.LEADING, True
@@ -312,7 +312,7 @@ class Proposer:
         previously_sent, self._directives_sent = self._directives_sent, {}
         for report in nodes.values():
             process_id, directive = report.info.process_id, common
-            if process_id in self._confirmable and report.accepted >= committed:
+            if process_id in self._confirmable and report.accepted >= self._confirmable[process_id]:
                 directive = replace(common, confirmed_process_id=process_id)
             if record.version == NO_VERSION:
                 directive = replace(common, founder_process_id=process_id)

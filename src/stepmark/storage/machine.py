@@ -250,10 +250,15 @@ class StorageMachine:
         return [PersistState(self.acceptor.state)]
 
     def _apply_commit(self, committed: Version) -> list[StorageAction]:
-        """Collect garbage once the record on disk is known to be committed, and only then."""
-        self._announced_commit = max(self._announced_commit, committed)
+        """Collect garbage once the record on disk is known to be committed, and only then.
+
+        A leader commits each version before it writes the next, so committed also covers the
+        earlier versions of its generation. A slow disk may hold only those.
+        """
+        announced = self._announced_commit = max(self._announced_commit, committed)
         durable = self.acceptor.durable
-        if not self._applied < durable.accepted == self._announced_commit:
+        is_same_generation = durable.accepted.generation == announced.generation
+        if not (is_same_generation and self._applied < durable.accepted <= announced):
             return []
         self._applied = durable.accepted
         record = decode_envelope(durable.encoded_record, ControlRecord)

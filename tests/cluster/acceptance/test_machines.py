@@ -66,6 +66,7 @@ def test_job_with_tls_is_created_read_resumed_and_served(machines, tmp_path, exp
     machines.wait_for_storage_nodes(range(3))
     machines.wait_for_status(lambda status: status["state"] == "finished")
     assert machines.call("output").stdout == expected_output
+    machines.wait_for_status(lambda status: status["redundancy"])  # Every node is confirmed.
     assert json.loads(machines.call("verify", "--json").stdout)["redundancy"] == 1
     machines.terminate()
     machines.wait(0)
