@@ -1,7 +1,9 @@
 """When a machine counts as drained, and that it stays so. The cluster checks every promise."""
 
 import pytest
+from msgspec.structs import replace
 
+from stepmark.coordinator import membership
 from stepmark.protocol.agent import AgentDirective, AgentReport
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import ConfirmFragments
@@ -173,3 +175,58 @@ def test_drain_of_the_old_launcher_does_not_complete_after_a_reboot():
     assert not cluster.checker.newest.drains
     drain_host(cluster, host)
     assert_never_needed(cluster, host)
+
+
+def test_drain_moves_objects_with_more_parity_than_the_record(monkeypatch):
+    cluster = start_cluster(storage_nodes=5, step_count=300)
+    cluster.send_command(Command("pin", 4, edit_id=1))
+    cluster.run_until(lambda: cluster.checker.newest.edit_ids)
+    first, second, *_ = cluster.list_hosts("storage")
+    drain_host(cluster, first)
+    update_record = membership.Membership.update_record
+
+    def reset_parity(self, record, *arguments):
+        """As at the first launch with a record that is older than format 4."""
+        record = replace(record, parity_count=1) if record.parity_count == 2 else record
+        return update_record(self, record, *arguments)
+
+    monkeypatch.setattr(membership.Membership, "update_record", reset_parity)
+    cluster.run_until(lambda: cluster.checker.newest.parity_count == 1)
+    drain_host(cluster, second)
+    assert not is_needed(cluster, second)
+
+
+@pytest.mark.parametrize("role", ["agent", "storage", "coordinator"])
+def test_one_of_two_concurrent_drains_takes_the_only_spare(role):
+    cluster = start_cluster(storage_nodes=4, spares=1, step_count=300)
+    hosts = cluster.list_hosts(role)[:2]
+    for host in hosts:
+        cluster.send_command(Command("drain", machine=host.name))
+    cluster.run_until_step(60)
+    assert sum(is_drained(cluster, host) for host in hosts) == 1
+    cluster.add_hosts([(role,)])
+    cluster.run_until(lambda: all(is_drained(cluster, host) for host in hosts))
+
+
+def test_machine_that_left_after_sigterm_does_not_allow_another_drain():
+    cluster = start_cluster(spares=1, step_count=300)
+    terminated, host, _ = cluster.list_hosts("agent")
+    cluster.send_command(Command("drain", machine=terminated.name, is_forced=True))
+    cluster.send_command(Command("drain", machine=host.name))
+    cluster.run_until(lambda: is_drained(cluster, terminated))
+    for node in list(terminated.processes.values()):
+        cluster.crash_node(node)
+    cluster.run_until_step(60)
+    assert not is_drained(cluster, host)
+
+
+def test_restarted_leader_does_not_complete_a_suspended_drain():
+    cluster = start_cluster(spares=1, coordinators=1, has_witnesses=False, step_count=300)
+    host, lost = (find_agent(cluster, rank).host for rank in range(2))
+    cluster.send_command(Command("drain", machine=host.name))
+    cluster.run_until(lambda: cluster.checker.newest.drains)
+    cluster.cut_power(lost)
+    cluster.crash_node(leader := cluster.find_leader())
+    cluster.start(leader.host)
+    cluster.run_until_step(60)
+    assert not is_drained(cluster, host)

@@ -108,9 +108,17 @@ def drain_machine(
         # status.nodes omits a storage node until its predecessor has timed out.
         return launchers <= complete and (not live or command.machine in status.drained)
 
+    checked_machines = _list_departing_machines(status, command.machine)
+
+    def is_done(status: JobStatus) -> bool:
+        if is_drained(status) or _has_ended(status):
+            return True
+        _check_concurrent_drains(status, command.machine, checked_machines)
+        return False
+
     if not is_drained(status):
         check_can_drain(status, command.machine)
-        status = _repeat_until(job, command, timeout, lambda s: is_drained(s) or _has_ended(s))
+        status = _repeat_until(job, command, timeout, is_done)
     if not is_drained(status):
         raise StepmarkError(f"the job ended before drain took effect: {format_status_line(status)}")
     print(f"{command.machine} is drained")
@@ -155,7 +163,28 @@ def roll_back(job: Job, step: Step, timeout: Timeout = 60.0) -> None:
 
 def check_can_drain(status: JobStatus, machine: str) -> None:
     """Refuse a drain that the coordinator could only answer by stopping the job."""
-    departing = {machine, *status.draining, *status.drained, *status.needed_machines}
+    if shortage := _describe_shortage(status, machine):
+        raise UsageError(f"{shortage}; add a spare first, or use `stepmark stop`")
+
+
+def _check_concurrent_drains(status: JobStatus, machine: str, checked_machines: set[str]) -> None:
+    """Raise if the leader has suspended machine's drain for one that check_can_drain missed."""
+    others = _list_departing_machines(status, machine) - checked_machines
+    others &= {drain.machine for drain in status.drains}
+    is_suspended = status.has_quorum and others and machine not in status.draining
+    if is_suspended and (shortage := _describe_shortage(status, machine)):
+        raise StepmarkError(
+            f"drain is pending, because the drain of {join_names(others)} came first: {shortage}; "
+            f"{machine} is drained once a spare joins"
+        )
+
+
+def _list_departing_machines(status: JobStatus, machine: str) -> set[str]:
+    return {machine, *status.draining, *status.drained, *status.needed_machines}
+
+
+def _describe_shortage(status: JobStatus, machine: str) -> str | None:
+    departing = _list_departing_machines(status, machine)
     remaining = [
         (node.role, node.failure_domain)
         for node in status.nodes
@@ -164,9 +193,8 @@ def check_can_drain(status: JobStatus, machine: str) -> None:
     shortages = find_shortages(remaining, status.workers, status.parity_count, MINIMUM_VOTERS)
     for node in status.nodes:
         if node.machine == machine and (shortage := shortages.get(node.role)):
-            raise UsageError(
-                f"without {machine}, {shortage}; add a spare first, or use `stepmark stop`"
-            )
+            return f"without {machine}, {shortage}"
+    return None
 
 
 def _has_ended(status: JobStatus) -> bool:

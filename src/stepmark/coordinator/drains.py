@@ -43,11 +43,14 @@ class Drains:
         self._registry = context.registry
         self._first_attempt = 0
         """From this attempt on, no placement has a node of the plan."""
+        self._is_starting = True
+        """Live nodes may have yet to connect to this coordinator."""
 
     def update_plan(
         self, now: float, record: ControlRecord, operations: Operations, next_attempt: int
     ) -> DrainPlan:
-        previous, self.plan = self.plan, self._choose_plan(now, record, operations)
+        self._is_starting = now - self._registry.start_time < self._context.config.failure_timeout
+        previous, self.plan = self.plan, self._choose_plan(record, operations)
         if {d.launcher for d in self.plan.drains} - {d.launcher for d in previous.drains}:
             self._first_attempt = next_attempt
         storage = self._registry.storage
@@ -106,7 +109,7 @@ class Drains:
             needed_machines=tuple(sorted(needed)),
         )
 
-    def _choose_plan(self, now: float, record: ControlRecord, operations: Operations) -> DrainPlan:
+    def _choose_plan(self, record: ControlRecord, operations: Operations) -> DrainPlan:
         """A drain that the job cannot afford is suspended, unless its machine leaves regardless."""
         requests, is_stopping = operations.list_drains(), operations.stop_requested
         if not (requests or record.drains):
@@ -115,11 +118,13 @@ class Drains:
         complete = [drain for drain in drains if drain.is_complete]
         if is_stopping or record.outcome:
             return self._create_plan(record, complete, is_stopping)
-        forced = [drain for drain in drains if drain.is_complete or drain.is_forced]
-        for chosen in (drains, forced):
-            if self._can_afford(now, record, chosen):
-                return self._create_plan(record, chosen)
-        return self._create_plan(record, complete, must_stop=True)
+        chosen = [drain for drain in drains if drain.is_complete or drain.is_forced]
+        if not self._may_proceed(record, chosen):
+            return self._create_plan(record, complete, must_stop=True)
+        for drain in drains:
+            if drain not in chosen and self._may_proceed(record, [*chosen, drain]):
+                chosen.append(drain)
+        return self._create_plan(record, chosen)
 
     def _list_idle_drains(
         self, record: ControlRecord, storage: StorageMap, ranks: Collection[int]
@@ -129,7 +134,10 @@ class Drains:
         After a reboot, the processes of the old launcher look live beside those of the new one.
         """
         pending = [drain for drain in self.plan.drains if not drain.is_complete]
-        if not pending:
+        if pending and self._is_starting:
+            live = set(map(_get_launcher, _list_processes(self._context)))
+            pending = [drain for drain in pending if drain.launcher in live]
+        if not pending or not self._can_afford(record, self.plan.drains):
             return []
         busy_processes = {self._context.info.process_id, *ranks}
         busy = {
@@ -172,18 +180,20 @@ class Drains:
         return DrainPlan(tuple(drains), frozenset(process_ids), frozenset(removed_nodes), must_stop)
 
     def _merge_requests(self, record: ControlRecord, requests: Sequence[Drain]) -> list[Drain]:
+        """Return the drains in order of priority, which is the same under every leader."""
         drains = self._list_unexpired_drains(record)
         recorded = {(drain.launcher, drain.is_forced) for drain in drains}
         live = set(map(_get_launcher, _list_processes(self._context)))
         return drains + [
             request
-            for request in requests
+            for request in sorted(requests, key=lambda request: request.launcher)
             if request.launcher in live and (request.launcher, request.is_forced) not in recorded
         ]
 
     def _list_unexpired_drains(self, record: ControlRecord) -> list[Drain]:
         live = set(map(_get_launcher, _list_processes(self._context)))
         live_machines = {machine for machine, _ in live}
+        expected = {_get_launcher(info) for _, info in self._registry.list_expected_nodes()}
 
         def has_expired(drain: Drain) -> bool:
             if not drain.is_complete and drain.generation < record.launch_generation:
@@ -192,22 +202,24 @@ class Drains:
                 return False
             if drain.machine in live_machines:
                 return True
+            if drain.launcher in expected:  # _can_afford would count its nodes as remaining.
+                return False
             return drain.is_forced and not self._list_node_ids(record, drain)
 
         return [drain for drain in record.drains if not has_expired(drain)]
 
-    def _can_afford(self, now: float, record: ControlRecord, drains: Sequence[Drain]) -> bool:
+    def _may_proceed(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
+        if self._is_starting and set(drains).issubset(record.drains):
+            return True  # An earlier leader has decided.
+        return self._can_afford(record, drains)
+
+    def _can_afford(self, record: ControlRecord, drains: Sequence[Drain]) -> bool:
         """A node that has just exited counts as remaining, because its launcher restarts it."""
         context, registry = self._context, self._registry
         pending = [drain for drain in drains if not drain.is_complete]
-        process_ids, timeout = (
-            _list_process_ids(self._context, pending),
-            context.config.failure_timeout,
-        )
+        process_ids = _list_process_ids(context, pending)
         if not process_ids:
             return True
-        if now - registry.start_time < timeout and set(pending).issubset(record.drains):
-            return True  # An earlier leader has decided, and some nodes have yet to connect.
         launchers = {drain.launcher for drain in drains}
         nodes: list[tuple[Role, NodeInfo]] = [("coordinator", context.info)]
         unusable = set(list_refusals(context, record))

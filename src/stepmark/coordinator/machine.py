@@ -87,6 +87,8 @@ class CoordinatorMachine:
         self._report_count = 0
         self._superseded_launch_ids: tuple[int, ...] = ()
         self._minority_start_time: float | None = None
+        self._handover_deadline = float("-inf")
+        """Until then it starts no election, even if its successor has a drain request too."""
 
     def handle_message(self, now: float, message: CoordinatorMessage) -> bool:
         """Return whether advance() should be called before the next tick."""
@@ -128,7 +130,7 @@ class CoordinatorMachine:
         addresses = (report.info.address for report in registry.coordinators.values())
         proposer.coordinators = tuple(sorted({context.info.address, *addresses}))
         may_start_election = not self._is_draining() and not self._is_in_minority(now)
-        self._campaign.advance_election(now, may_start_election)
+        self._campaign.advance_election(now, may_start_election and now >= self._handover_deadline)
         proposer.handle_reports(now, registry.get_acceptors())
         if proposer.phase is ProposerPhase.LEADING:
             self._advance_leader(now)
@@ -368,6 +370,8 @@ class CoordinatorMachine:
         decision = LeaderDecision.START_GENERATION
         if config == context.config:
             decision = self.leader.advance_generation(now)
+        if decision is LeaderDecision.RELEASE_LEADERSHIP:
+            self._handover_deadline = now + config.failure_timeout
         if decision is LeaderDecision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)
         elif decision is LeaderDecision.RELEASE_LEADERSHIP or self._is_in_minority(now):

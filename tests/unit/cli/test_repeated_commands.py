@@ -85,6 +85,19 @@ def test_drain_ignores_the_completion_for_an_earlier_launcher(statuses):
     assert not replies
 
 
+def test_drain_fails_once_a_concurrent_drain_has_taken_the_only_spare():
+    initial = create_status([7])
+    other = NodeStatus("storage", "storage", "c", 1, "", ("c", 1), failure_domain="c")
+    initial = replace(initial, nodes=(*initial.nodes[:-1], other))
+    unrecorded = replace(initial, draining=("c",))
+    replies = [unrecorded, replace(unrecorded, drains=(Drain("c", 0, False),))]
+    job = create_job(replies)
+    job.get_leader_status = lambda: initial
+    with pytest.raises(StepmarkError, match="drain of c came first: without a, 2 storage nodes"):
+        operate.drain_machine.__wrapped__(job, "a")
+    assert not replies
+
+
 def create_job(replies, **methods):
     return SimpleNamespace(
         local_dir=None,

@@ -200,6 +200,10 @@ class StorageMap:
             return len(domains) - stored.data_count
         return count_tolerated_losses(domains, stored.data_count)
 
+    def has_unusable_holder(self, stored: StoredObject, assumed_live: Collection[int]) -> bool:
+        """Whether a holder outside assumed_live is draining, is absent or has a disk error."""
+        return any(node not in self._usable and node not in assumed_live for node in stored.holders)
+
     def may_reuse(self, stored: StoredObject) -> bool:
         """Whether stored has full redundancy, on nodes that are trusted with a new fragment."""
         is_redundant = self.get_redundancy(stored) >= self.parity_count

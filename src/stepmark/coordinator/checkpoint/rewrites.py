@@ -92,11 +92,18 @@ class Rewrites:
             (r for k, r in redundancies.items() if k not in ignored), default=None
         )
         self.import_count = sum(not stored.holders for stored in objects.values())
+
+        def needs_repair(stored: StoredObject) -> bool:
+            """A drain also waits for objects with more than parity_count parity fragments."""
+            return storage.has_unusable_holder(stored, recently_absent) or (
+                redundancies[stored.key] < storage.parity_count
+                and storage.get_redundancy(stored, recently_absent) < storage.parity_count
+            )
+
         damaged = [
             stored
-            for key, stored in objects.items()
-            if redundancies[key] < storage.parity_count
-            and storage.get_redundancy(stored, recently_absent) < storage.parity_count
+            for stored in objects.values()
+            if needs_repair(stored)
             and (storage.may_be_readable(record, stored) if stored.holders else not record.outcome)
         ]
         damaged.sort(key=lambda stored: (redundancies[stored.key], stored.key.kind))
