@@ -189,7 +189,6 @@ def test_launch_that_stops_before_its_ranks_are_assigned_archives_its_outcome():
     assert cluster.archive_store.record.outcome.state == "stopped"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_serving_leader_does_not_report_its_outcome_to_a_majority_with_a_target():
     cluster = start_cluster(workers=2, spares=1, colocated=True, coordinators=1, step_count=10)
     cluster.run_to_end()

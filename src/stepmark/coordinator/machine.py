@@ -18,7 +18,11 @@ from stepmark.coordinator.other_jobs import OtherJobs
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
-from stepmark.coordinator.scheduling.launches import is_job_served, list_superseded_launchers
+from stepmark.coordinator.scheduling.launches import (
+    is_job_served,
+    list_serving_minority,
+    list_superseded_launchers,
+)
 from stepmark.coordinator.scheduling.requirements import get_requirements
 from stepmark.coordinator.status import add_leader_status, get_profile, list_nodes
 from stepmark.protocol.agent import AgentReport
@@ -277,8 +281,11 @@ class CoordinatorMachine:
         )
         if is_exiting:
             return outcome.launch_ids
-        is_served = is_job_served(self.context, self.leader.record)
-        return () if is_served else self._superseded_launch_ids
+        if is_job_served(self.context, self.leader.record):
+            return ()
+        return (
+            list_serving_minority(self.context, self.leader.record) or self._superseded_launch_ids
+        )
 
     def _find_final_record(self) -> ControlRecord | None:
         """Return the record that has ended this launch, if no leader can be elected."""

@@ -16,6 +16,7 @@ from stepmark.launch.plan import LaunchPlan
 from stepmark.launch.serving import (
     explain_missed_job,
     has_missed_job,
+    is_new_launch,
     remove_coordinator_target,
     start_repair_agent,
 )
@@ -126,6 +127,9 @@ def run_launch(
             logs.remove_limit()
             if plan.job.target:
                 supervisor.stop_nodes(["agent"])
+            if is_new_launch(plan, status):  # SIGTERM has ended its wait, so it has no outcome.
+                exit_timeout = EXIT_TIMEOUT_SECONDS
+                return status
             if has_missed_job(plan, status):
                 remove_coordinator_target(plan, supervisor)
             if serve:
@@ -236,13 +240,17 @@ def _wait_for_end(
                     f"{plan.run_dir} until the machine rejoins, or another one has replaced it"
                 )
             return replace(status, state="stopped", message=message)
-        superseded_ids = status.superseded_launch_ids
-        if plan.job.target and superseded_ids and plan.launch_id not in superseded_ids:
-            message = "waiting for a coordinator of the ended launch to exit"
+        if is_new_launch(plan, status):
+            if is_terminating.is_set() and not has_joined:
+                return replace(status, state="stopped", message="this command has run no step")
+            message = (
+                "waiting for a coordinator of the ended launch to exit; "
+                "end any `node` command that still serves the job"
+            )
             status = replace(status, state="waiting", message=message)
         if status.state in FINAL_STATES:
             return status if has_joined else explain_missed_job(plan, status)
-        has_joined |= status.is_leader
+        has_joined |= status.is_leader and not is_new_launch(plan, status)
         if (error := poller.client.authentication_error) and not is_created:
             # This machine's own coordinator answers, but only knows that nodes are missing.
             status = replace(status, message=f"{status.message}; {error}")

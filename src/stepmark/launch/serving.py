@@ -16,11 +16,18 @@ def has_missed_job(plan: LaunchPlan, final: JobStatus) -> bool:
     return bool(plan.job.target and launch_ids) and plan.launch_id not in launch_ids
 
 
+def is_new_launch(plan: LaunchPlan, status: JobStatus) -> bool:
+    """Whether status comes from an ended launch whose outcome does not apply to this launcher."""
+    launch_ids = status.superseded_launch_ids
+    return bool(plan.job.target and launch_ids) and plan.launch_id not in launch_ids
+
+
 def explain_missed_job(plan: LaunchPlan, final: JobStatus) -> JobStatus:
     """Call it if final is the first status that a leader has given this launcher."""
-    if final.state != "stopped" or not has_missed_job(plan, final):
+    if final.state == "failed" or not has_missed_job(plan, final):
         return final
-    advice = "to resume the job, first end the `node` commands that still serve it"
+    verb = "extend" if final.state == "finished" else "resume"
+    advice = f"to {verb} the job, first end the `node` commands that still serve it"
     return replace(final, message="; ".join(filter(None, (final.message, advice))))
 
 
@@ -33,12 +40,13 @@ def remove_coordinator_target(plan: LaunchPlan, supervisor: Supervisor) -> None:
 
 
 def start_repair_agent(plan: LaunchPlan, supervisor: Supervisor) -> None:
-    """It also takes over the witness that ran inside one of the job's agents."""
+    """It shows the leader that this machine serves, and takes over an ended agent's witness."""
     for node in plan.nodes:
-        if node.role == "storage" or (node.role == "agent" and node.witnesses and node.job.target):
+        if node.role == "storage" or (node.witnesses and node.job.target):
             name, data_dir = f"{plan.machine}/repair", Path(node.run_dir) / "agent-0"
             agent = replace(node, role="agent", name=name, data_dir=str(data_dir))
-            supervisor.add_node(_remove_target(agent))
+            witnesses = node.witnesses if node.role == "agent" else ()
+            supervisor.add_node(_remove_target(replace(agent, witnesses=witnesses)))
 
 
 def _remove_target(node: NodeConfig) -> NodeConfig:

@@ -1,0 +1,100 @@
+"""Commands with a target, while the leader's machine still serves the finished job."""
+
+import re
+
+import pytest
+
+from tests.cluster.acceptance.machines import Machines
+from tests.cluster.harness import wait_until
+
+OPTIONS = ("--coordinators", 2, "--storage-nodes", 3)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    machines = Machines(tmp_path)
+    machines.configure(epochs=1)
+    yield machines
+    machines.kill()
+
+
+def finish_job(machines, *options, storage_indexes=range(3)):
+    machines.start(range(min(storage_indexes)), *OPTIONS, *options, "--no-storage", workers=1)
+    machines.start(storage_indexes, *OPTIONS, *options, workers=1)
+    wait_until_served(machines)
+
+
+def wait_until_served(machines):
+    paths = [machines.root / f"machine-{index}.log" for index in machines.processes]
+    wait_until(lambda: all("finished" in path.read_text() for path in paths), machines.read_logs)
+
+
+def restart_other_machines(machines, *options):
+    """Return the index of the leader's machine, once each new command waits for it."""
+    nodes = machines.wait_for_status(lambda status: status["has_quorum"])["nodes"]
+    [leader_index] = [machines.hosts.index(node["address"][0]) for node in nodes if node["leader"]]
+    indexes = sorted(machines.processes.keys() - {leader_index})
+    for index in indexes:
+        machines.processes[index].terminate()
+    machines.wait(0, indexes)
+    machines.wait_for_status(lambda status: status["superseded_launch_ids"])
+    for index in indexes:  # The first command must wait too, although it is not a majority.
+        start_waiting_machine(machines, index, *options)
+    return leader_index
+
+
+def start_waiting_machine(machines, index, *options):
+    machines.start([index], *OPTIONS, *options, workers=1)
+    read_log = (machines.root / f"machine-{index}.log").read_text
+    wait_until(lambda: re.search("finished|still serves", read_log()), machines.read_logs)
+    assert "finished" not in read_log()
+
+
+@pytest.mark.parametrize("leader_kind", ["no_target", "keep_serving", "no_storage"])
+def test_extension_runs_once_the_serving_command_has_ended(machines, leader_kind):
+    if leader_kind == "no_target":
+        finish_job(machines, "--create")
+        machines.wait(0)
+        machines.start(range(3), *OPTIONS, has_target=False)
+        wait_until_served(machines)
+    else:
+        storage_indexes = range(2, 5) if leader_kind == "no_storage" else range(3)
+        finish_job(machines, "--create", "--keep-serving", storage_indexes=storage_indexes)
+    machines.configure(epochs=2)
+    leader_index = restart_other_machines(machines)
+    machines.wait_for_storage_nodes(machines.processes.keys() - {leader_index})
+    machines.processes[leader_index].terminate()
+    machines.wait(0)
+    assert max(machines.list_executed_steps()) == 59
+
+
+@pytest.mark.parametrize("options", [(), ("--keep-serving",)])
+def test_waiting_commands_exit_at_sigterm(machines, options):
+    finish_job(machines, "--create", "--keep-serving")
+    leader_index = restart_other_machines(machines, *options)
+    indexes = machines.processes.keys() - {leader_index}
+    for index in indexes:
+        machines.processes[index].terminate()
+    machines.wait(75, indexes)
+    assert machines.read_logs().count("this command has run no step") == len(indexes)
+
+
+def extend_beside_serving_majority(machines):
+    """Return the log of the new command."""
+    finish_job(machines, "--create", "--keep-serving")
+    machines.configure(epochs=2)
+    machines.start([3], *OPTIONS, "--no-storage", "--keep-serving", workers=1)
+    read_log = (machines.root / "machine-3.log").read_text
+    wait_until(lambda: re.search("(finished|still serves).*\n", read_log()), machines.read_logs)
+    return read_log()
+
+
+def test_extension_beside_a_serving_majority_says_why_it_does_not_run(machines):
+    assert "to extend the job, first end" in extend_beside_serving_majority(machines)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="extension_exits_0_beside_serving_majority"
+)
+def test_extension_beside_a_serving_majority_does_not_report_the_old_outcome(machines):
+    assert "finished" not in extend_beside_serving_majority(machines)
