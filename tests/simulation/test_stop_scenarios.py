@@ -192,7 +192,6 @@ def test_outcome_is_not_confirmed_to_a_client_whose_command_follows_the_proposal
     assert get_status(cluster).confirmed_client_ids == (7,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stop_succeeds_after_losing_steps")
 def test_stop_during_a_failover_commits_or_reports_the_completed_steps():
     cluster = start_cluster(step_count=1000)
     committed_step = cluster.get_committed_step()
@@ -203,3 +202,19 @@ def test_stop_during_a_failover_commits_or_reports_the_completed_steps():
     cluster.run_until(lambda: cluster.checker.newest.outcome)
     cluster.run_for(1)
     assert get_status(cluster).step >= reached_step
+
+
+@pytest.mark.parametrize("has_recovered", [False, True])
+def test_stop_reports_the_steps_of_a_failed_rank_until_the_recovery_ends(has_recovered):
+    options = {"checkpoint_steps": 100}
+    cluster = Cluster(Settings(step_count=1000, spares=int(has_recovered), options=options))
+    cluster.run_until(lambda: any(status.step >= 30 for status in cluster.list_statuses()))
+    cluster.destroy_host(find_agent(cluster, 0).host)
+    cluster.run_until(lambda: cluster.list_events("failure"))
+    cluster.run_until(lambda: len(cluster.list_events("running")) > has_recovered)
+    cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    cluster.run_for(1)
+    status = get_status(cluster)
+    assert status.committed_step < 29
+    assert status.step == status.committed_step if has_recovered else status.step >= 30

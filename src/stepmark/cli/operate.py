@@ -34,11 +34,13 @@ Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
 def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint and end the job. The same run command resumes it."""
     reached_step: int | None = None
+    states_with_step = {"running", "waiting"}
 
     def has_ended(status: JobStatus) -> bool:
         nonlocal reached_step
-        if reached_step is None and status.state in ("running", "waiting"):
+        if reached_step is None and status.state in states_with_step:
             reached_step = status.step
+        states_with_step.add("stopped")  # In the first reply, it is the result of an earlier stop.
         return _has_ended(status)
 
     deadline = time.monotonic() + timeout

@@ -299,7 +299,8 @@ class Leader:
         launch_ids = list_launcher_ids(self._context)
         if is_launch_recorded(self._context, self.record):  # Some may be cut off from this leader.
             launch_ids = tuple(sorted({*launch_ids, *self.record.launch_ids}))
-        self._outcome = self._outcome or Outcome(state, message, blocking, launch_ids)
+        reached_step = self.recorder.reached_step if state == "stopped" else 0
+        self._outcome = self._outcome or Outcome(state, message, blocking, launch_ids, reached_step)
 
     def _list_spares(self) -> list[int]:
         busy = self.draining.union(self.group.assignments if self.group else ())

@@ -236,7 +236,7 @@ class CoordinatorMachine:
             state="failed" if campaign.unrecoverable.message else state,
             message=campaign.message,
             generation=record.version.generation if record else 0,
-            step=checkpoint.step if checkpoint else 0,
+            step=record.get_reached_step() if record else 0,
             committed_step=checkpoint.step if checkpoint else 0,
             workers=record.world_size if record else context.config.workers,
             last_commit_age_seconds=(

@@ -176,6 +176,8 @@ class Outcome(Struct, frozen=True):
     message: str = ""
     blocking: bool = False
     launch_ids: tuple[int, ...] = ()
+    reached_step: int = 0
+    """stopped: the completed steps, if a failure has prevented their commit."""
 
 
 class LostVariable(Struct, frozen=True):
@@ -365,6 +367,9 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
 
     def get_committed_step(self) -> int:
         return self.checkpoints[-1].step if self.checkpoints else 0
+
+    def get_reached_step(self) -> int:
+        return max(self.get_committed_step(), self.outcome.reached_step if self.outcome else 0)
 
     def iterate_objects(self) -> Iterator[StoredObject]:
         """Yield every live object. A base that several checkpoints share is yielded for each."""

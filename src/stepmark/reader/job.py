@@ -83,7 +83,7 @@ def create_stored_status(record: ControlRecord) -> JobStatus:
             state=state,
             message=outcome.message if outcome else "",
             generation=record.version.generation,
-            step=record.get_committed_step(),
+            step=record.get_reached_step(),
             committed_step=record.get_committed_step(),
             workers=record.world_size,
             last_commit_age_seconds=time.time() - checkpoint.unix_time if checkpoint else None,

@@ -179,6 +179,13 @@ def test_stop_succeeds_only_if_it_commits_all_but_the_reference_step(state):
         stop_at(7)
 
 
+def test_stop_during_a_recovery_fails_if_its_outcome_has_discarded_steps():
+    stopped = JobStatus(state="stopped", step=9, committed_step=7)
+    operate.stop_job.__wrapped__(create_job([stopped]))  # The outcome of an earlier stop.
+    with pytest.raises(StepmarkError, match="before stop took effect"):
+        operate.stop_job.__wrapped__(create_job([JobStatus(state="recovering"), stopped]))
+
+
 def create_remote_job(get_reply):
     """Its client opens no connection."""
     job = Job([("a", 1)], Credentials("token"), None)

@@ -30,6 +30,8 @@ class FailureRecorder:
     def __init__(self, context: CoordinatorContext) -> None:
         self.log = FailureLog()
         """It is ahead of the record's until the next write."""
+        self.reached_step = 0
+        """The step at which a failure has interrupted the ranks, or 0 once they run again."""
         self._context = context
         self._clock = 0.0
         self._stored_event_count = self._count_stored_events()
@@ -38,7 +40,7 @@ class FailureRecorder:
         """Continue the record's log and timeline if another leader or job has written them."""
         is_imported = record.timeline and not self.log.generation
         if is_imported or record.failure_log.generation > self.log.generation:
-            self.log = record.failure_log
+            self.log, self.reached_step = record.failure_log, 0
             self._context.live_timeline = LiveTimeline(record.timeline)
             self._stored_event_count = self._count_stored_events()
             if self.log.leader_machine:
@@ -49,6 +51,8 @@ class FailureRecorder:
 
     def advance_clock(self, now: float, record: ControlRecord, is_running: bool) -> None:
         log, seconds, self._clock = self.log, now - self._clock, now
+        if is_running or record.outcome:
+            self.reached_step = 0
         retention_seconds = RETENTION_TIMEOUTS * self._context.config.failure_timeout
         self.log = replace(
             log,
@@ -85,7 +89,7 @@ class FailureRecorder:
 
         nodes has the agent of each rank.
         """
-        context = self._context
+        context, self.reached_step = self._context, max(self.reached_step, step)
         machines = list(dict.fromkeys(nodes[rank].machine for rank in diagnosis.ranks))
         if diagnosis.cause == "input" and is_single_host(context.registry.agents.values()):
             diagnosis = dataclasses.replace(diagnosis, cause="fatal", stops_job=True)
@@ -174,6 +178,7 @@ class FailureRecorder:
                 step = max(step, position.step)
                 seconds = report.stalled_seconds + registry.get_silence_seconds(self._clock, key)
                 detection_seconds = min(detection_seconds, max(0.0, seconds))
+        self.reached_step = step
         context.log_event(
             "failure",
             step=step or state.step,
