@@ -112,6 +112,24 @@ def test_launch_that_lacks_an_agent_completes_an_abandoned_archive():
     assert cluster.archive_store.list_steps() == [40]
 
 
+def test_launch_that_stops_while_it_repeats_an_abandoned_copy_makes_its_own_last_copy():
+    cluster = create_cluster(archive_timeout=20.0)
+    cluster.archive_store.outages.append(cluster.hosts)
+    cluster.run_until_step(40)
+    assert wait_for_final_status(cluster).archive.is_abandoned
+    cluster.shut_down()
+    cluster.relaunch_job()
+    cluster.crash_node(cluster.list_nodes("agent")[0])
+    cluster.run_for(30)
+    assert not get_status(cluster).archive.is_abandoned
+    failure_count = len(cluster.list_events("archive_failed"))
+    cluster.run_until(lambda: len(cluster.list_events("archive_failed")) > failure_count)
+    cluster.archive_store.outages.clear()
+    cluster.send_command(Command("stop"))
+    assert not wait_for_final_status(cluster).archive.is_abandoned
+    assert cluster.archive_store.record.outcome.state == "stopped"
+
+
 @pytest.mark.parametrize("reason", ["timeout", "stop"])
 def test_abandoned_archive_is_completed_by_the_next_launch(reason):
     cluster = create_cluster(

@@ -152,7 +152,6 @@ def test_restored_outcome_of_a_served_job_needs_no_archive_copy():
     assert cluster.find_leader().get_status().state == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="served_job_reopens_abandoned_copy")
 def test_restored_outcome_of_a_served_job_keeps_its_abandoned_copy():
     layout = {"workers": 3, "colocated": True, "coordinators": 1}
     options = {"archive_destination": ARCHIVE_URL, "archive_timeout": 1e9}
@@ -174,6 +173,7 @@ def test_restored_outcome_of_a_served_job_keeps_its_abandoned_copy():
     cluster.start(*cluster.hosts)
     cluster.run_for(LONG_WAIT_SECONDS)
     assert cluster.find_leader().get_status().state == "finished"
+    assert cluster.find_leader().get_status().archive.is_abandoned
 
 
 def test_launch_that_stops_before_its_ranks_are_assigned_archives_its_outcome():

@@ -166,9 +166,10 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
 
     def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
         """error is that of a copy which the leader is still retrying."""
-        state, is_abandoned = record.archive, bool(record.archive.final_error)
+        state = record.archive
+        is_abandoned = state.is_final and bool(state.final_error)
         age_seconds = None if state.step is None else unix_time - state.unix_time
-        error = state.final_error or error
+        error = state.final_error if is_abandoned else error
         is_active = not record.launch_options or bool(record.launch_options.archive_destination)
         archive = ArchiveStatus(state.url, state.step, age_seconds, error, is_abandoned, is_active)
         return replace(

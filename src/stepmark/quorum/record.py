@@ -223,6 +223,7 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
     is_final: bool = False
     """The copy that follows the job's outcome has ended, with final_error if it has failed."""
     final_error: str = ""
+    """Without is_final, the copy is being repeated, and is abandoned if cleared_outcome returns."""
     origin: tuple[int, Version, int] | None = None
     """The job id, the version and the step of the archive that the job was created from."""
     rollbacks: tuple[tuple[int, int], ...] = ()

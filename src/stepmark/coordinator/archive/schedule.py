@@ -120,9 +120,13 @@ class ArchiveSchedule:
     def update_record(self, record: ControlRecord, elapsed_seconds: float) -> ControlRecord:
         """Note a copy that has ended. The caller must propose the result."""
         state, final_error, self._final_error = record.archive, self._final_error, ""
-        may_retry = state.final_error and self._context.registry.agents
-        if record.outcome is None and (record.cleared_outcome is None or may_retry):
+        if not (record.outcome or record.cleared_outcome):
             state = reopen_archive(state)
+        elif state.final_error and record.outcome:  # Serving machines may have restored it.
+            state = replace(state, is_final=True)
+            self._set_copy(None)
+        elif state.final_error and state.is_final and self._context.registry.agents:
+            state = replace(reopen_archive(state), final_error=state.final_error)
         if self._url and state.url != self._url:
             state = replace(state, url=self._url, step=None, unix_time=0.0, published_sequence=0)
         elif self._url and state.rollbacks and self._has_committed_since_rollback(record):
@@ -197,6 +201,7 @@ class ArchiveSchedule:
             elapsed_seconds=self._start_seconds,
             published_sequence=copy.published.version.sequence,
             source_keys=(),
+            final_error="",
         )
         if copy.verifies_output:
             self._verification_seconds = self._start_seconds
@@ -289,7 +294,7 @@ class ArchiveSchedule:
 
 def reopen_archive(state: ArchiveState) -> ArchiveState:
     """The archive shows the previous launch's outcome until the next copy."""
-    if not state.is_final:
+    if not (state.is_final or state.final_error):
         return state
     return replace(state, is_final=False, final_error="", elapsed_seconds=-math.inf)
 
