@@ -10,6 +10,6 @@ follower's polls hold. So the lease lapsed, and the nodes exited before the foll
 
 **Test.** `tests/unit/reader/test_lease_renewal.py`. The tester's script passes.
 
-**Limit.** A read that starts while the leader is silent [gets its lease late](late_reader_gets_no_lease.md).
+**Related.** A read that started while the leader was silent [got its lease late](late_reader_gets_no_lease.md).
 
 **Cost.** A read that lasts over a second opens a second connection to each coordinator.

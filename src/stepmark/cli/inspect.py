@@ -115,10 +115,9 @@ def write_output(
     """Write the committed output, in rank order and then step order."""
     if sys.__stdout__ is None:
         raise StepmarkError("standard output is closed")
-    views = follow_views(job) if follow else [job.get_view()]
     written = history = None
     with keep_readable(job), job.extend_timeouts(SILENCE_TIMEOUT_SECONDS if follow else 0.0):
-        for view in views:
+        for view in follow_views(job) if follow else [job.get_view()]:
             view.check_newest()
             if history:
                 history.check_record(view.record)
@@ -171,10 +170,11 @@ def verify_storage(job: Job, as_json: JsonFlag = False) -> None:
     Exit 1 if data is lost, and 75 if it is only unreachable.
     """
     try:
-        checkpoint = job.get_view().record.get_newest_checkpoint()
-        with keep_readable(job, checkpoint.step if checkpoint else None):
-            results = verify_job(job)
-            redundancy = measure_redundancy(job, results)
+        with keep_readable(job):
+            checkpoint = job.get_view().record.get_newest_checkpoint()
+            with keep_readable(job, checkpoint.step if checkpoint else None):
+                results = verify_job(job)
+                redundancy = measure_redundancy(job, results)
     except UnreachableError as error:
         print(escape_controls(f"not verified: {error}"), file=sys.stderr)
         raise typer.Exit(os.EX_TEMPFAIL) from None

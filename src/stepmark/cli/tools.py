@@ -28,6 +28,7 @@ from stepmark.protocol.timeline_builder import build_timeline, load_timeline
 from stepmark.quorum.record import ControlRecord
 from stepmark.reader.disk import find_highest_record
 from stepmark.reader.job import Job
+from stepmark.reader.retention import keep_readable
 from stepmark.transport.handshake import Credentials
 
 Destination = Annotated[
@@ -55,13 +56,14 @@ def export_checkpoint(
     from stepmark.export import safetensors_writer, weights_writer
     from stepmark.export.checkpoint_reader import CheckpointReader
 
-    reader = CheckpointReader(job, step)
-    warn_of_lost_variables(reader.record.lost_variables)
-    if weights is not None:
-        weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
-        _print_copy(f"exported {weights} of step {reader.checkpoint.step}", destination)
-        return
-    manifest = safetensors_writer.export_checkpoint(reader, destination, rank, overwrite)
+    with keep_readable(job):
+        reader = CheckpointReader(job, step)
+        warn_of_lost_variables(reader.record.lost_variables)
+        if weights is not None:
+            weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
+            _print_copy(f"exported {weights} of step {reader.checkpoint.step}", destination)
+            return
+        manifest = safetensors_writer.export_checkpoint(reader, destination, rank, overwrite)
     ranks = f"{len(manifest.ranks)} of {manifest.workers} ranks"
     _print_copy(f"exported step {manifest.step} ({ranks})", destination)
 
@@ -74,9 +76,10 @@ def archive_checkpoint(
     from stepmark.export import archive_writer
     from stepmark.export.checkpoint_reader import CheckpointReader
 
-    reader = CheckpointReader(job, step)
-    warn_of_lost_variables(reader.record.lost_variables)
-    archive_writer.archive_checkpoint(reader, destination, overwrite)
+    with keep_readable(job):
+        reader = CheckpointReader(job, step)
+        warn_of_lost_variables(reader.record.lost_variables)
+        archive_writer.archive_checkpoint(reader, destination, overwrite)
     _print_copy(f"archived step {reader.checkpoint.step}", destination)
 
 

@@ -166,7 +166,7 @@ class Job:
         with self._lock:
             return self._client.get_status(include_nodes=False, commands=commands)
 
-    def renew_leases(self, commands: Sequence[Command]) -> None:
+    def renew_leases(self, commands: Sequence[Command]) -> JobStatus | None:
         """Like send_commands, but wait neither for a silent leader nor for another thread's poll.
 
         Either wait is as long as the lease of a `read` command.
@@ -175,8 +175,10 @@ class Job:
             client = self._renewal_client
             client.job_id = self._client.job_id or client.job_id
             client.add_addresses(self._client.get_addresses())
-            if status := client.get_status(include_nodes=False, commands=commands):
+            status = client.get_status(include_nodes=False, commands=commands)
+            if status and status.job_id == self._client.job_id:  # Another job may answer first.
                 self._client.add_addresses(status.coordinators)
+            return status
 
     def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
         commands = [replace(command, client_id=self._client_id) for command in commands]

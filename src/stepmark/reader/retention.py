@@ -1,10 +1,10 @@
 """Keeps a running job from retiring a checkpoint, or from exiting, while a command reads it."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
-from stepmark.protocol.control import FINAL_STATES, Command
+from stepmark.protocol.control import FINAL_STATES, Command, JobStatus
 from stepmark.reader.job import Job
 
 RENEWAL_SECONDS = 1.0
@@ -12,7 +12,10 @@ RENEWAL_SECONDS = 1.0
 
 @contextmanager
 def keep_readable(job: Job, step: int | None = None) -> Iterator[None]:
-    """Also retain the checkpoint of step. Unlike a pin, this expires if the process is killed."""
+    """Also retain the checkpoint of step. Unlike a pin, this expires if the process is killed.
+
+    Enter it without step before the first get_view, which may wait for a failover.
+    """
     if job.local_dir and step is None:  # Its files stay readable.
         yield
         return
@@ -23,14 +26,19 @@ def keep_readable(job: Job, step: int | None = None) -> Iterator[None]:
         while not is_done.wait(RENEWAL_SECONDS):
             job.renew_leases(commands)
 
-    # A read that starts after the end does not delay the exit, or a polling client would forever.
-    status = job.send_commands(commands)
-    if job.local_dir is None and not (status and status.state in FINAL_STATES):
-        commands.append(Command("read"))
-        job.send_commands(commands)
+    def acquire_leases(send: Callable[[Sequence[Command]], JobStatus | None]) -> None:
+        """A read that starts after the end must not delay the exit, or a polling client would."""
+        status = send(commands)
+        has_ended = status and status.state in FINAL_STATES
+        if not (job.local_dir or has_ended or Command("read") in commands):
+            commands.append(Command("read"))
+            send(commands)
+
+    acquire_leases(job.renew_leases)  # The job may end before a silent leader's reply times out.
     thread = threading.Thread(target=renew_periodically, daemon=True)
     thread.start()
     try:
+        acquire_leases(job.send_commands)
         yield
     finally:
         is_done.set()

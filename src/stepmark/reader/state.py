@@ -15,7 +15,7 @@ from stepmark.state import read_state
 
 
 def read_rank_state(job: Job, rank: int, step: int | None) -> Any:
-    with keep_readable(job, job.get_view().find_checkpoint(step).step):
+    with keep_readable(job), keep_readable(job, job.get_view().find_checkpoint(step).step):
         state, _, _ = split_part(job.read(lambda view: view.read_part(rank, step)))
     return read_state(state)
 
@@ -28,7 +28,7 @@ def read_merged_state(job: Job, rank: int, step: int | None) -> Any:
             rank,
         )
 
-    with keep_readable(job, job.get_view().find_checkpoint(step).step):
+    with keep_readable(job), keep_readable(job, job.get_view().find_checkpoint(step).step):
         return job.read(merge_parts)
 
 

@@ -7,10 +7,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from stepmark.cli import inspect, tools
 from stepmark.protocol.control import Command, JobStatus
 from stepmark.reader import client, retention
 from stepmark.reader import job as job_module
 from stepmark.reader.job import Job
+from stepmark.reader.state import read_merged_state, read_rank_state
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.pool import ConnectionPool
 
@@ -63,10 +65,29 @@ def test_renewals_wait_neither_for_a_silent_leader_nor_for_a_poll(monkeypatch):
     assert {(command.action, command.job_id) for command in commands} == {("read", 7)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="late_reader_gets_no_lease")
 def test_reader_has_a_lease_if_the_job_ends_during_its_first_poll():
     """The job runs when the read starts, and has ended once the silent leader's reply times out."""
     job = Mock(local_dir=None, **{"send_commands.return_value": JobStatus(state="stopped")})
     with retention.keep_readable(job):
         calls = job.send_commands.call_args_list + job.renew_leases.call_args_list
         assert any(Command("read") in call.args[0] for call in calls)
+
+
+@pytest.mark.parametrize(
+    ("read_job", "arguments"),
+    [
+        (inspect.write_output.__wrapped__, ()),
+        (inspect.verify_storage.__wrapped__, ()),
+        (tools.export_checkpoint.__wrapped__, ("destination",)),
+        (tools.archive_checkpoint.__wrapped__, ("destination",)),
+        (read_rank_state, (0, None)),
+        (read_merged_state, (0, None)),
+    ],
+)
+def test_reader_has_a_lease_before_it_waits_for_the_record(read_job, arguments):
+    job = Job([], Credentials("token"), None)
+    job.renew_leases = Mock(return_value=JobStatus(state="recovering"))
+    job.get_view = Mock(side_effect=InterruptedError)
+    with pytest.raises(InterruptedError):
+        read_job(job, *arguments)
+    job.renew_leases.assert_called_with([Command("read")])
