@@ -18,6 +18,7 @@ PARTIAL_SUFFIX = ".partial"
 _OBJECT_STORE_PROTOCOLS = ("s3", "s3a", "gs", "gcs", "abfs", "az")
 """They show a file only once it is complete. Any other backend gets a write and a rename."""
 _LOCAL_PREFIX = re.compile(r"^(file|local)://")
+_CACHE_PREFIX = re.compile(r"(simple|file|block)cache::")
 _REMOTE_READ_BYTES = 32 << 20
 _MINIMUM_UPLOAD_PART_BYTES = 8 << 20
 _UPLOAD_PART_COUNT = 5000
@@ -61,7 +62,13 @@ def is_local_path(url: str) -> bool:
 
 
 def check_destination_url(url: str) -> None:
-    """Some stores normalize the key of a write but not the prefix of a listing."""
+    """Refuse a url whose files would be written to another location than it names."""
+    if _CACHE_PREFIX.match(url) and is_local_path(url):
+        raise UsageError(
+            f"{url} has no '://', so it would be a relative path; "
+            f"add a protocol after '::', remove the cache, or use ./{url}"
+        )
+    # Some stores normalize the key of a write but not the prefix of a listing.
     protocol, _, path = url.rpartition("://")
     normalized = posixpath.normpath(f"/{path}").lstrip("/")
     if _is_object_store(url) and path.rstrip("/") != normalized:
@@ -78,8 +85,15 @@ def _is_object_store(url: str) -> bool:
 class _LocalDirectory:
     def __init__(self, url: str) -> None:
         self.url = url
+        path = Path(_LOCAL_PREFIX.sub("", url))
+        try:
+            path = path.expanduser()
+        except RuntimeError:
+            raise UsageError(
+                f"cannot open {url!r}: the home directory of {path.parts[0]} is unknown"
+            ) from None
         # Unresolved, `missing/../existing` would list as empty until a write creates `missing`.
-        self._root = Path(os.path.realpath(Path(_LOCAL_PREFIX.sub("", url)).expanduser()))
+        self._root = Path(os.path.realpath(path))
 
     def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
         try:

@@ -88,3 +88,22 @@ def test_glob_characters_in_the_url_are_literal(tmp_path, name):
     open_external_directory(f"memory://{tmp_path.name}/{name}", max_retries=0).write("file", b"x")
     paths = fsspec.filesystem("memory").find(f"/{tmp_path.name}")
     assert paths == [f"/{tmp_path.name}/{name}/file"]
+
+
+@pytest.mark.parametrize("prefix", ["", "file://"])
+def test_home_directory_of_an_unknown_user_is_refused(prefix):
+    with pytest.raises(UsageError, match="home directory of ~nosuchuser"):
+        open_external_directory(f"{prefix}~nosuchuser/archive")
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_chain_without_a_protocol_is_refused_as_a_destination(tmp_path, cache):
+    with pytest.raises(UsageError, match="would be a relative path"):
+        open_destination(f"{cache}::{tmp_path}", overwrite=False)
+
+
+@pytest.mark.parametrize("path", ["a::b", "./simplecache::/b", "{}/a::b", "file://{}/a::b"])
+def test_local_path_may_contain_two_colons(tmp_path, monkeypatch, path):
+    monkeypatch.chdir(tmp_path)
+    open_destination(path.format(tmp_path), overwrite=False).write("file", b"data")
+    assert (tmp_path / path.rpartition("{}/")[2] / "file").read_bytes() == b"data"
