@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stepmark.protocol.agent import Failure
 from stepmark.protocol.control import Command
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.protocol.worker import WorkerLoaded
@@ -205,3 +206,19 @@ def test_slow_rank_stays_if_its_move_would_lose_a_variable(has_unsaved_variables
     find_agent(cluster, 1).host.slowness = 4.0
     cluster.run_to_end()
     assert bool(cluster.list_events("move")) != has_unsaved_variables
+
+
+@pytest.mark.parametrize("spare_count", [0, 2])
+def test_surviving_agent_does_not_fail_the_next_launch_with_its_replay_mismatch(spare_count):
+    cluster = start_cluster(spares=spare_count)
+    survivor = find_agent(cluster, 1)
+    survivor.send_from_worker(Failure(1, "replay", 5, "step 5 differs", 1))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    if spare_count:  # The survivor then joins as a spare.
+        cluster.partition_network([survivor.host])
+    cluster.config = replace(cluster.config, allowed_changes=("replay",))
+    replace_launchers(cluster, [host for host in cluster.hosts if host is not survivor.host])
+    cluster.run_until_step(10)
+    cluster.network.partitions.clear()
+    cluster.run_to_end()
+    assert not any(r.failure for r in cluster.find_leader().machine.registry.agents.values())

@@ -156,3 +156,12 @@ def test_killed_launch_is_no_failure_of_the_leaders_machine():
     assert (timeline.launch_count, timeline.machines) == (2, {})
     assert timeline.downtime_seconds == pytest.approx(100, abs=1)
     assert timeline.get_lost_seconds() < 3
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="a known issue")
+def test_failure_is_attributed_to_a_machine_that_is_lost_together_with_the_leader():
+    cluster = start_cluster(spares=1, step_count=60)
+    host = find_agent(cluster, 1).host
+    cluster.cut_power(host, cluster.find_leader().host)
+    cluster.run_until_step(30)
+    assert cluster.find_leader().get_status(True).failures_by_machine[host.name] == 1

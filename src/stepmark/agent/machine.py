@@ -123,7 +123,7 @@ class AgentMachine:
             case ProgressMessage():
                 self._progress_text = message.text
             case Failure() if message.cause == "replay":
-                self._failure = message  # Kept in later generations, so that it is never lost.
+                self._failure = message  # Kept for the whole launch, so that it is never lost.
             case _ if message.generation != directive.generation:
                 pass
             case Failure():
@@ -216,6 +216,8 @@ class AgentMachine:
 
     def _reconcile_state(self, now: float) -> list[AgentAction]:
         directive = self.directive
+        if self._failure and self._failure.generation < directive.launch_generation:
+            self._failure = None
         has_no_writer = not self._worker.is_fenced(directive)
         actions = [
             *self.buffers.reconcile_upload(directive, has_no_writer),

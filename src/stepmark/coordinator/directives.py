@@ -238,4 +238,5 @@ def _build_directive(
         next_permit=inputs.next_permit if assignment else None,
         requirements=requirements,
         file_lists=file_lists,
+        launch_generation=record.launch_generation if inputs.assignments else 0,
     )

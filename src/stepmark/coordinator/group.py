@@ -37,7 +37,11 @@ class RankGroup:
         self.assignments = assignments
         self.checkpoints = Checkpoints(context, now, record, allocate_attempt)
         self.detector = FailureDetector(
-            context.config, history, record.version.generation, failed_steps
+            context.config,
+            history,
+            record.version.generation,
+            failed_steps,
+            record.launch_generation,
         )
         self.trial = TrialRestore(context.config, record)
         self.stopped_agents = StoppedAgents(context, assignments)

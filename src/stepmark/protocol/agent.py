@@ -192,6 +192,8 @@ class AgentDirective(Struct, frozen=True, tag=True):
     listing_probes: tuple[ListingProbe, ...] = ()
     spare_totals: dict[str, tuple[ListingTotals, ...]] = {}
     """The result of each finished probe of this generation."""
+    launch_generation: int = 0
+    """0 until ranks are assigned: an older replay failure must bar a commit of local snapshots."""
 
     def is_permitted(self, snapshot: "Snapshot") -> bool:
         attempts = [permit.attempt for permit in (self.permit, self.next_permit) if permit]

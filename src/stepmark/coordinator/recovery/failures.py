@@ -79,6 +79,7 @@ class FailureDetector:
         history: FailureHistory,
         generation: int,
         failed_steps: Collection[int] = (),
+        launch_generation: int = 0,
     ) -> None:
         """A failure at one of failed_steps is diagnosed once every rank has failed or waits."""
         self.lagging_ranks: tuple[int, ...] = ()
@@ -88,6 +89,7 @@ class FailureDetector:
         self._config = config
         self._history = history
         self._generation = generation
+        self._launch_generation = launch_generation
         self._failed_steps = failed_steps
         self._failure_times: dict[int, float] = {}
         self._counters_at_failure: list[int] = []
@@ -101,8 +103,7 @@ class FailureDetector:
         failures = {
             rank: report.failure
             for rank, report in enumerate(reports)
-            if report.failure
-            and (report.failure.generation == self._generation or report.failure.cause == "replay")
+            if report.failure and self._is_current_failure(report.failure)
         }
         if failures:
             return self._classify_failures(now, reports, failures)
@@ -113,6 +114,11 @@ class FailureDetector:
         if _is_store_down(reports):
             self._store_outage_time = now
         return self._check_stragglers(now, reports, redo_seconds) or self._check_links(now, reports)
+
+    def _is_current_failure(self, failure: Failure) -> bool:
+        if failure.cause == "replay":
+            return failure.generation >= self._launch_generation
+        return failure.generation == self._generation
 
     def _check_unreachable(
         self, reports: list[AgentReport], seconds: float
