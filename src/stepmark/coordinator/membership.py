@@ -54,6 +54,8 @@ class Membership:
 
         is_ending: the job stops or has ended, so nodes exit one by one, and keep their votes.
         """
+        if not record.node_locations and _has_overcounted_domains(record, nodes):
+            record = replace(record, parity_count=1)
         if record.next_voters:
             return replace(
                 record,
@@ -62,8 +64,6 @@ class Membership:
                 next_voters=(),
                 next_witnesses=(),
             )
-        if not record.node_locations and _has_overcounted_domains(record, nodes):
-            record = replace(record, parity_count=1)
         eligible = self._list_eligible_nodes(record, nodes, drains)
         parity_count = choose_parity_count(r for r in eligible.values() if not r.is_witness)
         if parity_count > record.parity_count and not is_ending:
@@ -152,6 +152,7 @@ class Membership:
 
 def _has_overcounted_domains(record: ControlRecord, nodes: LiveNodes) -> bool:
     """Before format 4, each command on a host was a domain, which may have raised the parity."""
-    hosts = {record.get_location(voter).machine.partition(":")[0] for voter in record.voters}
+    voters = {*record.voters, *record.next_voters}
+    hosts = {record.get_location(voter).machine.partition(":")[0] for voter in voters}
     domains = {report.info.failure_domain for report in nodes.values()}
-    return len(hosts) < min(5, len(record.voters)) and not hosts.isdisjoint(domains)
+    return len(hosts) < min(5, len(voters)) and not hosts.isdisjoint(domains)

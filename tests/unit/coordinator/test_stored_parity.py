@@ -10,12 +10,13 @@ from stepmark.quorum.record import ControlRecord, Version
 VERSION = Version(1, 9)
 
 
+@pytest.mark.parametrize(("voter_count", "next_voter_count"), [(6, 0), (3, 6), (6, 3)])
 @pytest.mark.parametrize(
     ("host_count", "live_count", "has_domain_option", "expected"),
     [(2, 6, False, 1), (3, 6, False, 1), (2, 4, True, 2), (5, 4, False, 2), (6, 4, False, 2)],
 )
 def test_parity_falls_only_if_commands_on_one_host_had_raised_it(
-    host_count, live_count, has_domain_option, expected
+    host_count, live_count, has_domain_option, expected, voter_count, next_voter_count
 ):
     names, nodes = {}, {}
     for node in range(6):
@@ -25,6 +26,7 @@ def test_parity_falls_only_if_commands_on_one_host_had_raised_it(
         info = NodeInfo(node, 1, names[node], machine, domain, (host, 1))
         if node < live_count:
             nodes[node] = StorageReport(info, 1, node, 1, True, 1, 1, VERSION, 0, False)
-    record = ControlRecord(1, VERSION, 1, tuple(names), node_names=names, parity_count=2)
+    voters, next_voters = tuple(range(voter_count)), tuple(range(next_voter_count))
+    record = ControlRecord(1, VERSION, 1, voters, next_voters, node_names=names, parity_count=2)
     updated = Membership(5.0).update_record(record, nodes, DrainPlan(), is_ending=False)
     assert updated.parity_count == expected
