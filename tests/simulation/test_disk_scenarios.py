@@ -248,3 +248,15 @@ def test_agent_of_another_job_is_no_spare():
     wait_until_repaired(cluster)
     assert not cluster.list_events("rewrite_failed")
     assert sum(node.role == "agent" for node in get_status(cluster).nodes) == 2
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_readable"), [("is_failing", True), ("is_hung", False), ("has_read_errors", False)]
+)
+def test_redundancy_is_negative_only_if_disks_cannot_be_read(fault, is_readable):
+    cluster = start_cluster()
+    for host in cluster.list_hosts("storage"):
+        setattr(host.disk, fault, True)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    redundancy = get_status(cluster).redundancy
+    assert redundancy == 0 if is_readable else redundancy < 0

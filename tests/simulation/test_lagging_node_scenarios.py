@@ -1,7 +1,8 @@
-"""Storage nodes that never hold the newest record, because the job commits faster than they do."""
+"""Storage nodes that never hold the newest record, while the job keeps committing."""
 
 import pytest
 
+from stepmark.quorum.messages import RELAY_FAN_OUT
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
@@ -9,6 +10,7 @@ from tests.simulation.scenario_steps import (
     heal_network,
     list_voter_names,
     start_cluster,
+    stop_and_shut_down,
 )
 
 STEP_COUNT = 1000
@@ -55,3 +57,33 @@ def test_redundancy_does_not_count_an_unconfirmed_node():
     assert get_redundancy(cluster) == 1
     heal_network(cluster)
     cluster.run_until(lambda: get_redundancy(cluster) == 2)
+
+
+def test_lagging_nodes_that_no_relay_reaches_get_the_record_from_the_leader():
+    """Each write follows the previous one within the retry interval."""
+    slow_count = RELAY_FAN_OUT + 1
+    cluster = start_cluster(storage_nodes=2 * slow_count + 2, coordinators=1, step_count=STEP_COUNT)
+    cluster.relaunch_job(failure_timeout=20 * FAILURE_TIMEOUT)
+    cluster.run_until_step(cluster.get_committed_step() + 4)
+    slow_nodes = cluster.list_nodes("storage")[:slow_count]
+    for node in slow_nodes:
+        node.sync_delay_seconds = SYNC_DELAY_SECONDS
+    cluster.network.filters.append(
+        lambda source, target, _: source.role == "storage" and target in slow_nodes
+    )
+    cluster.run_for(LONG_WAIT_SECONDS)
+    version = cluster.checker.newest.version
+    timeout = 2 * (cluster.config.retry_seconds + SYNC_DELAY_SECONDS)
+    cluster.run_until(lambda: all(n.disk.state.accepted >= version for n in slow_nodes), timeout)
+
+
+def test_redundancy_does_not_count_the_fragments_of_an_unconfirmed_node():
+    """The six other voters tolerate two losses."""
+    cluster = start_cluster(storage_nodes=7, step_count=STEP_COUNT)
+    stop_and_shut_down(cluster)
+    host = cluster.list_hosts("storage")[0]
+    cluster.delete_fragments(host.disk, host.disk.fragments)
+    drop_writes_to(cluster, [host])
+    cluster.start(*cluster.hosts)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert get_redundancy(cluster) == 1

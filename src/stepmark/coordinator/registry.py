@@ -304,6 +304,7 @@ def _get_availability(report: StorageReport) -> tuple[object, ...]:
         report.info.process_id,
         report.confirmed,
         report.disk_is_healthy,
+        report.can_read_disk,
         report.missing_keys,
         report.unreadable_keys,
         report.refuses_fragments,

@@ -66,6 +66,8 @@ class StorageReport(Struct, frozen=True, tag=True):
     """This process ran before that job's first write, so it has no old image of the job."""
     newest_object: StoredObject | None = None
     """Of the newest checkpoint in the record that the node started with, until the next commit."""
+    can_read_disk: bool = True
+    """It stays true while only writes fail."""
 
     @property
     def disk_is_healthy(self) -> bool:

@@ -74,7 +74,9 @@ class Proposer:
         """By process id: the first commit that confirms it. A slow disk may never hold the last."""
         self._shutdown_quorum: set[int] = set()
         self._wiped_members: set[int] = set()
-        self._writes_sent: dict[int, float] = {}
+        self._is_first_transmission = False
+        self._writes_sent: dict[int, tuple[float, Version]] = {}
+        """By process id: when its retry interval began, and what it had accepted then."""
         self._directives_sent: dict[int, tuple[float, StorageDirective]] = {}
 
     def handle_content(self, content: RecordContent) -> None:
@@ -288,7 +290,7 @@ class Proposer:
         else:
             self._base_versions = ()
         self.known = self.pending = record
-        self._writes_sent.clear()
+        self._is_first_transmission = True
 
     def _get_unconfirmed_processes(self, nodes: LiveNodes) -> set[int]:
         return {
@@ -329,24 +331,35 @@ class Proposer:
             record.job_id, self._id, record.version, committed, self._encoded_record
         )
         behind = [report for report in nodes.values() if report.accepted < record.version]
-        if not self._writes_sent:
+        if self._is_first_transmission:
+            self._is_first_transmission = False
+            # A relay may lose every write, so a new one postpones no retry without progress.
+            self._writes_sent = {
+                report.info.process_id: sent
+                for report in behind
+                if (sent := self._writes_sent.get(report.info.process_id))
+                and sent[1] == report.accepted
+                and not report.is_witness
+            }
             # A node with the previous base probably has the base in flight. A retry is no patch.
             patchable = [r for r in behind if r.accepted in self._base_versions]
             self._send_through_tree(now, replace(write, encoded_record=self._patch), patchable)
             others = [r for r in behind if r.accepted not in self._base_versions]
             self._send_through_tree(now, write, others)
-        for info in (report.info for report in behind):
-            if now - self._writes_sent.get(info.process_id, float("-inf")) >= self._retry_seconds:
-                self._writes_sent[info.process_id] = now
-                self._send(info.process_id, write)
+        for report in behind:
+            sent = self._writes_sent.get(report.info.process_id)
+            if sent is None or now - sent[0] >= self._retry_seconds:
+                self._writes_sent[report.info.process_id] = (now, report.accepted)
+                self._send(report.info.process_id, write)
 
     def _send_through_tree(
         self, now: float, write: WriteRecord, reports: list[StorageReport]
     ) -> None:
         """Sending n parts to n nodes is quadratic, so the nodes relay the first transmission."""
-        targets = sorted((r.info for r in reports if not r.is_witness), key=lambda i: i.name)
-        addresses = tuple(info.address for info in targets)
+        targets = sorted((r for r in reports if not r.is_witness), key=lambda r: r.info.name)
+        addresses = tuple(report.info.address for report in targets)
         for group in split_relay_targets(addresses):
             relayed = replace(write, relay_targets=addresses[group][1:])
-            self._send(targets[group][0].process_id, relayed)
-        self._writes_sent |= {info.process_id: now for info in targets}
+            self._send(targets[group][0].info.process_id, relayed)
+        for report in targets:
+            self._writes_sent.setdefault(report.info.process_id, (now, report.accepted))

@@ -46,14 +46,16 @@ class DiskHealth:
         return self.running_seconds < self._refusal_end_seconds
 
     def get_error(self) -> str:
+        timeout_errors = filter(None, map(self.get_timeout_error, self._start_seconds))
+        return self._errors["write"] or next(timeout_errors, "")
+
+    def get_timeout_error(self, operation: Operation) -> str:
         """A disk that is slow, but finishes each operation, gets twice the last one's duration."""
-        if self._errors["write"]:
-            return self._errors["write"]
-        for operation, start_seconds in self._start_seconds.items():
-            timeout = STALL_TIMEOUTS * self._failure_timeout
-            timeout += 2 * self._last_durations.get(operation, 0.0)
-            if self.running_seconds - start_seconds > timeout:
-                return self._errors[operation] or (
-                    f"cannot {operation}: the disk has not answered for {timeout:.0f} s"
-                )
-        return ""
+        start_seconds = self._start_seconds.get(operation, self.running_seconds)
+        timeout = STALL_TIMEOUTS * self._failure_timeout
+        timeout += 2 * self._last_durations.get(operation, 0.0)
+        if self.running_seconds - start_seconds <= timeout:
+            return ""
+        return self._errors[operation] or (
+            f"cannot {operation}: the disk has not answered for {timeout:.0f} s"
+        )

@@ -328,5 +328,6 @@ class StorageMachine:
                 founded_job_id=acceptor.founded_job_id,
                 newest_object=self._newest_object,
                 has_committed_outcome=durable.accepted == self._outcome_version != NO_VERSION,
+                can_read_disk=not self.health.get_timeout_error("read"),
             )
         )

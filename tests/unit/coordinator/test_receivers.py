@@ -20,6 +20,7 @@ def create_storage(machines, weights):
             wiped_fragments=(),
             refuses_fragments=False,
             disk_is_healthy=True,
+            can_read_disk=True,
             confirmed=True,
         )
         for node_id, name in enumerate(machines, 1)

@@ -29,6 +29,7 @@ def create_storage_map(machine_count, slow_machines, domain_count):
             wiped_fragments=(),
             refuses_fragments=False,
             disk_is_healthy=True,
+            can_read_disk=True,
             confirmed=True,
         )
     return StorageMap(nodes, (), 2, 8, slow_machines)

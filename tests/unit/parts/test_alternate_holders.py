@@ -31,6 +31,7 @@ def upload_across_cut_links(storage, size, unreachable_ids):
             wiped_fragments=(),
             refuses_fragments=False,
             disk_is_healthy=True,
+            can_read_disk=True,
             confirmed=True,
         )
         for holder in storage.holders[:6]

@@ -69,7 +69,8 @@ class StorageMap:
             for node, report in nodes.items()
             if report.disk_is_healthy and report.info.process_id not in draining
         }
-        self._writable = {node for node in self._usable if nodes[node].confirmed}
+        self._readable = {node for node, report in nodes.items() if report.can_read_disk}
+        self._writable = self._confirmed = {node for node in self._usable if nodes[node].confirmed}
         reliable = self._writable.difference(unreliable_nodes)
         if count_domains(nodes[node] for node in reliable) > parity_count:
             self._writable = reliable
@@ -189,11 +190,26 @@ class StorageMap:
         return tuple(holders)
 
     def get_redundancy(self, stored: StoredObject, assumed_live: Collection[int] = ()) -> int:
-        """Return how many more domains may fail. It is negative if stored cannot be read now."""
+        """Return how many more domains may fail, of the healthy nodes that are not draining."""
+        return self._compute_redundancy(stored, self._usable, assumed_live)
+
+    def get_reported_redundancy(self, stored: StoredObject) -> int:
+        """Count only confirmed nodes, because others have not reported their missing fragments.
+
+        The result is negative only if stored cannot be read now.
+        """
+        redundancy = self._compute_redundancy(stored, self._confirmed)
+        if redundancy >= 0:
+            return redundancy
+        return min(0, self._compute_redundancy(stored, self._readable))
+
+    def _compute_redundancy(
+        self, stored: StoredObject, node_ids: Collection[int], assumed_live: Collection[int] = ()
+    ) -> int:
         domains = [
             self._nodes[node].info.failure_domain if node in self._nodes else str(node)
             for node in stored.holders
-            if (node in self._usable and (node, stored.key) not in self._unavailable)
+            if (node in node_ids and (node, stored.key) not in self._unavailable)
             or node in assumed_live
         ]
         if len(set(domains)) == len(domains):  # The usual case, for every object at every commit.

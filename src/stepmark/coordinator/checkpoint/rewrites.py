@@ -81,7 +81,7 @@ class Rewrites:
         for counts in (self._failure_counts, self._damage_counts, self._stall_counts):
             for key in counts.keys() - self._live_keys:
                 del counts[key]
-        redundancies = {key: storage.get_redundancy(stored) for key, stored in objects.items()}
+        redundancies = {key: storage.get_reported_redundancy(s) for key, s in objects.items()}
         lost_output = {
             stored.key
             for stored in record.iterate_output_objects()
