@@ -209,3 +209,31 @@ def test_empty_machines_with_one_of_three_coordinators_create_no_job():
     assert "1 of 3 coordinators are up" in cluster.list_statuses()[0].message
     cluster.start(*late)
     cluster.run_to_end()
+
+
+@pytest.mark.parametrize(
+    "is_emptied",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
+        ),
+    ],
+)
+def test_only_holder_of_an_interrupted_creation_joins_the_next_one(is_emptied):
+    cluster = Cluster(Settings(step_count=200, has_witnesses=False))
+    host = cluster.list_hosts("storage")[0]
+    drop_writes_to(cluster, [other for other in cluster.hosts if other is not host])
+    cluster.run_until(lambda: host.disk.state.job_id)
+    cluster.add_hosts([("storage",)])
+    cluster.relaunch_job()
+    cluster.cut_power(host)
+    heal_network(cluster)
+    cluster.checker.synced.clear()  # The second job reuses the first version.
+    cluster.run_until_step(4)
+    if is_emptied:
+        cluster.replace_disk(host)
+    cluster.start(host)
+    cluster.run_until(
+        lambda: host.disk.state.node_id in cluster.checker.newest.voters, LONG_WAIT_SECONDS
+    )
