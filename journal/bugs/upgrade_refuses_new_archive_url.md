@@ -7,6 +7,11 @@ it, and then failed to copy it to a new URL. The upgraded job exits 75, because 
 
 **Cause.** That fix takes a rollback and the time of an archived checkpoint as proof of a copy, and 0.3.0 keeps the time when the URL changes.
 
-**Why it stays.** Format version 3 does not say at which URL the copy is. Without the refusal, an absent mount loses milestones, which is worse.
+**Partial fix.** If that time is of a retained checkpoint beyond the rollback's target, the copy followed the rollback, so the URL has changed since
+and needs no earlier copy. That covers a job that was archived at its end. It has no cost.
 
-**Test.** `test_new_url_after_an_archived_rollback_in_format_version_3_requires_no_copy`, which is expected to fail.
+**Why the rest stays.** Otherwise, the record of format version 3 is the same as that of a job whose unchanged URL is an absent mount, and so is the
+empty directory. Without the refusal, that job loses milestones, which is worse.
+
+**Tests.** `test_new_url_after_an_archived_rollback_in_format_version_3_requires_no_copy`, and
+`test_new_url_after_an_unarchived_rollback_in_format_version_3_requires_no_copy`, which is expected to fail.

@@ -313,6 +313,9 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         """Convert a record of a format before version 4."""
+        if self._has_time_of_other_archive():
+            archive = replace(self.archive, unix_time=0.0, published_sequence=0)
+            force_setattr(self, "archive", archive)
         if "args" in self.environment:
             self.environment["args"] = digest_arguments(self.environment["args"])
         if self.input_step < 0:  # The input is fixed within a generation.
@@ -323,6 +326,14 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
             force_setattr(self, "input_step", steps[-1] + 1 if is_older else steps[0])
         if self.environment and self.checkpoints and not self.checkpoints[0].environment:
             force_setattr(self, "checkpoints", tuple(map(self._add_fingerprints, self.checkpoints)))
+
+    def _has_time_of_other_archive(self) -> bool:
+        """If the last copy followed the last rollback, only a new URL has cleared archive.step."""
+        state = self.archive
+        if state.step is not None or not (state.rollbacks and state.unix_time):
+            return False
+        _, target_step = state.rollbacks[-1]
+        return state.unix_time in (c.unix_time for c in self.checkpoints if c.step > target_step)
 
     def _add_fingerprints(self, checkpoint: Checkpoint) -> Checkpoint:
         has_input = checkpoint.step >= self.input_step

@@ -87,10 +87,25 @@ def test_next_rollback_needs_its_own_confirmation():
     assert not may_apply_rollbacks(record, "archive")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade_refuses_new_archive_url")
+def decode_published_sequence(url, checkpoint_step, checkpoint_time):
+    """The job was rolled back to step 20, and its last archived checkpoint has the time 2.0."""
+    archive = {"url": url, "unix_time": 2.0, "rollbacks": [[8, 20]]}
+    checkpoint = Checkpoint(checkpoint_step, 1, 1, checkpoint_time, ())
+    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=(checkpoint,))
+    encoded = msgpack.encode(msgpack.decode(msgpack.encode(record)) | {"archive": archive})
+    return msgpack.decode(encoded, type=ControlRecord).archive.published_sequence
+
+
 def test_new_url_after_an_archived_rollback_in_format_version_3_requires_no_copy():
     """The job has finished beyond the rollback's target, and 0.3.0 kept the first URL's time."""
-    archive = {"url": "new", "unix_time": 2.0, "rollbacks": [[8, 20]]}
-    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=(Checkpoint(40, 1, 1, 2.0, ()),))
-    encoded = msgpack.encode(msgpack.decode(msgpack.encode(record)) | {"archive": archive})
-    assert msgpack.decode(encoded, type=ControlRecord).archive.published_sequence == 0
+    assert decode_published_sequence("new", 40, 2.0) == 0
+
+
+@pytest.mark.parametrize(("step", "unix_time"), [(20, 1.0), (20, 2.0), (40, 3.0)])
+def test_copy_before_a_rollback_in_format_version_3_is_required(step, unix_time):
+    assert decode_published_sequence("archive", step, unix_time) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade_refuses_new_archive_url")
+def test_new_url_after_an_unarchived_rollback_in_format_version_3_requires_no_copy():
+    assert decode_published_sequence("new", 40, 3.0) == 0
