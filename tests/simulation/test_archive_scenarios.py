@@ -98,6 +98,20 @@ def test_unreachable_archive_delays_only_the_exit():
     assert cluster.archive_store.list_steps() == [11, 22, 33, 40]
 
 
+def test_release_of_a_milestone_ends_its_failed_copy_and_clears_the_error():
+    cluster = create_cluster({"step_count": 10000}, milestone_steps=500, archive_seconds=1e9)
+    cluster.run_until(lambda: cluster.list_events("archive"))
+    cluster.archive_store.outages.append(cluster.hosts)
+    cluster.run_until(lambda: cluster.list_events("archive_failed"), 300.0)
+    cluster.archive_store.observe_commit = lambda _: None  # It requires every milestone.
+    cluster.send_command(Command("unpin", 500, edit_id=1))
+    cluster.run_until(lambda: cluster.checker.newest.edit_ids)
+    cluster.archive_store.outages.clear()
+    cluster.run_for(30)
+    assert (get_status(cluster).archive.error, get_status(cluster).message) == ("", "")
+    assert cluster.checker.newest.checkpoints[0].step > 500
+
+
 def test_launch_that_lacks_an_agent_completes_an_abandoned_archive():
     cluster = create_cluster(archive_timeout=20.0)
     cluster.archive_store.outages.append(cluster.hosts)

@@ -56,7 +56,7 @@ class ArchiveSchedule:
         return self.copy.get_tasks() if self.copy else {}
 
     def get_error(self) -> str:
-        """Return the last error since the last complete copy."""
+        """Return the last error of the copies that are still required."""
         return (self.copy and self.copy.last_error) or self._error
 
     def is_pending(self, record: ControlRecord) -> bool:
@@ -97,7 +97,7 @@ class ArchiveSchedule:
         if copy := self.copy:
             self._advance_copy(now, record, storage, copy)
         if self._rolled_back_time and not self._may_apply_rollbacks(record):
-            self._set_copy(None)
+            self._end_copy()
             return
         if now >= self._retry_time:
             self._start_attempt(now, record, storage, elapsed_seconds)
@@ -189,9 +189,8 @@ class ArchiveSchedule:
         self._context.log_event(
             "archive", step=step, seconds=seconds, archived_bytes=copy.written_bytes
         )
-        self._error, self._failure_count, self._outdated_version = "", 0, record.version
-        self._rolled_back_time = 0.0
-        self._set_copy(None)
+        self._outdated_version, self._rolled_back_time = record.version, 0.0
+        self._end_copy()
         checkpoints = tuple(
             replace(c, is_milestone=False) if c.step == step else c for c in record.checkpoints
         )
@@ -237,6 +236,7 @@ class ArchiveSchedule:
         candidates = [copy.checkpoint] if copy and copy.written_bytes else []
         candidates += (c for c in _list_required(record) if c.is_milestone or is_due)
         if not candidates:
+            self._end_copy()
             return
         checkpoint = next((c for c in candidates if _is_readable(record, storage, c)), None)
         if checkpoint is None:
@@ -280,6 +280,11 @@ class ArchiveSchedule:
         self._error, self._failure_count = error, self._failure_count + 1
         self._has_failed_since_end = self._end_time is not None
         self._context.log_event("archive_failed", step=step, message=error)
+
+    def _end_copy(self) -> None:
+        """The copy is complete or no longer required, so no retry would clear its error."""
+        self._error, self._failure_count = "", 0
+        self._set_copy(None)
 
     def _set_copy(self, copy: CheckpointCopy | None) -> None:
         if self.copy:
