@@ -377,6 +377,8 @@ class Leader:
         )
         has_garbage = self.rewrites.has_garbage or committer.has_garbage
         is_changed = record is not self.record or self.recorder.needs_write(record)
+        leased_steps = () if outcome else tuple(sorted(self._context.leases))
+        is_changed |= not set(leased_steps).issubset(record.leased_steps)
         if not (is_changed or has_garbage or proposer.needs_confirming_write(nodes)):
             return
         is_ending = outcome is not None or self._context.info.process_id in self.draining
@@ -389,7 +391,7 @@ class Leader:
         record = replace(
             record, next_attempt=self._next_attempt, open_attempts=tuple(open_attempts)
         )
-        record = replace(record, timeline=self._encode_timeline(record))
+        record = replace(record, timeline=self._encode_timeline(record), leased_steps=leased_steps)
         proposer.propose_record(update_node_names(record, nodes), nodes)
 
     def _encode_timeline(self, record: ControlRecord) -> bytes:

@@ -20,6 +20,7 @@ from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
 from stepmark.coordinator.scheduling.launches import (
     is_job_served,
+    is_launch_recorded,
     list_serving_minority,
     list_superseded_launchers,
 )
@@ -111,8 +112,9 @@ class CoordinatorMachine:
             case Command() if message.job_id not in (0, self.registry.job_id):
                 return False
             case Command(action="lease"):
+                is_new = message.step not in self.context.leases
                 self.context.leases[message.step] = now + LEASE_SECONDS
-                return False
+                return is_new
             case Command(action="read"):
                 self._reader_deadline = now + READER_TIMEOUT_SECONDS
                 return False
@@ -363,6 +365,9 @@ class CoordinatorMachine:
             )
             self.registry.job_id, self.registry.is_bound = self.leader.record.job_id, True
             self._superseded_launch_ids = list_superseded_launchers(context, self.leader.record)
+            if not context.generation and is_launch_recorded(context, self.leader.record):
+                for step in self.leader.record.leased_steps:  # Their renewals may not have arrived.
+                    context.leases.setdefault(step, now + READER_TIMEOUT_SECONDS)
             context.generation = proposer.generation
             self._recorder.start_generation(now, self.leader.record)
             context.log_event(

@@ -199,7 +199,7 @@ class Command(Struct, frozen=True, tag=True):
     checkpoint: commit a checkpoint at or after `step`.
     pin, unpin, rollback: apply to the retained checkpoint of `step`. A rollback applies only
     while `newest_step` is the newest checkpoint's, so that a repeat discards nothing more.
-    lease: retain the checkpoint of `step` for some seconds more, without a record write.
+    lease: retain the checkpoint of `step` for some seconds more.
     read: keep the nodes up for some seconds more, also if the job ends.
     """
 

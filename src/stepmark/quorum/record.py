@@ -310,6 +310,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     """Of the datasets that the newest launch has opened."""
     member_process_ids: dict[int, int] = field(default_factory=dict)
     """For each member, the only process that may vote as a confirmed one."""
+    leased_steps: tuple[int, ...] = ()
+    """Of the checkpoints that commands are reading, for a coordinator that restarts."""
 
     def __post_init__(self) -> None:
         """Convert a record of a format before version 4."""

@@ -1,0 +1,21 @@
+"""A reader's lease of a checkpoint."""
+
+from stepmark.coordinator.machine import LEASE_SECONDS
+from stepmark.protocol.control import Command
+from tests.simulation.scenario_steps import start_cluster
+
+
+def test_restarted_coordinator_retains_a_leased_checkpoint_until_its_renewal_is_overdue():
+    cluster = start_cluster(step_count=1000, coordinators=1)
+    cluster.checker._keep_count += 1
+    step, leader = cluster.get_committed_step(), cluster.find_leader()
+    cluster.send_command(Command("lease", step))
+    cluster.run_until_step(step + 10)
+    cluster.crash_node(leader)
+    cluster.start(leader.host)
+    commit_count = len(cluster.list_events("commit"))
+    cluster.run_until(lambda: len(cluster.list_events("commit")) > commit_count)
+    assert cluster.checker.newest.checkpoints[0].step == step
+    cluster.run_for(LEASE_SECONDS)
+    assert cluster.checker.newest.checkpoints[0].step > step
+    assert cluster.checker.newest.leased_steps == ()
