@@ -209,6 +209,6 @@ Retries logged the `repr` of each error. That of aiohttp lists the request's hea
 | What stays | Reason |
 |---|---|
 | An archived object is checked by its size, and not read back | Its bytes match their digests as they are sent. Reading them would double the traffic; `verify --archive` does it. |
-| A killed agent leaves an incomplete multipart upload | Readers cannot see it. A lifecycle rule of the bucket removes it. |
+| A killed `export` or `archive` command leaves an incomplete multipart upload | Readers cannot see it. A lifecycle rule of the bucket removes it. |
 | `rollback` deletes later milestones from the archive | They belong to a history that the operator has discarded |
 | The rank's log and the event log have tracebacks | Both are in the private run directory, and an archive has only error types |

@@ -35,7 +35,7 @@ These orders of events are possible in the product. The tests [wait them out](ac
 ## Archives and exports
 
 - The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.
-- A killed agent leaves an incomplete multipart upload.
+- A killed `export` or `archive` command leaves an incomplete multipart upload.
 - A requeue keeps `--accept-lost-output`, so a second loss could end with exit code 0. The script cannot drop it: the record does not hold
   which loss was accepted, and a launch without the option failed at its first checkpoint.
 - Not tried: `output --follow` that starts while the job has no quorum waits only 10 to 30 s.

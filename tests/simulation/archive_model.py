@@ -141,6 +141,9 @@ class _ReplayingDirectory:
         buffer[: len(data)] = data
         return len(data)
 
+    def abort_uploads(self, subdirectory, is_obsolete):
+        pass
+
     def sync_entries(self, subdirectory):
         pass
 

@@ -162,9 +162,14 @@ class ArchiveUpdate:
         self._check_not_fenced(sizes)
         obsolete = self._list_older_files(sizes, RECORD_NAME)
         for name in sorted(files.keys() - set(map(get_file_name, record.iterate_objects()))):
-            if COMMAND_COPY < parse_copy_id(name.removesuffix(PARTIAL_SUFFIX)) <= self._id:
+            if self._may_prune(name):
                 obsolete.append(f"{OBJECT_DIRECTORY}/{name}")
         self._delete_files(obsolete)
+        with suppress(OSError):  # It needs permissions that a copy does not require.
+            self._directory.abort_uploads(OBJECT_DIRECTORY, self._may_prune)
+
+    def _may_prune(self, name: str) -> bool:
+        return COMMAND_COPY < parse_copy_id(name.removesuffix(PARTIAL_SUFFIX)) <= self._id
 
     def _verify_object(self, stored: StoredObject) -> None:
         def handle_chunk() -> None:

@@ -50,6 +50,9 @@ class ExternalDirectory(Protocol):
 
     def delete(self, name: str) -> None: ...
 
+    def abort_uploads(self, subdirectory: str, is_obsolete: Callable[[str], bool]) -> None:
+        """Delete the incomplete multipart uploads whose base name satisfies is_obsolete."""
+
 
 def open_external_directory(url: str, max_retries: float = math.inf) -> ExternalDirectory:
     if not url:
@@ -138,6 +141,9 @@ class _LocalDirectory:
     def delete(self, name: str) -> None:
         (self._root / name).unlink(missing_ok=True)
 
+    def abort_uploads(self, subdirectory: str, is_obsolete: Callable[[str], bool]) -> None:
+        """An incomplete file has PARTIAL_SUFFIX, and list_sizes shows it."""
+
 
 class _RemoteDirectory:
     def __init__(self, url: str, max_retries: float) -> None:
@@ -216,6 +222,21 @@ class _RemoteDirectory:
             self._call_store(
                 "delete", name, lambda: self._filesystem.rm_file(f"{self._root}/{name}")
             )
+
+    def abort_uploads(self, subdirectory: str, is_obsolete: Callable[[str], bool]) -> None:
+        """Only S3 keeps them without a time limit. One call covers the first 1,000."""
+        if (call_s3 := getattr(self._filesystem, "call_s3", None)) is None:
+            return
+        bucket, _, prefix = f"{self._root}/{subdirectory}/".partition("/")
+
+        def abort_listed_uploads() -> None:
+            listing = call_s3("list_multipart_uploads", Bucket=bucket, Prefix=prefix)
+            for upload in listing.get("Uploads", ()):
+                key, upload_id = upload["Key"], upload["UploadId"]
+                if key == prefix + (name := posixpath.basename(key)) and is_obsolete(name):
+                    call_s3("abort_multipart_upload", Bucket=bucket, Key=key, UploadId=upload_id)
+
+        self._call_store("abort the uploads in", subdirectory, abort_listed_uploads)
 
     def _replace_file(self, name: str, write_file: Callable[[str], object]) -> None:
         path = f"{self._root}/{name}"

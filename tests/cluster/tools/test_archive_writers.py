@@ -241,6 +241,18 @@ def test_verification_in_chunks_finds_damage_in_the_last(directory, damage, monk
         Archive(directory).verify_object(stored)
 
 
+def test_copy_aborts_only_the_multipart_uploads_of_earlier_copies(s3_server, proxy):
+    filesystem, bucket = s3_server.create_filesystem(), s3_server.bucket
+    earlier, later = ("0" * 32 + f"{CopyId(1, 7, 1, n).format_suffix()}-1" for n in (1, 3))
+    names = (later, "notes", f"nested/objects/{earlier}")
+    expected = {f"killed/objects/{name}" for name in names} | {f"killed-2/objects/{earlier}"}
+    for key in (*expected, f"killed/objects/{earlier}"):
+        filesystem.call_s3("create_multipart_upload", Bucket=bucket, Key=key)
+    start_copy(open_external_directory(f"s3://{bucket}/killed"), 7, 2)()
+    keys = {upload["Key"] for upload in filesystem.list_multipart_uploads(bucket)}
+    assert {key for key in keys if key.startswith("killed")} == expected
+
+
 def test_multipart_upload_is_aborted_if_its_last_part_fails(s3_server, proxy):
     directory = open_external_directory(f"s3://{s3_server.bucket}/aborted")
     proxy.faults.extend([None, None, 403])
