@@ -1,6 +1,7 @@
 # Leads without a reproduction
 
 Testers and the authors of the fixes, all models, noticed these. Most come from reading the code.
+[listed-leads.md](../listed-leads.md) has the results of those that have since been run.
 
 ## Windows that tests avoid
 
@@ -16,8 +17,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 - Unreadable marks are lost at a node's restart, until the next read or scrub. An unserved job exits with its repairs pending.
 - A leader that is deposed during a read could make `verify` report retired objects as lost. A leftover coordinator of an ended launch could answer `stop`
   with its outcome, if the command reaches no other. Neither was run.
-- Not tried: `stop` and `drain` may trust the old record of a coordinator that is cut off.
-- Not tried: a failure domain is unusable for a rank that reaches none of the [three nodes that it is offered](cut_links_block_rack_checkpoints.md).
 - Broken links count toward no limit of failures. A rank whose uploads always fail is named, but not moved.
 - These were read again and not run. They cost time or accuracy of reports: a disk that reads slowly delays every read-back; a gated upload below
   0.25 MB/s is aborted once; a `drain` that aborts a milestone repeats its interval; a spinning rank is found after 10 minutes; a failure can repeat the trial
@@ -26,7 +25,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 ## Processes and stops
 
 - With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.
-- Not tried: SIGTERM 0.3 s after a rollback may make a serving node print `finished` and exit 0.
 - An agent that was cut off while a replay check failed may fail the next launch once, despite `--allow-change replay`.
 - A failure that also restarts the launcher counts toward no limit. A standby that is killed during its import is not replaced.
 - A stop during a long reference step can commit an earlier snapshot as unverified.
@@ -38,7 +36,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 - A killed `export` or `archive` command leaves an incomplete multipart upload.
 - A requeue keeps `--accept-lost-output`, so a second loss could end with exit code 0. The script cannot drop it: the record does not hold
   which loss was accepted, and a launch without the option failed at its first checkpoint.
-- Not tried: `output --follow` that starts while the job has no quorum waits only 10 to 30 s.
 - A job of 0.2.0 whose archive lags may run without any copy. `--overwrite` may fail on SMB.
 
 ## Input and state
@@ -51,7 +48,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
   check of variables named the buffer in all three, and refused the recovery. Listing it in `process_local` would skip records.
 - By reading: a scheduler that repeats `--allow-change dataset` accepts a second change. Its command equals that of a user who
   intends one, so a fix needs an option that names the accepted fingerprint.
-- Not tried: a read through `os.environ.setdefault` does not count as a read, so that variable is not checked.
 - A `drain` ends a job that has an undeclared variable.
 - By reading: a changed number is not named while it stays in a clock's range, which is seconds wide when the loop starts.
   Changes of Accelerate's singletons are never named.
