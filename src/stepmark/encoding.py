@@ -9,6 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+# What malloc and PyTorch's allocator guarantee. BLAS results depend on an operand's alignment.
+NDARRAY_ALIGNMENT = 16
+TENSOR_ALIGNMENT = 64
 LONG_DOUBLE_CHARACTERS = "gG"
 """The `dtype.char` of the real and the complex type."""
 LONG_DOUBLE_BYTES = 10 if np.finfo(np.longdouble).nmant == 63 else np.longdouble().itemsize

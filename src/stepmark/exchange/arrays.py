@@ -1,6 +1,7 @@
 """One representation for NumPy arrays, NumPy scalars, Python floats, CPU tensors and JAX arrays."""
 
 import importlib
+import math
 import sys
 from typing import Any
 
@@ -8,7 +9,12 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from stepmark.encoding import LONG_DOUBLE_BYTES, LONG_DOUBLE_CHARACTERS, is_library_instance
+from stepmark.encoding import (
+    LONG_DOUBLE_BYTES,
+    LONG_DOUBLE_CHARACTERS,
+    TENSOR_ALIGNMENT,
+    is_library_instance,
+)
 from stepmark.errors import UsageError
 
 Array = NDArray[Any]
@@ -86,6 +92,15 @@ def flatten_array(array_type: ArrayType, array: Array) -> Array:
         elements = elements.copy()
         _clear_padding(elements)
     return elements
+
+
+def allocate_elements(array_type: ArrayType) -> Array:
+    """Return uninitialized elements for restore_value. A tensor's have PyTorch's alignment."""
+    count, dtype = math.prod(array_type.shape), array_type.get_storage_dtype()
+    if array_type.container != "tensor":
+        return np.empty(count, dtype)
+    memory = np.empty(count * dtype.itemsize + TENSOR_ALIGNMENT, np.uint8)
+    return np.ndarray(count, dtype, memory, -memory.ctypes.data % TENSOR_ALIGNMENT)
 
 
 def restore_value(array_type: ArrayType, elements: Array) -> Any:

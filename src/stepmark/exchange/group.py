@@ -9,7 +9,7 @@ import numpy as np
 
 from stepmark.errors import UsageError
 from stepmark.exchange.algorithms import Collective, ScratchBuffer
-from stepmark.exchange.arrays import flatten_array, restore_value, view_as_array
+from stepmark.exchange.arrays import allocate_elements, flatten_array, restore_value, view_as_array
 from stepmark.exchange.connector import Connector
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.link import CollectiveCall, Link
@@ -118,7 +118,7 @@ class ExchangeGroup:
         with self._run_collective(
             "all_reduce", step, control, dtype=array_type.get_dtype_name(), shape=array.shape
         ) as collective:
-            result = source if may_overwrite else np.empty_like(source)
+            result = source if may_overwrite else allocate_elements(array_type)
             collective.sum_elements(array_type, source, result, self._scratch)
         return restore_value(array_type, result), collective.control
 

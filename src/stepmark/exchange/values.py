@@ -4,7 +4,6 @@ An encoded value is an 8-byte length, a MessagePack tree of (tag, content) nodes
 the tree's leaves in depth-first order. Equal values have equal encodings, whatever their strides.
 """
 
-import math
 import struct
 from collections import OrderedDict
 from collections.abc import Iterator
@@ -18,6 +17,7 @@ from stepmark.errors import UsageError
 from stepmark.exchange.arrays import (
     Array,
     ArrayType,
+    allocate_elements,
     flatten_array,
     restore_value,
     view_as_array,
@@ -86,9 +86,9 @@ def decode_value(encoded: memoryview) -> Any:
                 vars(ordered).update(build_value(content[1]))
                 return ordered
         array_type = ArrayType(tag, content[0], tuple(content[1]))
-        dtype = array_type.get_storage_dtype()
-        data = read_bytes(math.prod(array_type.shape) * dtype.itemsize)
-        return restore_value(array_type, np.frombuffer(data, dtype).copy())
+        elements = allocate_elements(array_type)
+        elements[:] = np.frombuffer(read_bytes(elements.nbytes), elements.dtype)
+        return restore_value(array_type, elements)
 
     (tree_length,) = _TREE_LENGTH.unpack(read_bytes(_TREE_LENGTH.size))
     return build_value(msgspec.msgpack.decode(read_bytes(tree_length)))

@@ -166,3 +166,14 @@ def test_state_dict_of_a_module_is_broadcast_with_its_metadata(ranks):
         assert (type(received), list(received)) == (collections.OrderedDict, list(expected))
         assert received._metadata == expected._metadata
         torch.testing.assert_close(received, expected, rtol=0, atol=0)
+
+
+def test_returned_tensors_have_the_alignment_of_new_tensors(ranks):
+    torch = pytest.importorskip("torch")
+    inputs = [torch.ones(size) for size in range(1, 30)]
+
+    def run_rank(group):
+        totals = [group.all_reduce(tensor, 0, 0)[0] for tensor in inputs]
+        return {tensor.data_ptr() % 64 for tensor in totals + group.all_gather(inputs, 0, 0)[0][0]}
+
+    assert ranks.run_all(run_rank) == [{0}] * 3

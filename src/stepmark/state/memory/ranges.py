@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from stepmark.encoding import NDARRAY_ALIGNMENT, TENSOR_ALIGNMENT
 from stepmark.errors import UsageError
 from stepmark.state.codec.dtypes import UnsupportedValueError, encode_dtype, find_data_ranges
 from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
@@ -94,15 +95,34 @@ def _compute_layout(
     return MemoryLayout(low, high, dense)
 
 
+def compute_misalignment(node: Array, array: Any, address: int) -> int:
+    """Return the low bits of `address` that do not depend on the allocator's state."""
+    if 0 in node.shape:
+        return 0
+    if node.kind == "ndarray":
+        return 0 if array.base is None else address % NDARRAY_ALIGNMENT
+    offset: int = array.storage_offset() * node.itemsize
+    # The storage may be NumPy's memory.
+    return (offset + (address - offset) % NDARRAY_ALIGNMENT) % TENSOR_ALIGNMENT
+
+
+def _compute_row_alignment(node: Array, row_bytes: int) -> int:
+    """Return the size of the widest SIMD vector that fits in `row_bytes`, or the item size."""
+    limit = NDARRAY_ALIGNMENT if node.kind == "ndarray" else TENSOR_ALIGNMENT
+    alignment = min(limit, 1 << (row_bytes // 2).bit_length())
+    return node.itemsize if alignment % (node.itemsize or 1) else alignment
+
+
 def reduce_strides(node: Array, *, keeps_remainders: bool = True) -> tuple[int, ...]:
-    """Shrink each gap between elements to one item.
+    """Shrink each gap between elements to one item, plus the padding that keeps their alignment.
 
     Axis order, directions and the set of contiguous axes stay the same, because they decide the
-    order in which NumPy and PyTorch sum floats. So does a stride's remainder by the item size,
-    which selects NumPy's kernel. Overlapping axes keep their strides.
+    order in which NumPy and PyTorch sum floats. So does the alignment of each item and of each
+    contiguous row, which selects the kernel. Overlapping axes keep their strides.
     """
     strides = list(node.strides)
     extent = contiguous_stride = reduced_stride = node.itemsize
+    alignment = 0 if keeps_remainders else 1
     for axis in sorted(range(len(strides)), key=lambda axis: abs(node.strides[axis])):
         length, stride = node.shape[axis], abs(node.strides[axis])
         if length < 2 or stride == 0:
@@ -110,8 +130,9 @@ def reduce_strides(node: Array, *, keeps_remainders: bool = True) -> tuple[int, 
         if stride < extent:
             return node.strides
         if stride != contiguous_stride:
+            alignment = alignment or _compute_row_alignment(node, contiguous_stride)
             reduced_stride += node.itemsize
-            reduced_stride += (stride - reduced_stride) % node.itemsize * keeps_remainders
+            reduced_stride += (stride - reduced_stride) % alignment
         strides[axis] = reduced_stride if node.strides[axis] > 0 else -reduced_stride
         extent += (length - 1) * stride
         contiguous_stride = length * stride

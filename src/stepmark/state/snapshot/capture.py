@@ -14,6 +14,7 @@ from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import (
     LARGE_COPY_BYTES,
     Copy,
+    compute_misalignment,
     copy_elements,
     get_buffer_address,
     get_layout,
@@ -77,8 +78,7 @@ class Capture:
             assert isinstance(node, Array)
             address = self._graph.addresses[index]
             node.region, node.offset = region_index, address - region.start
-            if node.kind == "ndarray" and not self._graph.objects[index].flags.aligned:
-                node.misalignment = address % self._graph.objects[index].dtype.alignment
+            node.misalignment = compute_misalignment(node, self._graph.objects[index], address)
             if not region.dense:
                 source_strides = node.strides
                 if len(region.members) == 1:

@@ -59,8 +59,8 @@ class Array(msgspec.Struct, array_like=True, tag=2, gc=False):
     offset: Index = 0
     # Whether an initial object has left its initial memory, as after `parameter.data = tensor`.
     has_new_memory: bool = False
-    # The distance of an unaligned ndarray from the preceding aligned address.
-    misalignment: Index = 0
+    # The first element's distance from the preceding aligned address. None before version 4.
+    misalignment: Index | None = None
 
 
 Node = Scalar | Composite | Array

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from stepmark.encoding import TENSOR_ALIGNMENT
 from stepmark.state.codec.dtypes import decode_dtype, normalize_dtype
 from stepmark.state.memory.ranges import (
     Copy,
@@ -17,8 +18,6 @@ from stepmark.state.memory.ranges import (
     view_memory,
 )
 from stepmark.state.snapshot.format import Array, Structure
-
-_ALIGNMENT = 64
 
 
 class _Existing(NamedTuple):
@@ -139,10 +138,8 @@ class ArrayRestorer:
             # An array that owns its memory can be resized.
             self.arrays[index], address = _allocate_array(node)
         else:
-            memory, address = _allocate_bytes(members, size + 2 * _ALIGNMENT)
-            widest = max(members.values(), key=lambda member: member.itemsize)
-            address += -address % _ALIGNMENT + -widest.offset % min(widest.itemsize or 1, 16)
-            address += widest.misalignment % 16
+            memory, address = _allocate_bytes(members, size + TENSOR_ALIGNMENT)
+            address += (_compute_region_misalignment(members) - address) % TENSOR_ALIGNMENT
             for index, node in members.items():
                 self.arrays[index] = _create_view(node, memory, address + node.offset)
         if size:
@@ -170,8 +167,7 @@ def _is_compatible(saved: Array, live: Array, *, is_only_member: bool) -> bool:
     if saved.strides == live.strides or 0 in saved.shape:
         return True
     # Before version 4, reduced strides are multiples of the item size.
-    has_remainders = any(stride % (saved.itemsize or 1) for stride in saved.strides)
-    reduced = reduce_strides(live, keeps_remainders=has_remainders)
+    reduced = reduce_strides(live, keeps_remainders=saved.misalignment is not None)
     strides = reduced if is_only_member else live.strides
     # PyTorch infers the memory format from the strides of axes of length 1 too.
     return all(
@@ -188,6 +184,15 @@ def _find_owner(existing: dict[int, _Existing], node: Array, base: int) -> _Exis
         if array.dense and array.node.writeable and array.start <= start and end <= array.end:
             return array
     return None
+
+
+def _compute_region_misalignment(members: dict[int, Array]) -> int:
+    """A tensor's misalignment has more bits than an ndarray's. Without any, align the items."""
+    node = max(members.values(), key=lambda member: member.kind != "ndarray")
+    if node.misalignment is not None:
+        return node.misalignment - node.offset
+    widest = max(members.values(), key=lambda member: member.itemsize)
+    return -widest.offset % min(widest.itemsize or 1, 16)
 
 
 def _allocate_array(node: Array) -> tuple[Any, int]:
@@ -217,6 +222,8 @@ def _create_view(node: Array, memory: Any, address: int) -> Any:
         from stepmark.state.torch import tensors
 
         return tensors.create_view(node, memory, address)
-    low, high, _ = get_layout(node)
-    data = view_memory(address + low, (high - low,), owner=memory)
-    return np.ndarray(node.shape, decode_dtype(node.dtype), data, -low, node.strides)
+    if not isinstance(memory, np.ndarray):
+        low, high, _ = get_layout(node)
+        memory = view_memory(address + low, (high - low,), owner=memory)
+    offset = address - get_address(memory)
+    return np.ndarray(node.shape, decode_dtype(node.dtype), memory, offset, node.strides)
