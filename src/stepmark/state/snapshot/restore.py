@@ -48,6 +48,7 @@ from stepmark.state.snapshot.owners import Owner
 from stepmark.state.snapshot.paths import index_paths, is_subpath, join_attribute_path
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge
+from stepmark.state.torch.optimizer_containers import OptimizerContainers
 from stepmark.state.torch.schedulers import resolve_conflicts
 from stepmark.state.variables.block_users import create_placeholders
 
@@ -101,8 +102,9 @@ class StateRestore:
             conflicts = self._merge_settings() if origins.program != structure.program else []
             if not is_state_confirmed:
                 _check_replaced_seeds(self.replaced_keys)
-            self._build_nodes(state)
-            self._load_attributes(state, initial)
+            with self._preserve_optimizer_containers(state):
+                self._build_nodes(state)
+                self._load_attributes(state, initial)
             saved_variables.apply_changes(builder.get_object)
             resolve_conflicts(conflicts, origins.objects)
             set_global_states(builder.get_object(structure.global_generators))
@@ -193,6 +195,24 @@ class StateRestore:
             start = self.structure.regions[node.region][0] + node.offset
             return bytes(self._buffer[start : start + node.shape[0]])
         return node.data if type(node) is Scalar else self._read_bytes(node.items[0])
+
+    @contextlib.contextmanager
+    def _preserve_optimizer_containers(self, state: object) -> Iterator[None]:
+        """Any object's `load_state_dict` may load an optimizer, so this follows the last call."""
+        graph = self._origins.target.graph
+        optimizers = [
+            OptimizerContainers(value)
+            for node, value in zip(graph.nodes, graph.objects, strict=True)
+            if node.kind == "optimizer"
+        ]
+        yield
+        kept_ids = {id(containers.param_groups) for containers in optimizers}
+        if optimizers:  # An unsaved attribute keeps the alias that load_state_dict has assigned.
+            graph = Target(state).graph
+            kept_ids.update(graph.references)
+        for containers in optimizers:
+            containers.restore_groups(kept_ids)
+            containers.restore_state(kept_ids)
 
     def _build_nodes(self, state: object) -> None:
         """The attributes of objects come last, because `load_state_dict` may overwrite them."""

@@ -7,6 +7,7 @@ import torch
 
 from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.torch import sharding
+from stepmark.state.torch.optimizer_containers import OptimizerContainers
 
 
 def split_object(value: Any) -> tuple[str, list[Any]] | None:
@@ -101,20 +102,33 @@ def load_optimizer(
     for group, group_parameters in zip(groups, parameters, strict=True):
         # LBFGS keeps a second reference to this list.
         group.setdefault("params", [])[:] = group_parameters
+    containers = OptimizerContainers(optimizer)
     optimizer.load_state_dict(state_dict)
-    # load_state_dict replaces the group dicts, copies tensor learning rates and casts the state to
-    # each parameter's dtype. Undo all three.
-    for group, loaded, saved in zip(
-        groups, list(map(dict, optimizer.param_groups)), state_dict["param_groups"], strict=True
-    ):
-        group.clear()
-        group.update(loaded)
+    loaded_groups = optimizer.param_groups
+    containers.restore_groups()
+    inner = [v for v in vars(optimizer).values() if issubclass(type(v), torch.optim.Optimizer)]
+    # A wrapper, such as SAM, has just passed the replaced list to its inner optimizer.
+    for holder in inner:
+        if vars(holder).get("param_groups") is loaded_groups:
+            holder.param_groups = optimizer.param_groups
+    if isinstance(state_dict, dict) and state_dict.keys() >= {"state", "param_groups"}:
+        _restore_saved_tensors(optimizer, inner, state_dict)
+
+
+def _restore_saved_tensors(optimizer: Any, inner_optimizers: list[Any], state_dict: Any) -> None:
+    """load_state_dict copies tensor learning rates, and casts the state to a parameter's dtype."""
+    for group, saved in zip(optimizer.param_groups, state_dict["param_groups"], strict=True):
         group.update({key: value for key, value in saved.items() if torch.is_tensor(value)})
         for index, parameter in zip(saved["params"], group["params"], strict=True):
-            if index in state_dict["state"]:
-                optimizer.state[parameter] = state_dict["state"][index]
-    # A wrapper, such as Lookahead, has just passed the replaced list to its inner optimizer.
-    loaded_groups = optimizer.param_groups
-    for holder in (optimizer, *vars(optimizer).values()):
-        if issubclass(type(holder), torch.optim.Optimizer) and holder.param_groups is loaded_groups:
-            holder.param_groups = groups
+            if index not in state_dict["state"]:
+                continue
+            entry = state_dict["state"][index]
+            # Lookahead's state_dict has the inner optimizer's entries in place of its own.
+            holders = (o for o in (optimizer, *inner_optimizers) if _has_entry(o, parameter, entry))
+            getattr(next(holders, optimizer), "state", {})[parameter] = entry
+
+
+def _has_entry(optimizer: Any, parameter: torch.Tensor, entry: Any) -> bool:
+    """Whether the state of `parameter` in `optimizer` has the keys of `entry`."""
+    loaded = getattr(optimizer, "state", {}).get(parameter)
+    return isinstance(loaded, dict) and isinstance(entry, dict) and loaded.keys() == entry.keys()

@@ -1,0 +1,47 @@
+"""Keeps the identity of the containers that an optimizer's `load_state_dict` replaces.
+
+A wrapper, such as Lookahead, shares `state`, `param_groups` or the group dicts with its optimizers.
+"""
+
+from collections.abc import Container
+from typing import Any
+
+
+class OptimizerContainers:
+    """The `state`, `param_groups` and group dicts that `optimizer` has now.
+
+    Properties are ignored: they return the containers of an inner optimizer.
+    """
+
+    def __init__(self, optimizer: Any) -> None:
+        self._fields = fields = vars(optimizer)
+        self._state, self.param_groups = fields.get("state"), fields.get("param_groups")
+        self._groups = list(self.param_groups or ())
+
+    def restore_groups(self, kept_ids: Container[int] = ()) -> None:
+        """Refill and rebind the recorded groups, unless `kept_ids` has the id of a current one."""
+        loaded = self._fields.get("param_groups")
+        if not (isinstance(loaded, list) and isinstance(self.param_groups, list)):
+            return
+        if loaded is not self.param_groups and id(loaded) in kept_ids:
+            return
+        groups = list(loaded)
+        for index, (group, current) in enumerate(zip(self._groups, loaded, strict=False)):
+            if id(current) not in kept_ids:
+                groups[index] = _refill_dict(group, current)
+        self.param_groups[:] = groups
+        self._fields["param_groups"] = self.param_groups
+
+    def restore_state(self, kept_ids: Container[int]) -> None:
+        """Refill and rebind the recorded `state`, unless `kept_ids` has the current one's id."""
+        loaded = self._fields.get("state")
+        are_dicts = isinstance(loaded, dict) and isinstance(self._state, dict)
+        if are_dicts and id(loaded) not in kept_ids:
+            self._fields["state"] = _refill_dict(self._state, loaded)
+
+
+def _refill_dict(target: Any, source: Any) -> Any:
+    if target is not source:
+        target.clear()
+        target.update(source)
+    return target
