@@ -14,7 +14,11 @@ import torch
 from stepmark.exchange.arrays import view_tensor_memory
 
 _WORD_TYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32}
-_DISTRIBUTED_MODULES = ("torch.distributed.distributed_c10d", "torch.distributed.c10d_logger")
+_DISTRIBUTED_MODULES = (
+    "torch.distributed.distributed_c10d",
+    "torch.distributed.c10d_logger",
+    "torch.distributed.optim.zero_redundancy_optimizer",  # It has its own _broadcast_object.
+)
 _WRAPPER_PREFIXES = ("stepmark.integrations.torch.", "torch._dynamo.", "torch._compile")
 
 
