@@ -1,5 +1,3 @@
-Status: fixed.
-
 # A wrapper of several optimizers could not resume
 
 **Found by** the client tester, a model. A subclass of `Optimizer` failed with `cannot load state key ...`. Any other

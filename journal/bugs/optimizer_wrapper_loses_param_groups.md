@@ -1,5 +1,3 @@
-Status: fixed.
-
 # A restore separated an optimizer wrapper from its inner optimizer
 
 **Found by** the client tester, a model. After a resume, a scheduler changed the groups of a wrapper such as Lookahead,

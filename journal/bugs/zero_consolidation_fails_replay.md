@@ -1,5 +1,3 @@
-Status: fixed.
-
 # `consolidate_state_dict` in a step failed the replay check
 
 **Found by** the client tester, a model. A job with `ZeroRedundancyOptimizer` failed after a resume with

@@ -236,3 +236,29 @@ def test_long_key_and_deep_value_are_saved(digit_count, depth, request):
         restore_copy({10**digit_count: value})
     except (UsageError, ValueError) as error:
         raise AssertionError(error) from error
+
+
+def test_nested_object_keeps_sharing_an_array_that_its_state_dict_copies():
+    class Inner:
+        def state_dict(self):
+            return {"weights": self.weights.copy()}
+
+        def load_state_dict(self, state_dict):
+            self.weights = state_dict["weights"]
+
+    class Outer:
+        def state_dict(self):
+            return self.inner.state_dict()
+
+        def load_state_dict(self, state_dict):
+            self.inner.load_state_dict(state_dict)
+
+    def run_job(worker):
+        state = {"outer": Outer(), "weights": np.zeros(1)}
+        state["outer"].inner = Inner()
+        state["outer"].inner.weights = state["weights"]
+        for _ in worker.steps(state):
+            state["weights"] += 1
+        return state["outer"].inner.weights.item()
+
+    check_exact_or_refused(run_job)

@@ -111,3 +111,25 @@ def test_replaced_key_of_a_large_dict_in_a_variable_is_named():
             recent[f"step {step}"] = None
 
     assert list_lost_names(train) == ["recent"]
+
+
+class CopyingTable:
+    """Because of the iterator, only load_state_dict restores its attributes."""
+
+    def __init__(self):
+        self.rows, self.iterator = [[0] for _ in range(2000)], iter([0])
+
+    def state_dict(self):
+        return {"rows": self.rows}
+
+    def load_state_dict(self, state_dict):
+        self.rows = list(map(list, state_dict["rows"]))
+
+
+def test_alias_follows_a_packed_item_that_load_state_dict_copies():
+    def run_job(worker):
+        for _ in worker.steps(state := {"table": CopyingTable()}):
+            state.setdefault("best", state["table"].rows[1])[0] += 1
+        return state["table"].rows[1]
+
+    check_job(run_job)

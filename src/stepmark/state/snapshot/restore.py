@@ -252,7 +252,14 @@ class StateRestore:
         nodes, objects = self.structure.nodes, self._builder.objects
         end_index, built = len(objects), dict(objects)
         if inner_paths:
-            live_objects = Target(state).list_objects(open_objects=True)
+            # The copy of a shared item has no alias yet, so a packed container would hide it.
+            may_pack = not any(
+                getattr(nodes[index], "packed", None)
+                and any(nodes[i].kind in ("list", "dict") for i in list_child_indexes(nodes[index]))
+                for index in inner_paths.keys() - owned
+            )
+            graph = Graph("target", may_pack=may_pack)
+            live_objects = Target(state, graph).list_objects(open_objects=True)
             objects |= match_targets(nodes, inner_paths, live_objects)
         built_regions = {region for index, region in regions.items() if index < end_index}
         inner_regions = {region for index, region in regions.items() if index in inner_paths}
