@@ -1,5 +1,6 @@
 """TorchLoader's epochs have the records that the same objects give in a plain loop."""
 
+import ctypes
 import random
 from collections import defaultdict
 from contextlib import closing
@@ -305,3 +306,20 @@ def test_pass_before_the_first_batch_may_create_the_generator_of_the_sampler():
         source.fetch_batch()
         start = 1, deepcopy(source.get_cursor()), get_global_states()
     run_job(StatefulDataLoader(RECORDS, 2, sampler=LazyGeneratorSampler(RECORDS)), start)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dataset_progress_in_c_object")
+def test_resume_keeps_progress_that_a_dataset_has_in_a_c_library():
+    class Dataset:
+        def __init__(self):
+            ctypes.CDLL(None).srand48(1)
+
+        def __len__(self):
+            return 40
+
+        def __getitem__(self, index):
+            return ctypes.CDLL(None).lrand48() * (index == 39)
+
+    expected, _ = run_job(StatefulDataLoader(Dataset()))
+    _, start = run_job(StatefulDataLoader(Dataset()), end_step=30)
+    assert run_job(StatefulDataLoader(Dataset()), start)[0] == expected[30:]

@@ -59,3 +59,14 @@ def test_loader_that_supplies_the_batches_needs_no_declaration():
     for _ in loop_state.wrap_batches(iter(loader)):
         write_snapshot(loop_state)
     assert loop_state.changed_names == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="loaded_position_shortens_validation")
+def test_pass_after_an_incomplete_pass_begins_at_the_first_batch():
+    def validate(worker):
+        state = {"loader": StatefulDataLoader(range(8), batch_size=2), "batches": []}
+        for _ in worker.steps(state, process_local=[NAME]):
+            state["batches"].append(next(iter(state["loader"])).tolist())
+        return state["batches"]
+
+    check_job(validate)

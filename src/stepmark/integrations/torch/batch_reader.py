@@ -21,6 +21,7 @@ from stepmark.integrations.torch.loader_components import (
     has_own_order,
     list_generators,
     list_loop_generators,
+    pop_loaded_position,
 )
 from stepmark.integrations.torch.loader_cursor import (
     LoaderCursor,
@@ -75,6 +76,7 @@ class LoaderBatchReader:
         self._position_interval = snapshot_steps * math.ceil(minimum_interval / snapshot_steps)
         self._length = get_length(loader)
         self._is_iterable = isinstance(loader.dataset, IterableDataset)
+        self._initial_state = pop_loaded_position(loader)
         self._epoch: int | None = None
         self._epoch_reader: LoaderEpochReader
 
@@ -155,8 +157,10 @@ class LoaderBatchReader:
     def save_cursor(self) -> dict[str, Any]:
         if self._epoch is not None:
             cursor, processes = self.cursor, self._epoch_reader.recent_processes
-            reports = [self._reports[index] for index in sorted({*processes})]
+            reports = [self._reports[i] for i in sorted(self._reports.keys() & processes)]
             positions = [cursor.recent[0], *(position for _, position in reports)]
+            if len(reports) < len({*processes}):  # torchdata has skipped the batch with a report.
+                positions.append(cursor.epoch_start)
             cursor.hint = min(positions, key=lambda position: position.index)
             cursor.reports = [report for report, _ in reports]
             cursor.loader_state = self.save_loader_state()
@@ -198,6 +202,8 @@ class LoaderBatchReader:
                 cursor.epoch_keys[epoch] = draw_keys()
             if cursor.order_seed is not None:
                 cursor.epoch_keys[epoch][-1] = cursor.order_seed
+        if self._initial_state and not (epoch or position.loader_state):
+            self.loader.next_iter_state = copy.deepcopy(self._initial_state)
         self._epoch_reader = LoaderEpochReader(self.loader, self.monitor, cursor, position)
         self._epoch = epoch
 

@@ -147,3 +147,16 @@ def can_seek(loader_state: Any) -> bool:
         or stream_state["dataset_iter_state"] is not None
         or state["dataset_state"] is not None
     )
+
+
+def pop_loaded_position(loader: Any) -> dict[str, Any]:
+    """Remove and return a state_dict that the job has loaded, if it lies inside an epoch."""
+    state: dict[str, Any] = loader.next_iter_state or {}
+    if "_snapshot" in state:
+        batch_count = state["_snapshot"]["_snapshot_step"] + state["_steps_since_snapshot"]
+    else:
+        batch_count = state.get("_num_yielded")
+    if not batch_count or state.get("_iterator_finished"):
+        return {}
+    loader.next_iter_state = None
+    return state
