@@ -325,7 +325,7 @@ class Checker:
         node_ids = {*record.voters, *record.next_voters, *record.witnesses, *record.next_witnesses}
         node_ids.update(node for stored in record.iterate_objects() for node in stored.holders)
         require(
-            sum(not c.is_milestone for c in record.checkpoints) <= self._keep_count
+            sum(not (c.pinned or c.is_milestone) for c in record.checkpoints) <= self._keep_count
             and segment_count <= MAX_SEGMENTS_PER_RANK
             and record.node_names.keys() == node_ids,
             "bounded",

@@ -446,6 +446,24 @@ def test_new_leader_does_not_make_an_ended_process_a_voter():
         assert host.disk.state.node_id in cluster.checker.newest.voters
 
 
+def test_late_report_of_an_ended_process_does_not_make_it_a_voter():
+    cluster = start_cluster(storage_nodes=6, step_count=400)
+    host, leader = cluster.list_hosts("storage")[0], cluster.find_leader()
+    node_id = host.disk.state.node_id
+    late_report = leader.machine.registry.storage[node_id]
+    cluster.crash_node(host.find_acceptor())
+    cluster.start(host)
+    wait_until_reported_confirmed(cluster, host, leader)
+    cluster.partition_network([host])
+    cluster.run_until(lambda: node_id not in cluster.checker.newest.get_members())
+    leader.receive(None, late_report)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    heal_network(cluster)
+    cluster.run_for(FAILURE_TIMEOUT)
+    assert "ignoring" not in leader.get_status().message
+    cluster.run_until(lambda: node_id in cluster.checker.newest.voters)
+
+
 def wait_until_reported_confirmed(cluster, host, coordinator):
     process_id, reports = host.find_acceptor().info.process_id, coordinator.machine.registry.storage
     cluster.run_until(

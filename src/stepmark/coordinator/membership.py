@@ -51,6 +51,7 @@ class Membership:
         Once one node has accepted a joint record, every election may need a quorum of the new
         set. A node that died within the failure timeout still looks live, so an unchanged record
         is written first, and only the nodes that acknowledge it count towards that quorum.
+        Every new member must acknowledge it: the id of an ended process would fence its successor.
 
         is_ending: the job stops or has ended, so nodes exit one by one, and keep their votes.
         """
@@ -84,7 +85,8 @@ class Membership:
             for node, report in nodes.items()
             if report.disk_is_healthy and report.accepted > self._candidate_version
         }
-        return joint if self.candidates.has_quorum(votes) else record
+        are_new_members_live = joint.get_members() - record.get_members() <= votes.keys()
+        return joint if are_new_members_live and self.candidates.has_quorum(votes) else record
 
     def _list_eligible_nodes(
         self, record: ControlRecord, nodes: LiveNodes, drains: DrainPlan
