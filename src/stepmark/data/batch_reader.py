@@ -22,6 +22,7 @@ from stepmark.data.order.streams import (
 )
 from stepmark.data.prefetch import Prefetcher
 from stepmark.data.source import UNKNOWN_STEP_COUNT
+from stepmark.data.tokenizer_lock import synchronize_tokenizers
 from stepmark.data.transforms import Transform, transform_chunk
 from stepmark.errors import UsageError
 
@@ -203,6 +204,7 @@ class BatchReader:
     ) -> DrawMonitor:
         if self._watched_names:
             observe_torch_setters()
+            synchronize_tokenizers()
         is_prefetched = self._schedule.prefetch > 0
         return DrawMonitor(names, step, wait_for_request, self._is_synchronous, is_prefetched)
 

@@ -6,6 +6,7 @@ module or dict of settings, only the named entries count: `args.seed`, but not `
 
 import dis
 import gc
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, partial
@@ -18,6 +19,7 @@ import xxhash
 
 from stepmark.data.array_samples import compute_sample_digest
 from stepmark.data.digests import compute_value_digest
+from stepmark.data.layout import divide_up
 from stepmark.encoding import is_library_instance
 from stepmark.state.codec.containers import compute_sort_key
 from stepmark.state.codec.instances import get_class_name, get_fields, get_package, is_immutable
@@ -26,6 +28,12 @@ from stepmark.state.variables.scopes import read_class_attributes
 _MAX_ARRAY_BYTES = 2**20
 _MAX_ITEM_COUNT = 1024
 _MAX_VALUE_COUNT = 50_000
+_RUN_ROWS = 128
+_TABLE_TYPES = (
+    ("pandas", "DataFrame", "Series", "Index"),
+    ("polars", "DataFrame", "Series"),
+    ("pyarrow", "Table", "RecordBatch", "Array", "ChunkedArray"),
+)
 
 
 def compute_function_digest(
@@ -80,8 +88,9 @@ class _ValueReader:
         if issubclass(cls, np.ndarray) and not value.dtype.hasobject:
             return compute_sample_digest(value, _MAX_ARRAY_BYTES), ()
         if is_library_instance(value, "torch", "Tensor"):
-            is_small = value.numel() * value.element_size() <= _MAX_ARRAY_BYTES
-            return compute_value_digest(value) if is_small else str(value.shape), ()
+            return (str(value.shape), compute_value_digest(_sample_tensor(value))), ()
+        if any(is_library_instance(value, *names) for names in _TABLE_TYPES):
+            return (len(value), compute_value_digest(_sample_table(value))), ()
         if issubclass(cls, dict):
             items = list(islice(dict.items(value), _MAX_ITEM_COUNT))
             return "dict", [i for i in items if type(i[0]) is str and i[0] in self.names] or items
@@ -120,6 +129,19 @@ class _ValueReader:
     def _select_fields(self, fields: Mapping[str, Any]) -> tuple[object, Iterable[object]]:
         names = sorted(self.names.intersection(fields))
         return names, [fields[name] for name in names]
+
+
+def _sample_tensor(tensor: Any) -> object:
+    count, torch = tensor.numel(), sys.modules["torch"]
+    step = divide_up(count * tensor.element_size(), _MAX_ARRAY_BYTES)
+    return tensor.detach().take(torch.arange(0, count, step)) if step > 1 else tensor
+
+
+def _sample_table(table: Any) -> list[object]:
+    """Return evenly spaced runs of rows. A slice with a step would copy a chunked Arrow column."""
+    rows = table.iloc if is_library_instance(table, "pandas", "DataFrame", "Series") else table
+    step = _RUN_ROWS * max(divide_up(len(table), _MAX_ITEM_COUNT), 1)
+    return [rows[start : start + _RUN_ROWS] for start in range(0, len(table), step)]
 
 
 def _list_global_names(code: CodeType) -> Iterator[str]:

@@ -51,7 +51,10 @@ def _transform_group(
         if cancelled.is_set():
             raise CancelledError
         try:
-            results.append(transform(record, rng))
+            # A dataset in memory may return the same record in the next epoch.
+            results.append(
+                transform(record.copy() if type(record) in (dict, list) else record, rng)
+            )
         except Exception as error:
             index = len(results)
             error.add_note(f"in transform of record id {ids[index]}, epoch {epochs[index]}")

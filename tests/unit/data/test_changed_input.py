@@ -276,3 +276,31 @@ def test_edit_that_does_not_reach_the_function_of_a_generated_dataset_is_accepte
         source = source.replace(old, f"{old}0")
     job.run_steps(create_generated_mix(source), 5, ["code", "args"])
     assert job.step == 20
+
+
+@pytest.mark.parametrize("row_count", [100, 200_000])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "pandas.DataFrame({'key': keys, 'name': keys.astype(str)})",
+        "pandas.Series(keys, index=keys / 2)",
+        "pyarrow.table({'key': keys})",
+        "pyarrow.chunked_array([keys[:50], keys[50:]])",
+        "torch.from_numpy(keys).reshape(100, -1).T",
+    ],
+)
+def test_generated_dataset_is_refused_only_if_its_table_has_changed(expression, row_count):
+    def create_dataset(seed):
+        return create_generated_mix(
+            f"import numpy, {expression.partition('.')[0]}\n"
+            f"keys = numpy.random.default_rng({seed}).permutation({row_count})\n"
+            f"table = {expression}\n"
+            "function = lambda ids: ids % len(table)"
+        )
+
+    job = Job(world_size=1)
+    job.run_steps(create_dataset(0), 5, max_steps=2)
+    with pytest.raises(MismatchError, match="--allow-change dataset"):
+        job.run_steps(create_dataset(1), 5, ["args"])
+    job.run_steps(create_dataset(0), 5, ["args"])
+    assert job.step == 20
