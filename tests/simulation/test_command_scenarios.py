@@ -16,7 +16,6 @@ STEP = 4
 
 def start_cluster_with_pin():
     cluster = start_cluster(step_count=200)
-    cluster.checker._keep_count += 1
     edit_record(cluster, "pin")
     return cluster
 
