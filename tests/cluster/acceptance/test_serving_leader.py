@@ -63,6 +63,7 @@ def test_extension_runs_once_the_serving_command_has_ended(machines, leader_kind
     machines.configure(epochs=2)
     leader_index = restart_other_machines(machines)
     machines.wait_for_storage_nodes(machines.processes.keys() - {leader_index})
+    machines.wait_for_status(lambda status: status["redundancy"] == 1)  # All are confirmed.
     machines.processes[leader_index].terminate()
     machines.wait(0)
     assert max(machines.list_executed_steps()) == 59
