@@ -189,9 +189,8 @@ def test_launch_that_stops_before_its_ranks_are_assigned_archives_its_outcome():
     assert cluster.archive_store.record.outcome.state == "stopped"
 
 
-def test_serving_leader_does_not_report_its_outcome_to_a_majority_with_a_target():
-    cluster = start_cluster(workers=2, spares=1, colocated=True, coordinators=1, step_count=10)
-    cluster.run_to_end()
+def restart_majority_with_target(cluster):
+    """Return the status of the leader, whose machine keeps serving."""
     serve_job(cluster)
     hosts = [host for host in cluster.hosts if host is not cluster.find_leader().host]
     cluster.cut_power(*hosts)
@@ -200,5 +199,26 @@ def test_serving_leader_does_not_report_its_outcome_to_a_majority_with_a_target(
         host.has_target = True
         cluster.start(host)
     cluster.run_for(LONG_WAIT_SECONDS)
-    status = cluster.find_leader().get_status()
+    return cluster.find_leader().get_status()
+
+
+def test_serving_leader_does_not_report_its_outcome_to_a_majority_with_a_target():
+    cluster = start_cluster(workers=2, spares=1, colocated=True, coordinators=1, step_count=10)
+    cluster.run_to_end()
+    status = restart_majority_with_target(cluster)
     assert cluster.launch_id in cluster.checker.newest.launch_ids or status.superseded_launch_ids
+
+
+REOPENING_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="rolling_restart_reopens_finished_job"
+)
+
+
+@pytest.mark.parametrize("state", ["stopped", pytest.param("finished", marks=REOPENING_XFAIL)])
+def test_serving_minority_reports_its_outcome_to_restarted_machines(state):
+    cluster = start_cluster(workers=2, spares=1, colocated=True, coordinators=1, step_count=30)
+    if state == "stopped":
+        cluster.send_command(Command("stop"))
+    cluster.run_until(lambda: cluster.checker.newest.outcome)
+    status = restart_majority_with_target(cluster)
+    assert (status.state, status.superseded_launch_ids) == (state, ())

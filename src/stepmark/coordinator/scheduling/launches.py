@@ -51,11 +51,14 @@ def list_superseded_launchers(
 def list_serving_minority(context: CoordinatorContext, record: ControlRecord) -> tuple[int, ...]:
     """Return the outcome's launchers and the serving ones, if the leader serves without a majority.
 
-    Any other launcher may be the first of a new launch, so the outcome does not apply to it.
+    Any other launcher may be the first of a new launch, so `finished` does not apply to it.
+    Other outcomes do, or a rolling restart of the serving machines would resume the job.
     """
+    if record.outcome is None or record.outcome.state != "finished":
+        return ()
     processes = (context.info, *context.registry.list_processes())
     launch_ids = {info.launch_id for info in processes if not info.has_target}
-    if record.outcome is None or context.info.launch_id not in launch_ids:
+    if context.info.launch_id not in launch_ids:
         return ()
     launch_ids.update(record.outcome.launch_ids)
     has_serving_majority = _has_majority_of_launchers(context, record, launch_ids)
