@@ -217,6 +217,8 @@ def plan_machine(
 def _merge_failure_domains(run_dir: Path, options: MachineOptions) -> dict[str, str]:
     """Return the stored domain of each host, updated with options.failure_domain."""
     domains = {options.host: options.failure_domain} if options.failure_domain else {}
+    if not (run_dir / CREATED_NAME).exists():  # The stored domain may have prevented the creation.
+        return domains
     try:
         return read_launch_info(run_dir).failure_domains | domains
     except (UsageError, OSError) as error:

@@ -8,6 +8,7 @@ import pytest
 
 from stepmark.launch import plan
 from stepmark.protocol.config import JobConfig
+from stepmark.reader.run_directory import write_job_id
 from stepmark.transport.handshake import Credentials
 from stepmark.transport.sockets import create_listener
 
@@ -21,12 +22,14 @@ def plan_domain(tmp_path, monkeypatch):
     token_file.touch(0o600)
     token_file.write_text(token := secrets.token_hex(32))
 
-    def plan_domain(option=None, host=HOST, target=None):
+    def plan_domain(option=None, host=HOST, target=None, has_joined=True):
         arguments = ((host, 7450),), token_file, Credentials(token), host, 7450
         options = plan.MachineOptions(*arguments, failure_domain=option, bind_host=host)
         with ExitStack() as resources:
             job = JobConfig(target=target)
             nodes = plan.plan_machine(resources, tmp_path / "run", job, options).nodes
+        if has_joined:
+            write_job_id(tmp_path / "run", 7)
         [domain] = {node.failure_domain for node in nodes}
         return domain
 
@@ -70,3 +73,8 @@ def test_unusable_launch_file_does_not_prevent_a_start(
         path.write_bytes(content)
     assert plan_domain(option) == (option or HOST)
     assert ("--failure-domain" in caplog.text) == (option is None)
+
+
+def test_domain_of_a_command_that_joined_no_job_is_discarded(plan_domain):
+    plan_domain("rack-a", has_joined=False)
+    assert [plan_domain() for _ in range(2)] == [HOST, HOST]
