@@ -14,7 +14,7 @@ records are left to their own files in [bugs/](bugs/).
 | A step changes Accelerate's `gradient_accumulation_steps`. | Run: reproduced | The same. With a prepared model and optimizer, the result was exact. |
 | A counter outside `state` starts at `time.time_ns()`. | Run: reproduced | A recovery resets it, with exit code 0. |
 | A per-epoch `LambdaLR` that ended at 0 is extended. | Run: reproduced | One epoch trains at rate 0, with exit code 0. |
-| SIGTERM reaches serving commands right after `rollback`. | Run: reproduced | Some print `finished` and exit 0. |
+| SIGTERM reaches serving commands right after `rollback`. | Run: reproduced | Some print `finished` and exit 0. [serving_node_misses_rollback](bugs/serving_node_misses_rollback.md), fixed |
 | Two stores differ only in credentials. | Run: reproduced | With equal sizes and times, `count_steps` is wrong, and the read fails. |
 | `status` while a finished job's nodes exit | Run: reproduced | It says `some data is unreadable`. |
 | Two datasets have changed shards. | Run: reproduced | The refusal names the other dataset's shard. |

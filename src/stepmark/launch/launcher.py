@@ -29,6 +29,9 @@ POLL_SECONDS = 0.05
 TOTAL_POLLS_PER_SECOND = 200
 """Of all launchers, as long as each polls twice in a failure timeout."""
 MINIMUM_FAILURE_ANNOUNCEMENT_SECONDS = 3.0
+ROLLBACK_ANNOUNCEMENT_SECONDS = 2.0
+"""How long the nodes outlast a rollback, so that a quorum reports it to the other launchers."""
+LAST_POLL_TIMEOUT_SECONDS = 1.0
 LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
 SERVING_TIMEOUT_SECONDS = 10.0
@@ -59,6 +62,7 @@ class _StatusPoller:
         self.commands: Sequence[Command] = ()
         self.include_nodes = False
         self.client = ControlClient(plan.coordinators, plan.credentials, job_id=plan.job_id)
+        self._credentials = plan.credentials
         self._interval, job = POLL_SECONDS, plan.job
         if plan.machine:
             minimum_seconds = min(job.workers / TOTAL_POLLS_PER_SECOND, job.failure_timeout / 2)
@@ -68,6 +72,15 @@ class _StatusPoller:
 
     def close(self) -> None:
         self._closed.set()
+
+    def fetch_status(self) -> JobStatus | None:
+        """Poll now, with a separate client, because the thread may be using self.client."""
+        addresses, job_id = list(self.client.get_addresses()), self.client.job_id
+        client = ControlClient(
+            addresses, self._credentials, LAST_POLL_TIMEOUT_SECONDS, job_id=job_id
+        )
+        with closing(client):
+            return client.get_status(include_nodes=False)
 
     def _poll_status(self) -> None:
         while not self._closed.wait(self._interval):
@@ -140,12 +153,7 @@ def run_launch(
                 _wait_for_other_machines(plan, supervisor, poller, status, {"agent"})
             elif keep_serving:
                 start_repair_agent(plan, supervisor)
-                observer.show_status(status)
-            while keep_serving and not is_terminating.is_set():
-                supervisor.poll_nodes(POLL_SECONDS)
-                latest = poller.status or status
-                if latest.has_quorum and (status.state, latest.state) == ("finished", "stopped"):
-                    observer.show_status(status := latest)  # After a rollback.
+                status = _serve_job(supervisor, poller, observer, status, is_terminating)
             if plan.machine and not _has_left(plan, status) and not keep_serving:
                 if status.state == "failed" and not status.is_leader:
                     # No record holds this failure: it shows only while all storage nodes run.
@@ -255,6 +263,27 @@ def _wait_for_end(
             # This machine's own coordinator answers, but only knows that nodes are missing.
             status = replace(status, message=f"{status.message}; {error}")
         observer.show_status(status)
+
+
+def _serve_job(
+    supervisor: Supervisor,
+    poller: _StatusPoller,
+    observer: Observer,
+    status: JobStatus,
+    is_terminating: threading.Event,
+) -> JobStatus:
+    """Return status after SIGTERM, or that of a rollback which has replaced `finished`."""
+    observer.show_status(status)
+    is_last_poll, earliest_exit = False, 0.0
+    while not is_last_poll or time.monotonic() < earliest_exit:
+        supervisor.poll_nodes(POLL_SECONDS, is_terminating.is_set())
+        is_last_poll = is_terminating.is_set()
+        if status.state == "finished":
+            latest = poller.fetch_status() if is_last_poll else poller.status
+            if latest and latest.has_quorum and latest.state == "stopped":
+                observer.show_status(status := latest)
+                earliest_exit = time.monotonic() + ROLLBACK_ANNOUNCEMENT_SECONDS
+    return status
 
 
 def _has_left(plan: LaunchPlan, status: JobStatus) -> bool:
