@@ -24,7 +24,7 @@ records are left to their own files in [bugs/](bugs/).
 | An agent outlives a failed replay check. | Run: reproduced | [surviving_agent_repeats_replay_failure](bugs/surviving_agent_repeats_replay_failure.md) holds only if the step no longer differs. Otherwise the job fails despite `--allow-change replay`. |
 | `--from-step` selects a milestone before a failed replay check. | Run: reproduced | It needs `--allow-change replay`. |
 | A resume right after `stop --join` | Run: reproduced | It exits 2, because the old commands run for 9 s more. |
-| `output --follow` starts without a quorum. | Run: reproduced | It exits 1 after 10 s. |
+| `output --follow` starts without a quorum. | Run: reproduced | It exits 1 after 10 s. [follow_exits_without_initial_quorum](bugs/follow_exits_without_initial_quorum.md), fixed |
 | `--from-archive` between a rollback and the next commit | Run: as documented | It resumes the discarded history. |
 | `all_reduce` of an `int` and a `float` | Run: as documented | A `UsageError` names both. |
 | `stop` and `drain` trust a coordinator that is cut off. | Run: not reproduced | Both, and `checkpoint`, exited 1 or 2. |

@@ -277,10 +277,7 @@ class Job:
         return bool(self._leader_status or self._view)
 
     def _is_read_overdue(self, start_time: float) -> bool:
-        """extend_timeouts does not apply to the wait for the first view."""
-        elapsed_seconds = time.monotonic() - start_time
-        is_extended = elapsed_seconds <= self._min_timeout_seconds and self._view is not None
-        return elapsed_seconds > READ_TIMEOUT_SECONDS and not is_extended
+        return time.monotonic() - start_time > max(READ_TIMEOUT_SECONDS, self._min_timeout_seconds)
 
     def _has_newer_record(self, view: CommittedView) -> bool:
         """Refresh the view, unless another thread has already fetched a newer record.

@@ -42,7 +42,7 @@ def clock(monkeypatch):
 def job():
     """Its client opens no connection."""
     job = Job(ADDRESSES, Credentials("token"), None)
-    job._client.get_status = lambda **_: FINISHED
+    job._client.get_status = job._renewal_client.get_status = lambda **_: FINISHED
     job._client.get_records = lambda: [RECORD_REPLY]
     return job
 
@@ -152,3 +152,9 @@ def test_token_that_the_job_accepted_fails_only_if_all_seeds_reject_it(
     else:
         with pytest.raises(UsageError, match="different job token"):
             job.wait_for_status()
+
+
+def test_follower_waits_for_its_first_quorum(job, clock, monkeypatch, capfd):
+    job._client.get_records = lambda: [RECORD_REPLY] * (clock.seconds > 60)
+    follow_output(job, monkeypatch, create_reader(clock, 0))
+    assert capfd.readouterr().out == "output"
