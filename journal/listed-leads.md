@@ -16,7 +16,7 @@ records are left to their own files in [bugs/](bugs/).
 | A per-epoch `LambdaLR` that ended at 0 is extended. | Run: reproduced | One epoch trains at rate 0, with exit code 0. |
 | SIGTERM reaches serving commands right after `rollback`. | Run: reproduced | Some print `finished` and exit 0. [serving_node_misses_rollback](bugs/serving_node_misses_rollback.md), fixed |
 | Two stores differ only in credentials. | Run: reproduced | With equal sizes and times, `count_steps` is wrong, and the read fails. |
-| `status` while a finished job's nodes exit | Run: reproduced | It says `some data is unreadable`. |
+| `status` while a finished job's nodes exit | Run: reproduced | It says `some data is unreadable`. [exiting_job_reports_unreadable_data](bugs/exiting_job_reports_unreadable_data.md), fixed |
 | Two datasets have changed shards. | Run: reproduced | The refusal names the other dataset's shard. |
 | A small float8 `broadcast` | Run: reproduced | The job fails. If it catches the error, it keeps restarting. |
 | Tuples that hold their predecessor twice | Run: reproduced | 19 levels took 10 s, and 24 did not finish in 45 s. |

@@ -69,7 +69,12 @@ def show_status(job: Job, as_json: JsonFlag = False) -> None:
     if status.archive:
         lines.append(_describe_archive(status.archive))
     if status.redundancy is not None and status.redundancy < 0:
-        lines.append("redundancy: some data is unreadable; `stepmark verify` names it")
+        lines.append(
+            "redundancy: the running storage nodes lack some data; others may have exited with the "
+            "job, so serve it on all machines and run `stepmark verify`"
+            if status.state in ("finished", "stopped")
+            else "redundancy: some data is unreadable; `stepmark verify` names it"
+        )
     elif status.redundancy is not None:
         sharing = _describe_shared_disk(status.storage_nodes_per_disk)
         domains = [node.failure_domain for node in status.nodes if node.role == "storage"]
