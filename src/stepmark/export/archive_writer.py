@@ -23,7 +23,7 @@ from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView, combine_diges
 from stepmark.parts.download import matches_digest
 from stepmark.parts.extents import find_remainder, locate_shares
 from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
-from stepmark.protocol.archive import create_archive_record
+from stepmark.protocol.archive import create_archive_record, drop_later_outcome
 from stepmark.quorum.envelope import encode_envelope
 from stepmark.quorum.record import (
     ControlRecord,
@@ -47,7 +47,7 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
     source, parts = reader.record, tuple(part for part, _ in copies)
     shared = tuple(tuple(map(_flatten_share, content)) for content in reader.checkpoint.shared)
     record = create_archive_record(
-        source,
+        drop_later_outcome(source, reader.checkpoint.step),
         replace(reader.checkpoint, parts=parts, shared=shared),
         {rank: segments for rank, (_, segments) in enumerate(copies) if segments},
     )

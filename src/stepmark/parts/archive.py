@@ -17,6 +17,7 @@ from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.parts.blocks import BlockView, combine_digests
 from stepmark.parts.download import allocate_buffer
 from stepmark.parts.external_directory import ExternalDirectory, open_external_directory
+from stepmark.protocol.archive import drop_later_outcome
 from stepmark.protocol.text import join_names
 from stepmark.quorum.envelope import decode_envelope
 from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject
@@ -200,7 +201,8 @@ def read_archive_record(url: str, step: int | None = None) -> ControlRecord:
         newest = archive.read_newest_record()
         while True:
             checkpoint = find_checkpoint(newest, step)
-            record = replace(newest.truncate_history(checkpoint.step), checkpoints=(checkpoint,))
+            record = drop_later_outcome(newest, checkpoint.step)
+            record = replace(record.truncate_history(checkpoint.step), checkpoints=(checkpoint,))
             try:
                 sizes = archive.directory.list_sizes(OBJECT_DIRECTORY)
                 archive.check_sizes(record.iterate_objects(), sizes)

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import xxhash
 from msgspec import Struct, field, msgpack
+from msgspec.structs import replace
 
 from stepmark.protocol.text import OTHER_ARCHIVE_ADVICE
 from stepmark.quorum.launch_options import LaunchOptions
@@ -158,6 +159,11 @@ def describe_untracked_history(url: str) -> str:
         f"{url} holds a checkpoint of a release before 0.3.0 that this job no longer retains, "
         f"and may have rolled back; {OTHER_ARCHIVE_ADVICE}"
     )
+
+
+def drop_later_outcome(record: ControlRecord, step: int) -> ControlRecord:
+    """As after a rollback, a failed replay check does not block a step before the newest."""
+    return replace(record, outcome=None) if step < record.get_committed_step() else record
 
 
 def create_archive_record(

@@ -178,6 +178,21 @@ def test_replay_mismatch_still_blocks_after_an_import(archive, cluster, tmp_path
     assert outcome.message in cluster.read_log() and not cluster.read_events("running")
 
 
+def test_replay_mismatch_does_not_block_an_older_checkpoint(archive, tmp_path):
+    blocked = copy_directory(archive, tmp_path / "blocked")
+    record = read_archive_record(str(blocked))
+    [older] = record.checkpoints
+    newest = replace(older, step=older.step + 1)
+    outcome = Outcome("failed", "a step did not repeat", blocking=True)
+    record = replace(record, checkpoints=(older, newest), outcome=outcome)
+    (blocked / "record").write_bytes(encode_envelope(record))
+    for checkpoint, expected in ((older, None), (newest, outcome)):
+        assert read_archive_record(str(blocked), checkpoint.step).outcome == expected
+        copy = tmp_path / str(checkpoint.step)
+        run_command("archive", copy, "--archive", blocked, "--step", checkpoint.step)
+        assert read_archive_record(str(copy)).outcome == expected
+
+
 def test_overwrite_keeps_a_file_of_the_user_that_is_named_like_an_object(
     finished_run_dir, tmp_path
 ):
