@@ -8,4 +8,4 @@
 
 **Test.** `test_restarted_coordinator_retains_a_leased_checkpoint_until_its_renewal_is_overdue`.
 
-**Cost.** One write of the record for each new lease in a running job. A crash before that write commits still loses the lease until its renewal.
+**Cost.** One write of the record for each new lease in a running job. A crash before that write commits still [loses the lease](crash_loses_unrecorded_lease.md) until its renewal.

@@ -1,5 +1,7 @@
 """A reader's lease of a checkpoint."""
 
+import pytest
+
 from stepmark.coordinator.machine import LEASE_SECONDS
 from stepmark.protocol.control import Command
 from tests.simulation.scenario_steps import start_cluster
@@ -19,3 +21,17 @@ def test_restarted_coordinator_retains_a_leased_checkpoint_until_its_renewal_is_
     cluster.run_for(LEASE_SECONDS)
     assert cluster.checker.newest.checkpoints[0].step > step
     assert cluster.checker.newest.leased_steps == ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="crash_loses_unrecorded_lease")
+def test_lease_survives_a_crash_before_its_record_is_committed():
+    cluster = start_cluster(step_count=1000, coordinators=1)
+    cluster.checker._keep_count += 1
+    cluster.run_until(lambda: len(cluster.checker.newest.checkpoints) == 2)
+    step, newest_step = (checkpoint.step for checkpoint in cluster.checker.newest.checkpoints)
+    leader = cluster.find_leader()
+    leader.receive(None, Command("lease", step))
+    cluster.crash_node(leader)
+    cluster.start(leader.host)
+    cluster.run_until(lambda: cluster.get_committed_step() > newest_step)
+    assert cluster.checker.newest.checkpoints[0].step == step

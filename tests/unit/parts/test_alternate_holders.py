@@ -14,15 +14,15 @@ from stepmark.quorum.record import ObjectKey
 from tests.unit.storage.fragment_cluster import CREDENTIALS, GENERATION, JOB_ID, compute_digest
 
 
-def upload_across_cut_links(storage, size, unreachable_ids):
-    """Nodes 1 to 6 are in domain node_id % 3. The upload starts on the machine of node 1."""
+def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc"):
+    """domains names those of nodes 1 to 6. The upload starts on the machine of node 1."""
     reports = {
         holder.node_id: SimpleNamespace(
             node_id=holder.node_id,
             info=SimpleNamespace(
                 name=holder.name,
                 machine=holder.name,
-                failure_domain=str(holder.node_id % 3),
+                failure_domain=domains[holder.node_id - 1],
                 process_id=holder.node_id,
                 address=None if holder.node_id in unreachable_ids else holder.address,
             ),
@@ -53,3 +53,12 @@ def test_upload_uses_other_nodes_of_the_same_domains(storage, size):
 def test_upload_never_stores_two_fragments_in_one_domain(storage):
     with pytest.raises(TransferError, match="fewer than 2 storage nodes"):
         upload_across_cut_links(storage, 2000, {2, 3, 5, 6})
+
+
+def test_upload_uses_the_third_node_of_a_domain(storage):
+    assert set(upload_across_cut_links(storage, 3000, {2, 3, 4, 6}, "abcccc").holders) == {1, 5}
+
+
+@pytest.mark.xfail(strict=True, raises=TransferError, reason="fourth_node_of_domain_never_offered")
+def test_upload_uses_the_fourth_node_of_a_domain(storage):
+    assert set(upload_across_cut_links(storage, 4000, {2, 3, 4, 5}, "abcccc").holders) == {1, 6}
