@@ -11,4 +11,4 @@ only if it has seen a later step itself.
 **Tests.** `test_stop_during_a_failover_commits_or_reports_the_completed_steps`, `test_stop_reports_the_steps_of_a_failed_rank_until_the_recovery_ends`
 and `test_stop_during_a_recovery_fails_if_its_outcome_has_discarded_steps`.
 
-**Cost.** One field in the record. `stop` still exits 0 if the job had already stopped, or was `waiting` at its last commit, as for a machine.
+**Cost.** One field in the record. `stop` still exits 0 if the job had already stopped. The fix missed a job that [waits for a machine](stop_succeeds_while_waiting_for_machine.md).

@@ -33,13 +33,14 @@ Step = Annotated[int, Option(min=0, help="The step of a retained checkpoint.")]
 @use_options(job=open_job)
 def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
     """Commit a checkpoint and end the job. The same run command resumes it."""
-    reached_step: int | None = None
+    reached_step = 0
     states_with_step = {"running", "waiting"}
 
     def has_ended(status: JobStatus) -> bool:
         nonlocal reached_step
-        if reached_step is None and status.state in states_with_step:
-            reached_step = status.step
+        if status.state in states_with_step:
+            reached_step = max(reached_step, status.step)
+            states_with_step.clear()
         states_with_step.add("stopped")  # In the first reply, it is the result of an earlier stop.
         return _has_ended(status)
 
@@ -53,7 +54,7 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
             )
         time.sleep(POLL_SECONDS)
     # The step after a held snapshot counts in status.step, and is never committed.
-    if status.state in ("failed", "interrupted") or status.committed_step + 1 < (reached_step or 0):
+    if status.state in ("failed", "interrupted") or status.committed_step + 1 < reached_step:
         raise StepmarkError(f"the job ended before stop took effect: {format_status_line(status)}")
     print(format_status_line(status))
     if status.archive and status.archive.is_abandoned:

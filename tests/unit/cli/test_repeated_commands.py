@@ -58,7 +58,8 @@ def test_drain_is_repeated_until_the_record_has_its_completion(pids):
     replies = [
         create_status([7], drains=(Drain("a", 6, False, True),)),  # Of an earlier launcher.
         create_status([7], drains=(Drain("b", 7, False, True),)),
-        create_status([7], drains=(Drain("a", 7, True, True),)),  # It may have kept its vote.
+        # It may have kept its vote.
+        create_status([7], drains=(Drain("a", 7, True, True),), drained=("a",)),
         create_status([], drains=(Drain("a", 7, False, False),)),  # It may have failed.
         create_status(pids, drains=(Drain("a", 7, False, True),), drained=("a",) * len(pids)),
     ]
@@ -184,6 +185,13 @@ def test_stop_during_a_recovery_fails_if_its_outcome_has_discarded_steps():
     operate.stop_job.__wrapped__(create_job([stopped]))  # The outcome of an earlier stop.
     with pytest.raises(StepmarkError, match="before stop took effect"):
         operate.stop_job.__wrapped__(create_job([JobStatus(state="recovering"), stopped]))
+
+
+def test_stop_fails_if_a_recovery_that_waits_for_a_machine_has_discarded_steps():
+    waiting = JobStatus(state="waiting", step=7, committed_step=7)
+    stopped = replace(waiting, state="stopped", step=9)
+    with pytest.raises(StepmarkError, match="before stop took effect"):
+        operate.stop_job.__wrapped__(create_job([waiting, stopped]))
 
 
 def create_remote_job(get_reply):
