@@ -10,4 +10,4 @@ exited 1 or kept waiting, in 7 of 7 runs. No data is lost.
 
 **Tests.** `test_reader_has_a_lease_if_the_job_ends_during_its_first_poll` and `test_reader_has_a_lease_before_it_waits_for_the_record`.
 
-**Cost.** Up to four more requests for each read. A read that starts after the end delays the exit if a standby answers 50 ms before the leader.
+**Cost.** Up to four more requests for each read. The fix caused [polling_reader_delays_exit](polling_reader_delays_exit.md).

@@ -15,6 +15,7 @@ from stepmark.coordinator.leader import Leader, LeaderDecision
 from stepmark.coordinator.membership import Membership
 from stepmark.coordinator.operations import Operations
 from stepmark.coordinator.other_jobs import OtherJobs
+from stepmark.coordinator.readers import READER_TIMEOUT_SECONDS, Readers
 from stepmark.coordinator.recovery.failure_recorder import FailureRecorder
 from stepmark.coordinator.recovery.failures import FailureHistory
 from stepmark.coordinator.registry import Registry, Report
@@ -46,7 +47,6 @@ from stepmark.quorum.record import ControlRecord
 
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
 LEASE_SECONDS = 15.0
-READER_TIMEOUT_SECONDS = 3.0
 RECORDED_TARGET = "recorded:launch"
 """Only workers load the target, so a coordinator without one can lead a launch in progress."""
 
@@ -88,7 +88,8 @@ class CoordinatorMachine:
         self.membership = Membership(config.failure_timeout)
         self._operations = Operations(info, self.registry)
         self._clock: float | None = None
-        self._announcement_time = self._reader_deadline = 0.0
+        self._readers = Readers()
+        self._announcement_time = 0.0
         self._report_count = 0
         self._superseded_launch_ids: tuple[int, ...] = ()
         self._minority_start_time: float | None = None
@@ -116,7 +117,7 @@ class CoordinatorMachine:
                 self.context.leases[message.step] = now + LEASE_SECONDS
                 return is_new
             case Command(action="read"):
-                self._reader_deadline = now + READER_TIMEOUT_SECONDS
+                self._readers.renew_lease(now, message.client_id)
                 return False
             case Command():
                 self._operations.handle_command(message, self.leader is not None)
@@ -205,6 +206,7 @@ class CoordinatorMachine:
 
     def get_status(self, now: float, include_nodes: bool) -> JobStatus:
         status = self._create_status(now, include_nodes)
+        self._readers.observe_job(now, has_ended=status.state in FINAL_STATES)
         status = replace(
             status,
             job_id=self.registry.job_id,
@@ -248,7 +250,7 @@ class CoordinatorMachine:
             record_sequence=record.version.sequence if record else 0,
             is_leader=self.proposer.is_proven(),
             has_quorum=self._has_quorum(now),
-            has_readers=now < self._reader_deadline,
+            has_readers=self._readers.has_lease(now),
             drains=record.drains if record else (),
             coordinators=self.proposer.coordinators,
             counters=counters | context.gauges,

@@ -218,7 +218,7 @@ class Command(Struct, frozen=True, tag=True):
     job_id: int = 0
     """Only that job obeys it. 0 while no job exists."""
     client_id: int = 0
-    """Random, or 0 if the sender does not read JobStatus.confirmed_client_ids."""
+    """Random. It identifies a reader, and appears in JobStatus.confirmed_client_ids unless 0."""
 
 
 class RecordRequest(Struct, frozen=True, tag=True):

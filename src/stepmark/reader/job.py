@@ -163,6 +163,7 @@ class Job:
 
     def send_commands(self, commands: Sequence[Command] = ()) -> JobStatus | None:
         """Return a coordinator's own answer, without the nodes; None if none answers."""
+        commands = self._add_client_id(commands)
         with self._lock:
             return self._client.get_status(include_nodes=False, commands=commands)
 
@@ -171,6 +172,7 @@ class Job:
 
         Either wait is as long as the lease of a `read` command.
         """
+        commands = self._add_client_id(commands)
         with self._renewal_lock:
             client = self._renewal_client
             client.job_id = self._client.job_id or client.job_id
@@ -181,7 +183,7 @@ class Job:
             return status
 
     def get_status(self, commands: Sequence[Command] = ()) -> JobStatus:
-        commands = [replace(command, client_id=self._client_id) for command in commands]
+        commands = self._add_client_id(commands)
         with self._lock:
             status = self._client.get_status(commands=commands)
             if self.local_dir is None:
@@ -272,6 +274,9 @@ class Job:
             data = data[: size - offset]
             offset += len(data)
             yield data
+
+    def _add_client_id(self, commands: Sequence[Command]) -> list[Command]:
+        return [replace(command, client_id=self._client_id) for command in commands]
 
     def _has_answered(self) -> bool:
         return bool(self._leader_status or self._view)

@@ -91,3 +91,12 @@ def test_reader_has_a_lease_before_it_waits_for_the_record(read_job, arguments):
     with pytest.raises(InterruptedError):
         read_job(job, *arguments)
     job.renew_leases.assert_called_with([Command("read")])
+
+
+def test_all_leases_of_a_reader_have_its_client_id():
+    job = Job([], Credentials("token"), None)
+    job._client.get_status = job._renewal_client.get_status = get_status = Mock(return_value=None)
+    for send in (job.send_commands, job.renew_leases):
+        send([Command("read")])
+        expected = [Command("read", client_id=job._client_id)]
+        assert get_status.call_args.kwargs["commands"] == expected
