@@ -7,7 +7,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from stepmark.errors import CorruptionError, UsageError
+from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
 from stepmark.parts.archive import (
@@ -55,10 +55,22 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
     archive.check_sizes(record.iterate_objects(), sizes)
     obsolete = _list_obsolete_files(archive, record, sizes) if overwrite else []
     directory.write(RECORD_NAME, encode_envelope(record))
-    archive.read_newest_record()
+    _check_published(archive, record)
     for name in obsolete:
         directory.delete(f"{OBJECT_DIRECTORY}/{name}")
+    _check_published(archive, record)
     return record
+
+
+def _check_published(archive: Archive, record: ControlRecord) -> None:
+    """Raise if a concurrent command has replaced record, or has deleted one of its objects."""
+    names = set(map(get_file_name, archive.read_newest_record().iterate_objects()))
+    if names != set(map(get_file_name, record.iterate_objects())):
+        raise StepmarkError(
+            f"another command has overwritten {archive.directory.url}, which may now be "
+            "incomplete; archive again once that command has exited"
+        )
+    archive.check_sizes(record.iterate_objects(), archive.directory.list_sizes(OBJECT_DIRECTORY))
 
 
 def _list_obsolete_files(

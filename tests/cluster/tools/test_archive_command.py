@@ -211,3 +211,56 @@ def test_object_that_the_store_damages_fails_the_command(finished_run_dir, tmp_p
     with pytest.raises(stepmark.CorruptionError, match="does not match its digest"):
         read_command_output("archive", tmp_path, "--dir", finished_run_dir)
     assert not (tmp_path / "record").exists()
+
+
+def test_overwrite_keeps_the_objects_of_a_command_that_has_replaced_its_record(
+    finished_run_dir, tmp_path, monkeypatch
+):
+    command = ("archive", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    run_command(*command)
+    write_file = _LocalDirectory.write
+
+    def write_and_run_other_command(self, name, data):
+        write_file(self, name, data)
+        if name == "record":
+            monkeypatch.setattr(_LocalDirectory, "write", write_file)
+            run_command(*command)
+
+    monkeypatch.setattr(_LocalDirectory, "write", write_and_run_other_command)
+    with pytest.raises(stepmark.StepmarkError, match="another command has overwritten"):
+        read_command_output(*command, "--step", find_middle_step(finished_run_dir))
+    run_command("verify", "--archive", tmp_path)
+
+
+def test_command_fails_if_another_has_deleted_its_objects(finished_run_dir, tmp_path, monkeypatch):
+    write_file = _LocalDirectory.write
+
+    def delete_object_and_write(self, name, data):
+        if name == "record":
+            min((tmp_path / "objects").iterdir()).unlink()
+        write_file(self, name, data)
+
+    monkeypatch.setattr(_LocalDirectory, "write", delete_object_and_write)
+    with pytest.raises(stepmark.CorruptionError, match="is missing"):
+        read_command_output("archive", tmp_path, "--dir", finished_run_dir)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=stepmark.CorruptionError, reason="concurrent_overwrites_destroy_archive"
+)
+def test_overwrite_keeps_an_archive_that_is_written_during_its_deletions(
+    finished_run_dir, tmp_path, monkeypatch
+):
+    command = ("archive", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    run_command(*command)
+    delete_file = _LocalDirectory.delete
+
+    def run_other_command_and_delete(self, name):
+        monkeypatch.setattr(_LocalDirectory, "delete", delete_file)
+        run_command(*command)
+        delete_file(self, name)
+
+    monkeypatch.setattr(_LocalDirectory, "delete", run_other_command_and_delete)
+    with pytest.raises(stepmark.StepmarkError, match="another command has overwritten"):
+        read_command_output(*command, "--step", find_middle_step(finished_run_dir))
+    assert read_archive_record(str(tmp_path)).get_committed_step() == STEP_COUNT
