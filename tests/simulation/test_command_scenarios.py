@@ -1,12 +1,14 @@
 """Commands that meet a deposed leader, or whose messages arrive late."""
 
 import pytest
+from msgspec.structs import replace
 
 from stepmark.protocol.control import Command
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
     drop_writes_to,
+    find_agent,
     heal_network,
     start_cluster,
 )
@@ -86,3 +88,39 @@ def test_probe_confirms_a_quorum_only_if_no_successor_was_elected(is_deposed):
     assert probe and not first.machine.is_probe_confirmed(probe)
     cluster.run_for(FAILURE_TIMEOUT / 2)
     assert first.machine.is_probe_confirmed(probe) != is_deposed
+
+
+def create_request(cluster, action):
+    machine = find_agent(cluster, 0).host.name if action == "drain" else ""
+    return Command(action, machine=machine)
+
+
+def has_applied_request(cluster):
+    return bool(cluster.checker.newest.outcome or cluster.checker.newest.drains)
+
+
+@pytest.mark.parametrize("action", ["stop", "drain"])
+def test_request_that_never_reached_the_leader_has_no_effect_after_a_failover(action):
+    cluster = start_cluster(step_count=1000, spares=1)
+    leader = cluster.find_leader()
+    [standby] = (node for node in cluster.list_nodes("coordinator") if node is not leader)
+    cluster.partition_network([standby.host])
+    standby.receive(None, replace(create_request(cluster, action), generation=1))
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    heal_network(cluster)
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.crash_node(leader)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader() is standby and not has_applied_request(cluster)
+
+
+@pytest.mark.parametrize("action", ["stop", "drain"])
+def test_request_that_the_leader_has_long_kept_survives_a_failover(action):
+    cluster = start_cluster(step_count=1000, spares=1)
+    drop_writes_to(cluster, cluster.hosts)
+    cluster.send_command(create_request(cluster, action))
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    assert not has_applied_request(cluster)
+    cluster.crash_node(cluster.find_leader())
+    heal_network(cluster)
+    cluster.run_until(lambda: has_applied_request(cluster))

@@ -104,6 +104,13 @@ class CoordinatorMachine:
                 is_own = message.info.process_id == self.context.info.process_id
                 if is_own or self.other_jobs.filter_report(now, message):
                     return False
+                if (
+                    isinstance(message, CoordinatorReport)
+                    and message.has_quorum
+                    and not self.leader
+                ):
+                    cutoff_time = now - self.context.config.failure_timeout
+                    self._operations.discard_undelivered_requests(message, cutoff_time)
                 return self.registry.add_report(now, message)
             case RecordContent():
                 if not self._committed_outcome.handle_content(message):
@@ -120,7 +127,7 @@ class CoordinatorMachine:
                 self._readers.renew_lease(now, message.client_id)
                 return False
             case Command():
-                self._operations.handle_command(message, self.leader is not None)
+                self._operations.handle_command(now, message, self.leader is not None)
         return True
 
     def handle_disconnect(self, process_id: int) -> None:
@@ -176,6 +183,8 @@ class CoordinatorMachine:
             registry.job_id,
             has_quorum,
             self._campaign.may_create_job(),
+            self._operations.stop_requested,
+            tuple(drain for drain in self._operations.list_drains() if not drain.is_forced),
         )
 
     def get_coordinator_list(self) -> CoordinatorList:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from stepmark.coordinator.registry import Registry
-from stepmark.protocol.control import Command
+from stepmark.protocol.control import Command, CoordinatorReport
 from stepmark.quorum.messages import NodeInfo
 from stepmark.quorum.record import ControlRecord, Drain, Outcome
 from stepmark.quorum.record_size import can_retain
@@ -37,6 +37,8 @@ class Operations:
         self._registry = registry
         self._requests: dict[_Request, int] = {}
         """The last generation in which each was sent."""
+        self._receive_times: dict[_Request, float] = {}
+        """When each stop or unforced drain last arrived."""
         self._edit: Command | None = None
 
     @property
@@ -48,7 +50,7 @@ class Operations:
         """A checkpoint is due until one at or after this step has committed."""
         return max((command.step for command, _ in self._list_requests("checkpoint")), default=0)
 
-    def handle_command(self, command: Command, is_leader: bool) -> None:
+    def handle_command(self, now: float, command: Command, is_leader: bool) -> None:
         if command.action in EDIT_ACTIONS:
             self._edit = command if is_leader else None
             return
@@ -64,6 +66,23 @@ class Operations:
         for launch_id in launch_ids:
             request = _Request(replace(command, generation=0, client_id=0), launch_id)
             self._requests[request] = max(generation, self._requests.get(request, 0))
+            if command.action in ("stop", "drain") and not command.is_forced:
+                self._receive_times[request] = now
+
+    def discard_undelivered_requests(self, leader: CoordinatorReport, cutoff_time: float) -> None:
+        """Drop the requests that leader lacks, and that no sender has repeated since cutoff_time.
+
+        Their commands have failed, so they must not take effect at a later failover.
+        """
+        for request, receive_time in self._receive_times.items():
+            command, launch_id = request
+            is_delivered = (
+                leader.stop_requested
+                if command.action == "stop"
+                else Drain(command.machine, launch_id, False) in leader.requested_drains
+            )
+            if not is_delivered and receive_time < cutoff_time:
+                self._requests.pop(request, None)
 
     def discard_ended_requests(self, record: ControlRecord) -> None:
         first = record.launch_generation

@@ -26,6 +26,8 @@ class CoordinatorReport(Struct, frozen=True, tag=True):
     has_quorum: bool = False
     may_create: bool = False
     """It would create a job on empty nodes, so no other coordinator may report their data lost."""
+    stop_requested: bool = False
+    requested_drains: tuple[Drain, ...] = ()
 
 
 class CoordinatorList(Struct, frozen=True, tag=True):
