@@ -286,3 +286,32 @@ def test_outcome_applies_to_a_launch_whose_coordinator_was_down_at_the_end():
     cluster.start(standby)
     cluster.run_for(LONG_WAIT_SECONDS)
     assert [(s.state, s.is_leader) for s in cluster.list_statuses()] == [("stopped", True)]
+
+
+def start_colocated_cluster():
+    """Return it with the hosts of the standbys, without which the leader has too few agents."""
+    settings = {"workers": 4, "spares": 1, "storage_nodes": 5, "coordinators": 3}
+    cluster = start_cluster(step_count=1000, colocated=True, **settings)
+    leader_host = cluster.find_leader().host
+    return cluster, [host for host in cluster.list_hosts("coordinator") if host is not leader_host]
+
+
+def test_leader_with_too_few_agents_yields_to_coordinators_that_it_cannot_reach():
+    cluster, standby_hosts = start_colocated_cluster()
+    leader_host = cluster.find_leader().host
+    for host in standby_hosts:
+        cluster.network.partitions.append({(leader_host, host), (host, leader_host)})
+    cluster.run_until_step(cluster.get_committed_step() + 10)
+
+
+def test_leader_with_too_few_agents_yields_only_once_to_dead_coordinators():
+    cluster, standby_hosts = start_colocated_cluster()
+    leader = cluster.find_leader()
+    cluster.cut_power(*standby_hosts)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    generation = cluster.checker.newest.version.generation
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert cluster.find_leader() is leader
+    assert cluster.checker.newest.version.generation == generation
+    cluster.start(*standby_hosts)
+    cluster.run_until_step(cluster.get_committed_step() + 2)

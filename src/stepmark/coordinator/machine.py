@@ -93,6 +93,8 @@ class CoordinatorMachine:
         self._report_count = 0
         self._superseded_launch_ids: tuple[int, ...] = ()
         self._minority_start_time: float | None = None
+        self._isolation_start_time: float | None = None
+        """None until a leader hears another coordinator, and after it has yielded in isolation."""
         self._handover_deadline = float("-inf")
         """Until then it starts no election, even if its successor has a drain request too."""
 
@@ -357,6 +359,22 @@ class CoordinatorMachine:
         self._minority_start_time = (self._minority_start_time or now) if is_in_minority else None
         return now - (self._minority_start_time or now) > 2 * config.failure_timeout
 
+    def _should_yield_in_isolation(self, now: float, record: ControlRecord) -> bool:
+        """Whether it has long had too few agents, and no report of the other coordinators.
+
+        These may reach enough agents, or be dead, so it yields only once until it hears one again.
+        """
+        config, registry = self.context.config, self.registry
+        if not registry.coordinators and self._isolation_start_time is None:
+            return False
+        lacks_agents = len(registry.agents) < config.workers and not record.outcome
+        if registry.coordinators or not (lacks_agents and self._has_quorum(now)):
+            self._isolation_start_time = now
+        if now - (self._isolation_start_time or now) <= 2 * config.failure_timeout:
+            return False
+        self._isolation_start_time = None
+        return True
+
     def _get_launch_config(self) -> JobConfig:
         record, config = self.proposer.committed, self._own_config
         if not (requirements := record and get_requirements(self.context, record)):
@@ -393,6 +411,8 @@ class CoordinatorMachine:
         decision = LeaderDecision.START_GENERATION
         if config == context.config:
             decision = self.leader.advance_generation(now)
+        if self._should_yield_in_isolation(now, self.leader.record):
+            decision = LeaderDecision.RELEASE_LEADERSHIP
         if decision is LeaderDecision.RELEASE_LEADERSHIP:
             self._handover_deadline = now + config.failure_timeout
         if decision is LeaderDecision.START_GENERATION:
