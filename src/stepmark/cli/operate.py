@@ -38,10 +38,12 @@ def stop_job(job: Job, timeout: Timeout = 600.0) -> None:
 
     def has_ended(status: JobStatus) -> bool:
         nonlocal reached_step
-        if status.state in states_with_step:
+        if status.state in states_with_step or (
+            status.state == "stopped" and job.is_own_outcome(status)
+        ):
             reached_step = max(reached_step, status.step)
             states_with_step.clear()
-        states_with_step.add("stopped")  # In the first reply, it is the result of an earlier stop.
+        states_with_step.add("stopped")  # The first reply may be the result of an earlier stop.
         return _has_ended(status)
 
     deadline = time.monotonic() + timeout

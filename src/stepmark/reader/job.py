@@ -194,6 +194,10 @@ class Job:
         status = merge_status(status, self._get_stored_status(self.local_dir))
         return replace(status, storage_nodes_per_disk=count_nodes_per_disk(self.local_dir))
 
+    def is_own_outcome(self, status: JobStatus) -> bool:
+        """Whether the outcome of status was proposed after a command of this client."""
+        return self._client_id in status.confirmed_client_ids
+
     def wait_for_status(self, timeout_seconds: float = FAILOVER_SECONDS) -> JobStatus:
         """Like get_status, but wait out a pause or a restart of a job that has answered before."""
         silence_seconds = 0.0  # The part of the wait before the coordinators began to refuse.
@@ -299,8 +303,7 @@ class Job:
         An outcome that was proposed after this client's command counts as such a reply.
         """
         version = Version(status.generation, status.record_sequence)
-        is_own_outcome = self._client_id in status.confirmed_client_ids
-        if status.has_quorum or (is_own_outcome and self._quorum_version is None):
+        if status.has_quorum or (self.is_own_outcome(status) and self._quorum_version is None):
             self._quorum_version = version
         if status.state not in FINAL_STATES:
             return status

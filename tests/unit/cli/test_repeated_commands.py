@@ -104,6 +104,7 @@ def create_job(replies, **methods):
         local_dir=None,
         get_leader_status=lambda: create_status([7]),
         get_status=lambda _: replies.pop(0),
+        is_own_outcome=lambda _: False,
         **methods,
     )
 
@@ -160,6 +161,7 @@ def test_stop_ends_at_its_timeout_while_the_launcher_holds_the_directory(tmp_pat
     job = SimpleNamespace(
         local_dir=tmp_path,
         get_status=lambda _: JobStatus(state="stopped"),
+        is_own_outcome=lambda _: False,
         is_running=lambda: next(polls) < 30,
     )
     with pytest.raises(StepmarkError, match="its run command still holds"):
@@ -264,3 +266,10 @@ def test_stop_accepts_an_outcome_that_was_proposed_after_its_own_request():
     job._client.get_status = get_status
     operate.stop_job.__wrapped__(job)
     assert len(client_ids) == 2
+
+
+def test_stop_fails_if_its_first_reply_has_its_own_outcome_with_discarded_steps():
+    stopped = JobStatus(state="stopped", step=9, committed_step=7, has_quorum=True)
+    job = create_remote_job(lambda: replace(stopped, confirmed_client_ids=(job._client_id,)))
+    with pytest.raises(StepmarkError, match="before stop took effect"):
+        operate.stop_job.__wrapped__(job)
