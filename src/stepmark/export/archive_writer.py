@@ -43,6 +43,7 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
         directory = open_destination(url, overwrite)
         if overwrite and any(parse_copy_id(name).epoch for name in directory.list_sizes()):
             raise UsageError(f"a job has written {url} with --archive; choose another destination")
+        initial_names = directory.list_sizes(OBJECT_DIRECTORY).keys()
         copies = reader.map_ranks(_RankArchiver(reader, directory).copy_rank, reader.list_ranks())
     source, parts = reader.record, tuple(part for part, _ in copies)
     shared = tuple(tuple(map(_flatten_share, content)) for content in reader.checkpoint.shared)
@@ -53,7 +54,9 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
     )
     archive, sizes = Archive(directory), directory.list_sizes(OBJECT_DIRECTORY)
     archive.check_sizes(record.iterate_objects(), sizes)
-    obsolete = _list_obsolete_files(archive, record, sizes) if overwrite else []
+    # A newer file that record does not name belongs to a concurrent command.
+    initial_sizes = {name: size for name, size in sizes.items() if name in initial_names}
+    obsolete = _list_obsolete_files(archive, record, initial_sizes) if overwrite else []
     directory.write(RECORD_NAME, encode_envelope(record))
     _check_published(archive, record)
     for name in obsolete:

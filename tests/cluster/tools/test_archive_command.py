@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 import stepmark
+from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.parts.archive import get_object_name, read_archive_record
 from stepmark.parts.external_directory import _LocalDirectory
 from stepmark.quorum.envelope import encode_envelope
@@ -230,6 +231,24 @@ def test_overwrite_keeps_the_objects_of_a_command_that_has_replaced_its_record(
     with pytest.raises(stepmark.StepmarkError, match="another command has overwritten"):
         read_command_output(*command, "--step", find_middle_step(finished_run_dir))
     run_command("verify", "--archive", tmp_path)
+
+
+def test_overwrite_keeps_objects_that_were_written_after_its_start(
+    finished_run_dir, tmp_path, monkeypatch
+):
+    other, destination = tmp_path / "other", tmp_path / "destination"
+    options = ("--dir", finished_run_dir, "--overwrite")
+    run_command("archive", other, *options, "--step", find_middle_step(finished_run_dir))
+    other_name = get_object_name(read_archive_record(str(other)).checkpoints[0].parts[0].base)
+    map_ranks = CheckpointReader.map_ranks
+
+    def write_object_and_map_ranks(*arguments):
+        _LocalDirectory(str(destination)).write(other_name, (other / other_name).read_bytes())
+        return map_ranks(*arguments)
+
+    monkeypatch.setattr(CheckpointReader, "map_ranks", write_object_and_map_ranks)
+    read_command_output("archive", destination, *options)
+    assert (destination / other_name).exists()
 
 
 def test_command_fails_if_another_has_deleted_its_objects(finished_run_dir, tmp_path, monkeypatch):
