@@ -32,6 +32,8 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## Archives and exports
 
+- Seen without a script: the refusal of `--from-archive A --from-step OLD --archive A` advises that same command. A job that 0.1.0
+  created from an archive cannot use that URL as `--archive` after the upgrade. An imported checkpoint keeps its source's pin.
 - The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.
 - A killed `export` or `archive` command leaves an incomplete multipart upload.
 - A requeue keeps `--accept-lost-output`, so a second loss could end with exit code 0. The script cannot drop it: the record does not hold
@@ -40,6 +42,9 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## Input and state
 
+- Seen without a script: a dataset that holds an open `.npz` file is named as changed. `all_reduce(sum(floats))` fails the job if one
+  rank's batch is empty, because that sum is an `int`.
+- Not tried: the prefetch threads of two loaders may race on a dataset's file handle. A Delta Lake directory includes its removed files.
 - By reading: `launch_file_lists` still grows with each new dataset that the job has not written to a local disk, and datasets
   whose stores differ only in credentials share an index.
 - A mistyped S3 endpoint is waited for like an outage, since the two look alike. `status` named the endpoint, and `stop` took 6 s.
@@ -61,6 +66,7 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## PyTorch
 
+- Seen without a script: an optimizer inside two wrappers, with float32 state for bfloat16 parameters, fails the replay check.
 - If changed code edits only a `LambdaLR`'s function, the old rate stays until the next `scheduler.step()`, as after
   PyTorch's `load_state_dict`. Recomputing it would change the bits of an unchanged function that reads `state`.
 - A small float8 `broadcast` raises only on the root. An unused prepared loader was once named as a changed variable.

@@ -204,6 +204,8 @@ def create_job_config(
 ) -> JobConfig:
     if checkpoint_steps and checkpoint_seconds:
         raise UsageError("--checkpoint-steps and --checkpoint-seconds exclude each other")
+    if from_archive == "":
+        raise UsageError("--from-archive must be a directory or URL, got an empty string")
     if from_step is not None and from_archive is None:
         raise UsageError("--from-step needs --from-archive")
     if archive is None and archive_seconds != DEFAULTS.archive_seconds:

@@ -9,6 +9,7 @@ import gc
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from functools import cache, partial
 from itertools import islice
 from types import CodeType, FunctionType, MethodType, ModuleType
@@ -88,7 +89,7 @@ class _ValueReader:
         if issubclass(cls, np.ndarray) and not value.dtype.hasobject:
             return compute_sample_digest(value, _MAX_ARRAY_BYTES), ()
         if is_library_instance(value, "torch", "Tensor"):
-            return (str(value.shape), compute_value_digest(_sample_tensor(value))), ()
+            return (str(value.shape), _compute_tensor_digest(value)), ()
         if any(is_library_instance(value, *names) for names in _TABLE_TYPES):
             return (len(value), compute_value_digest(_sample_table(value))), ()
         if issubclass(cls, dict):
@@ -131,10 +132,17 @@ class _ValueReader:
         return names, [fields[name] for name in names]
 
 
-def _sample_tensor(tensor: Any) -> object:
-    count, torch = tensor.numel(), sys.modules["torch"]
-    step = divide_up(count * tensor.element_size(), _MAX_ARRAY_BYTES)
-    return tensor.detach().take(torch.arange(0, count, step)) if step > 1 else tensor
+def _compute_tensor_digest(tensor: Any) -> int | None:
+    """Return None for a large tensor that NumPy cannot view, such as a sparse one."""
+    item_bytes, torch = tensor.element_size(), sys.modules["torch"]
+    if tensor.numel() * item_bytes <= _MAX_ARRAY_BYTES:
+        return compute_value_digest(tensor)
+    if tensor.is_quantized:
+        return None
+    dtype = {1: torch.int8, 2: torch.int16}.get(item_bytes, tensor.dtype)  # For float8 and bfloat16
+    with suppress(Exception):
+        return compute_sample_digest(np.from_dlpack(tensor.detach().view(dtype)), _MAX_ARRAY_BYTES)
+    return None
 
 
 def _sample_table(table: Any) -> list[object]:

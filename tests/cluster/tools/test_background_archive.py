@@ -167,6 +167,7 @@ def test_archive_follows_a_rollback_and_a_job_that_was_created_from_it(cluster, 
         (["--archive", ""], "is empty"),
         (["--archive-seconds", 5], "needs --archive"),
         (["--from-step", 5], "needs --from-archive"),
+        (["--from-archive", ""], "empty string"),
     ],
 )
 def test_invalid_options_are_refused_before_the_job_starts(options, message, tmp_path):

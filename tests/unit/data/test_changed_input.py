@@ -287,6 +287,8 @@ def test_edit_that_does_not_reach_the_function_of_a_generated_dataset_is_accepte
         "pyarrow.table({'key': keys})",
         "pyarrow.chunked_array([keys[:50], keys[50:]])",
         "torch.from_numpy(keys).reshape(100, -1).T",
+        "torch.from_numpy(keys.repeat(4).astype('uint16'))",
+        "torch.from_numpy(keys).bfloat16().expand(2**20, -1)",
     ],
 )
 def test_generated_dataset_is_refused_only_if_its_table_has_changed(expression, row_count):

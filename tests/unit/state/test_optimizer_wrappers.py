@@ -1,5 +1,6 @@
 """A restore keeps the `param_groups` and `state` that wrappers share with their optimizers."""
 
+from collections import defaultdict
 from types import SimpleNamespace
 
 import pytest
@@ -68,6 +69,19 @@ class UnsavedAliasWrapper(PlainWrapper):
     def load_state_dict(self, state_dict):
         super().load_state_dict(state_dict)
         self.aliases = SimpleNamespace(groups=self.inner.param_groups)
+
+
+class ForwardingWrapper(Optimizer):
+    """It has no containers until the inherited load_state_dict assigns them."""
+
+    def __init__(self, parameters):
+        self.inner = torch.optim.Adam(parameters, 0.1)
+
+    def __getattr__(self, name):
+        return getattr(vars(self)["inner"], name)
+
+    def step(self):
+        PlainWrapper.step(self)
 
 
 class Lookahead(Optimizer):
@@ -172,6 +186,7 @@ def train(worker, optimizer_class, has_inner_key=False, change_optimizer=None):
         RebindingWrapper,
         NestedWrapper,
         UnsavedAliasWrapper,
+        ForwardingWrapper,
         Lookahead,
     ],
 )
@@ -190,6 +205,35 @@ def test_load_state_dict_can_read_the_previous_groups():
 
 def test_restore_does_not_use_the_placeholder_of_an_unsaved_attribute():
     check_job(train, RebindingWrapper, False, lambda wrapper: setattr(wrapper, "log", [iter([0])]))
+
+
+def train_tasks(worker):
+    weight = torch.nn.Parameter(torch.ones(2))
+    optimizer = torch.optim.Adam([weight], 0.1)
+    tasks = [optimizer.state, defaultdict(dict)]
+    state = {"weight": weight, "optimizer": optimizer, "tasks": tasks}
+    for step in worker.steps(state):
+        optimizer.state = tasks[step // 2 % 2]
+        weight.grad = weight.detach() + step
+        optimizer.step()
+    return weight.tolist()
+
+
+def test_step_can_exchange_the_state_of_an_optimizer():
+    check_job(train_tasks)
+
+
+def list_group_keys(worker):
+    weight = torch.nn.Parameter(torch.ones(2))
+    optimizer = torch.optim.Adam([weight], 0.1)
+    state = {"weight": weight, "groups": optimizer.param_groups, "optimizer": optimizer}
+    for _ in worker.steps(state):
+        state["groups"][0]["lr"] = state["groups"][0].pop("lr") / 2
+    return list(optimizer.param_groups[0])
+
+
+def test_group_keeps_its_key_order():
+    check_job(list_group_keys)
 
 
 def reload_optimizer(optimizer):

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import operator
 import re
 import struct
 from collections import deque
@@ -14,6 +15,7 @@ from isal import isal_zlib
 from stepmark.errors import CorruptionError, MismatchError
 from stepmark.state.codec.generators import set_global_states
 from stepmark.state.codec.packing import unpack_entries
+from stepmark.state.digests import compute_state_digests
 from stepmark.state.garbage_collection import suspend_garbage_collection
 from stepmark.state.memory.ranges import get_buffer_address
 from stepmark.state.snapshot.builder import Builder, match_targets
@@ -206,13 +208,21 @@ class StateRestore:
             if node.kind == "optimizer"
         ]
         yield
-        kept_ids = {id(containers.param_groups) for containers in optimizers}
-        if optimizers:  # An unsaved attribute keeps the alias that load_state_dict has assigned.
-            graph = Target(state).graph
-            kept_ids.update(graph.references)
+        if not optimizers:
+            return
+        # An unsaved attribute keeps the alias that load_state_dict has assigned.
+        graph = Target(state).graph
+        kept_ids = {*graph.references, *(id(containers.param_groups) for containers in optimizers)}
         for containers in optimizers:
             containers.restore_groups(kept_ids)
-            containers.restore_state(kept_ids)
+            containers.restore_state(kept_ids, self._may_overwrite_dict)
+
+    def _may_overwrite_dict(self, target: dict[Any, Any], source: dict[Any, Any]) -> bool:
+        """A dict that the snapshot has restored as a node of its own must keep its values."""
+        if not any(value is target for value in self._targets.values()):
+            return True
+        values = [*target.values()], [*map(source.get, target)]
+        return len(target) == len(source) and operator.eq(*map(compute_state_digests, values))
 
     def _build_nodes(self, state: object) -> None:
         """The attributes of objects come last, because `load_state_dict` may overwrite them."""

@@ -3,7 +3,7 @@
 A wrapper, such as Lookahead, shares `state`, `param_groups` or the group dicts with its optimizers.
 """
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 from typing import Any
 
 
@@ -14,8 +14,9 @@ class OptimizerContainers:
     """
 
     def __init__(self, optimizer: Any) -> None:
-        self._fields = fields = vars(optimizer)
-        self._state, self.param_groups = fields.get("state"), fields.get("param_groups")
+        self._fields = vars(optimizer)
+        self._state = _get_field(optimizer, "state")
+        self.param_groups = _get_field(optimizer, "param_groups")
         self._groups = list(self.param_groups or ())
 
     def restore_groups(self, kept_ids: Container[int] = ()) -> None:
@@ -28,16 +29,34 @@ class OptimizerContainers:
         groups = list(loaded)
         for index, (group, current) in enumerate(zip(self._groups, loaded, strict=False)):
             if id(current) not in kept_ids:
-                groups[index] = _refill_dict(group, current)
+                groups[index] = _refill_group(group, current)
         self.param_groups[:] = groups
         self._fields["param_groups"] = self.param_groups
 
-    def restore_state(self, kept_ids: Container[int]) -> None:
+    def restore_state(
+        self, kept_ids: Container[int], may_overwrite: Callable[[Any, Any], bool]
+    ) -> None:
         """Refill and rebind the recorded `state`, unless `kept_ids` has the current one's id."""
         loaded = self._fields.get("state")
         are_dicts = isinstance(loaded, dict) and isinstance(self._state, dict)
-        if are_dicts and id(loaded) not in kept_ids:
+        if are_dicts and id(loaded) not in kept_ids and may_overwrite(self._state, loaded):
             self._fields["state"] = _refill_dict(self._state, loaded)
+
+
+def _get_field(optimizer: Any, name: str) -> Any:
+    """A wrapper's `__getattr__` counts, because the field that a load adds would shadow it."""
+    if hasattr(type(optimizer), name):
+        return vars(optimizer).get(name)
+    return getattr(optimizer, name, None)
+
+
+def _refill_group(target: Any, source: Any) -> Any:
+    """`state_dict` moves the key "params" to the end, and a state digest covers the key order."""
+    keys = list(source)
+    if "params" in target and "params" in source:
+        keys.remove("params")
+        keys.insert(list(target).index("params"), "params")
+    return _refill_dict(target, {key: source[key] for key in keys})
 
 
 def _refill_dict(target: Any, source: Any) -> Any:
