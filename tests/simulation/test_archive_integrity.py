@@ -119,6 +119,16 @@ def test_first_commit_of_a_new_launch_replaces_the_archived_outcome():
     assert cluster.archive_store.record.outcome is None
 
 
+def test_launch_after_a_crash_archives_a_new_checkpoint():
+    cluster = create_cluster(archive_seconds=1000.0)
+    cluster.run_until_step(10)
+    cluster.run_until(lambda: cluster.checker.newest.archive.step)
+    resumed_step = cluster.checker.newest.get_committed_step()
+    cluster.relaunch_job()
+    cluster.run_until_step(30)
+    assert cluster.checker.newest.archive.step > resumed_step
+
+
 def lose_output(cluster, segment):
     """Relaunch the job once it has failed."""
     for fragment, host in list_holders(cluster, segment.stored):

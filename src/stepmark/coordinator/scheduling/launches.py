@@ -4,6 +4,7 @@ A launch lasts until the job has an outcome, or until none of its launchers is l
 that starts meanwhile joins it. No rank is assigned before the record names the launch.
 """
 
+import math
 from collections.abc import Container
 
 from msgspec.structs import replace
@@ -86,6 +87,7 @@ def start_launch(context: CoordinatorContext, record: ControlRecord) -> ControlR
         launch_ids=list_launcher_ids(context),
         allowed_changes=context.config.allowed_changes,
         launch_environment=None,
+        archive=replace(record.archive, elapsed_seconds=-math.inf),  # A copy is due.
         input_fingerprint=record.input_fingerprint if record.checkpoints else {},
         launch_file_lists={},
     )
