@@ -10,7 +10,7 @@ records are left to their own files in [bugs/](bugs/).
 
 | Lead | Verdict | Evidence |
 |---|---|---|
-| An environment variable is read only through `setdefault`. | Run: reproduced | A recovery loses its change, with exit code 0. |
+| An environment variable is read only through `setdefault`. | Run: reproduced | A recovery loses its change, with exit code 0. Fixed: [environment_read_through_setdefault_lost](bugs/environment_read_through_setdefault_lost.md) |
 | A step changes Accelerate's `gradient_accumulation_steps`. | Run: reproduced | The same. With a prepared model and optimizer, the result was exact. |
 | A counter outside `state` starts at `time.time_ns()`. | Run: reproduced | A recovery resets it, with exit code 0. |
 | A per-epoch `LambdaLR` that ended at 0 is extended. | Run: reproduced | One epoch trains at rate 0, with exit code 0. |

@@ -102,6 +102,21 @@ def test_environment_variable_is_named_only_if_the_job_reads_it(monkeypatch):
     assert LocalWorker(6, [5]).run_job(train, ["os.environ"]) == "warm-up"
 
 
+def test_setdefault_reads_an_assigned_variable_only_if_its_result_is_used(monkeypatch):
+    def train(worker):
+        for step in worker.steps(state := {}):
+            if step == 1:
+                os.environ["STEPMARK_TEST_READ"] = os.environ["STEPMARK_TEST_UNUSED"] = "main"
+            state["phase"] = os.environ.setdefault("STEPMARK_TEST_READ", str(step))
+            state["cache"] = os.environ.setdefault("STEPMARK_TEST_CONSTANT", "cache")
+            os.environ.setdefault("STEPMARK_TEST_UNUSED", str(step))
+
+    for name in ("READ", "CONSTANT", "UNUSED"):
+        monkeypatch.setenv(f"STEPMARK_TEST_{name}", "")
+        monkeypatch.delenv(f"STEPMARK_TEST_{name}")
+    assert list_lost_names(train) == ["os.environ.STEPMARK_TEST_READ"]
+
+
 def test_key_of_an_environment_update_is_named_only_if_the_job_reads_it(monkeypatch):
     def train(worker):
         for step in worker.steps({}):

@@ -24,16 +24,37 @@ def _list_code_objects(job_code: Iterable[Any]) -> list[CodeType]:
 
 
 def _list_read_strings(job_code: Iterable[Any]) -> Iterator[str]:
-    """Yield string constants, except keys of assignments, `setdefault` and `environ.update`."""
+    """Yield string constants, except keys of assignments, `setdefault` and `environ.update`.
+
+    A `setdefault` whose result is used reads its key if the job also assigns that key.
+    """
+    assigned_keys: set[str] = set()
+    default_keys: set[str] = set()
     for code in _list_code_objects(job_code):
         items = [i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG"]
         update_offsets = set(_find_update_keys(items))
+        default_keys.update(_find_used_default_keys(items))
         items = [i for i in items if i.opname != "PUSH_NULL"]
         for previous, load, following in zip(items, items[1:], items[2:], strict=False):
-            is_write = following.opname == "STORE_SUBSCR" or previous.argval == "setdefault"
-            if load.opcode in dis.hasconst and not is_write and load.offset not in update_offsets:
-                values = load.argval if type(load.argval) is tuple else [load.argval]
-                yield from (value for value in values if type(value) is str)
+            if load.opcode not in dis.hasconst or previous.argval == "setdefault":
+                continue
+            values = load.argval if type(load.argval) is tuple else [load.argval]
+            strings = (value for value in values if type(value) is str)
+            if following.opname == "STORE_SUBSCR" or load.offset in update_offsets:
+                assigned_keys.update(strings)
+            else:
+                yield from strings
+    yield from assigned_keys & default_keys
+
+
+def _find_used_default_keys(items: list[dis.Instruction]) -> Iterator[str]:
+    """Yield the constant key of each `setdefault` call whose result is not discarded."""
+    for index, load in enumerate(items[1:], 1):
+        if items[index - 1].argval == "setdefault" and load.opcode in dis.hasconst:
+            call = _find_consumer(items, index)
+            call += items[call].opname == "PRECALL"
+            if "CALL" in items[call].opname and items[call + 1].opname != "POP_TOP":
+                yield load.argval
 
 
 def _find_update_keys(items: list[dis.Instruction]) -> Iterator[int]:
