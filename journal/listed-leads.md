@@ -21,7 +21,7 @@ records are left to their own files in [bugs/](bugs/).
 | A small float8 `broadcast` | Run: reproduced | The job fails. If it catches the error, it keeps restarting. |
 | Tuples that hold their predecessor twice | Run: reproduced | 19 levels took 10 s, and 24 did not finish in 45 s. |
 | A rank reaches only the fourth node of a failure domain that it needs. | Run: reproduced | Nothing commits, and `status` names the other nodes. [fourth_node_of_domain_never_offered](bugs/fourth_node_of_domain_never_offered.md), open |
-| An agent outlives a failed replay check. | Run: reproduced | [surviving_agent_repeats_replay_failure](bugs/surviving_agent_repeats_replay_failure.md) holds only if the step no longer differs. Otherwise the job fails despite `--allow-change replay`. |
+| An agent outlives a failed replay check. | Run: reproduced | [surviving_agent_repeats_replay_failure](bugs/surviving_agent_repeats_replay_failure.md) holds only if the step no longer differs. Otherwise the job fails despite `--allow-change replay`. Fixed: [stale_replay_failure_fails_next_launch](bugs/stale_replay_failure_fails_next_launch.md) |
 | `--from-step` selects a milestone before a failed replay check. | Run: reproduced | It needs `--allow-change replay`. [replay_failure_blocks_older_milestone](bugs/replay_failure_blocks_older_milestone.md), fixed |
 | A resume right after `stop --join` | Run: reproduced | It exits 2, because the old commands run for 9 s more. [stop_returns_before_nodes_exit](bugs/stop_returns_before_nodes_exit.md), open |
 | `output --follow` starts without a quorum. | Run: reproduced | It exits 1 after 10 s. [follow_exits_without_initial_quorum](bugs/follow_exits_without_initial_quorum.md), fixed |

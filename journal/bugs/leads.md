@@ -25,7 +25,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 ## Processes and stops
 
 - With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.
-- An agent that was cut off while a replay check failed may fail the next launch once, despite `--allow-change replay`.
 - A failure that also restarts the launcher counts toward no limit. A standby that is killed during its import is not replaced.
 - A stop during a long reference step can commit an earlier snapshot as unverified.
 - The Slurm script requeues without end if the last archive copy can never succeed.

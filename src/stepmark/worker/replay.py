@@ -84,10 +84,12 @@ class ReplayCheck:
         self._has_released_batch_digests = reference.has_released_batch_digests
         self._has_released_checksums = reference.has_released_checksums
         self._snapshot_generation: int | None = None
-        if (committing := assignment.checkpoint_generation) is not None:
+        """None if the agent's digest log must not be adopted."""
+        accepted = set(session.accepted_changes)
+        committing = assignment.checkpoint_generation
+        if committing is not None and "replay" not in accepted:
             # An archive's reference has a generation of the job that the archive was made from.
             self._snapshot_generation = min(committing, reference.generation)
-        accepted = set(session.accepted_changes)
         input_settings = {"dataset", *assignment.input_fingerprint}
         self.is_input_changed = bool(accepted & input_settings)
         self._saved_input = reference.input

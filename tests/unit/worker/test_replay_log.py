@@ -1,0 +1,31 @@
+"""The replay check compares a step with the digest log of a surviving agent."""
+
+import os
+from unittest.mock import Mock
+
+import pytest
+
+from stepmark.worker.replay import ReplayCheck, StepReplayError
+
+
+def run_step(descriptor, batch, accepted_changes=()):
+    assignment = Mock(
+        rank=0, environment={}, input_fingerprint={}, reference=b"", checkpoint_generation=1
+    )
+    session = Mock(assignment=assignment, generation=2, digest_descriptor=descriptor)
+    session.accepted_changes, session.config.job.args = accepted_changes, []
+    session.machine = Mock(step=10, committed_step=10, pending=None)
+    session.hashers.compute_digests.return_value = 0, 0, 0
+    check = ReplayCheck(session, Mock(list_unsaved_variables=list), ())
+    check.open_log({})
+    check.begin_step(batch)
+    check.end_step(Mock())
+
+
+def test_allowed_replay_change_ignores_the_log_of_a_surviving_agent(request):
+    descriptor = os.memfd_create("digests")
+    request.addfinalizer(lambda: os.close(descriptor))
+    run_step(descriptor, batch=1)
+    with pytest.raises(StepReplayError):
+        run_step(descriptor, batch=2)
+    run_step(descriptor, batch=2, accepted_changes=["replay"])
