@@ -18,7 +18,7 @@ records are left to their own files in [bugs/](bugs/).
 | Two stores differ only in credentials. | Run: reproduced | With equal sizes and times, `count_steps` is wrong, and the read fails. |
 | `status` while a finished job's nodes exit | Run: reproduced | It says `some data is unreadable`. [exiting_job_reports_unreadable_data](bugs/exiting_job_reports_unreadable_data.md), fixed |
 | Two datasets have changed shards. | Run: reproduced | The refusal names the other dataset's shard. |
-| A small float8 `broadcast` | Run: reproduced | The job fails. If it catches the error, it keeps restarting. |
+| A small float8 `broadcast` | Run: reproduced | The job fails. If it catches the error, it keeps restarting. Fixed: [float8_broadcast_raises_on_root](bugs/float8_broadcast_raises_on_root.md) |
 | Tuples that hold their predecessor twice | Run: reproduced | 19 levels took 10 s, and 24 did not finish in 45 s. |
 | A rank reaches only the fourth node of a failure domain that it needs. | Run: reproduced | Nothing commits, and `status` names the other nodes. [fourth_node_of_domain_never_offered](bugs/fourth_node_of_domain_never_offered.md), open |
 | An agent outlives a failed replay check. | Run: reproduced | [surviving_agent_repeats_replay_failure](bugs/surviving_agent_repeats_replay_failure.md) holds only if the step no longer differs. Otherwise the job fails despite `--allow-change replay`. Fixed: [stale_replay_failure_fails_next_launch](bugs/stale_replay_failure_fails_next_launch.md) |

@@ -68,7 +68,7 @@ These orders of events are possible in the product. The tests [wait them out](ac
 - Seen without a script: an optimizer inside two wrappers, with float32 state for bfloat16 parameters, fails the replay check.
 - If changed code edits only a `LambdaLR`'s function, the old rate stays until the next `scheduler.step()`, as after
   PyTorch's `load_state_dict`. Recomputing it would change the bits of an unchanged function that reads `state`.
-- A small float8 `broadcast` raises only on the root. An unused prepared loader was once named as a changed variable.
+- An unused prepared loader was once named as a changed variable.
 
 ## Tests
 

@@ -110,3 +110,18 @@ def read_unequal_shares(worker):
 def reduce_unsupported_dtype(worker):
     init_process_group(worker)
     dist.all_reduce(torch.zeros(3, dtype=torch.float8_e5m2))
+
+
+def transfer_float8_tensors(worker):
+    init_process_group(worker)
+    expected = torch.arange(4.0).reshape(2, 2).T.to(torch.float8_e4m3fn)
+    is_root = worker.rank == 0
+    calls = [
+        lambda tensor: dist.broadcast(tensor, 0),
+        lambda tensor: dist.scatter(tensor, [expected] * 2 if is_root else None),
+        lambda tensor: dist.send(tensor, 1) if is_root else dist.recv(tensor, 0),
+    ]
+    for batch in worker.steps({}, TorchLoader(StatefulDataLoader([worker.rank] * len(calls)))):
+        tensor = expected.clone() if is_root else torch.zeros_like(expected)
+        calls[batch.step](tensor)
+        assert torch.equal(tensor.float(), expected.float())

@@ -98,7 +98,7 @@ class TensorCollectives:
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> None:
         if self._group.is_small(tensor.nbytes):
-            value = self.broadcast_value(tensor, root)
+            value = self.broadcast_value(view_transferable_tensor(tensor), root)
             if self._group.rank != root:
                 write_tensor(tensor, value)
         else:
@@ -114,6 +114,7 @@ class TensorCollectives:
     ) -> None:
         """None stands for a rank from which nothing is received, or to which nothing is sent."""
         self._check_count(outputs)
+        inputs = [None if tensor is None else view_transferable_tensor(tensor) for tensor in inputs]
         values, _ = self._group.all_to_all(inputs, self._step, 0)
         for rank, (output, value) in enumerate(zip(outputs, values, strict=True)):
             if (output is None) != (value is None):
@@ -132,7 +133,15 @@ class TensorCollectives:
             raise ValueError(f"got {len(tensors)} tensors for {self._group.world_size} ranks")
 
 
+def view_transferable_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    """View float8 elements, which NumPy lacks, as uint8. `write_tensor` accepts that view."""
+    is_float8 = tensor.itemsize == 1 and tensor.is_floating_point()
+    return tensor.data.view(torch.uint8) if is_float8 else tensor
+
+
 def write_tensor(output: torch.Tensor, value: torch.Tensor) -> None:
+    if value.dtype == torch.uint8:
+        output = view_transferable_tensor(output)
     _check_match(output, value)
     output.data.copy_(value.reshape(output.shape))
 

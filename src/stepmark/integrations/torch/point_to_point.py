@@ -6,7 +6,11 @@ import torch
 import torch.distributed as dist
 
 from stepmark.integrations.torch.collective_thread import CollectiveThread
-from stepmark.integrations.torch.collectives import TensorCollectives, write_tensor
+from stepmark.integrations.torch.collectives import (
+    TensorCollectives,
+    view_transferable_tensor,
+    write_tensor,
+)
 
 
 class PeerChannel:
@@ -17,7 +21,8 @@ class PeerChannel:
         self._received: dict[int, deque[torch.Tensor]] = defaultdict(deque)
 
     def send(self, tensor: torch.Tensor, tag: int) -> dist.Work:
-        return self._submit(lambda group: group.broadcast_value((tag, tensor)), [tensor], [tensor])
+        message = tag, view_transferable_tensor(tensor)
+        return self._submit(lambda group: group.broadcast_value(message), [tensor], [tensor])
 
     def receive(self, tensor: torch.Tensor, tag: int) -> dist.Work:
         def receive_message(group: TensorCollectives) -> None:
