@@ -17,7 +17,7 @@ records are left to their own files in [bugs/](bugs/).
 | SIGTERM reaches serving commands right after `rollback`. | Run: reproduced | Some print `finished` and exit 0. [serving_node_misses_rollback](bugs/serving_node_misses_rollback.md), fixed |
 | Two stores differ only in credentials. | Run: reproduced | With equal sizes and times, `count_steps` is wrong, and the read fails. |
 | `status` while a finished job's nodes exit | Run: reproduced | It says `some data is unreadable`. [exiting_job_reports_unreadable_data](bugs/exiting_job_reports_unreadable_data.md), fixed |
-| Two datasets have changed shards. | Run: reproduced | The refusal names the other dataset's shard. |
+| Two datasets have changed shards. | Run: reproduced | The refusal names the other dataset's shard. Fixed: [refusal_names_other_dataset_shard](bugs/refusal_names_other_dataset_shard.md) |
 | A small float8 `broadcast` | Run: reproduced | The job fails. If it catches the error, it keeps restarting. Fixed: [float8_broadcast_raises_on_root](bugs/float8_broadcast_raises_on_root.md) |
 | Tuples that hold their predecessor twice | Run: reproduced | 19 levels took 10 s, and 24 did not finish in 45 s. |
 | A rank reaches only the fourth node of a failure domain that it needs. | Run: reproduced | Nothing commits, and `status` names the other nodes. [fourth_node_of_domain_never_offered](bugs/fourth_node_of_domain_never_offered.md), open |

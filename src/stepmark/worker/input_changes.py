@@ -31,8 +31,9 @@ def check_input(
     saved, accepted = session.assignment.input_fingerprint, session.accepted_changes
     changed = {name for name, _ in saved.items() ^ fingerprint.items()}
     differences = describe_differences(saved, fingerprint, accepted)
-    if differences and "dataset" in changed and (files := load_changes(session.cache_directory)):
-        differences += f"; {files}"
+    if differences and "dataset" in changed:
+        files = load_changes(session.cache_directory, fingerprint.get("dataset", ""))
+        differences += f"; {files}" if files else ""
     if is_rolled_back and not changed:
         changed = {"dataset"}
         if "dataset" not in accepted:

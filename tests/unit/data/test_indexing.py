@@ -118,6 +118,18 @@ def test_edit_with_equal_size_and_mtime_changes_the_fingerprint(tmp_path, patter
     assert "003.jsonl' changed in bytes 0 to 11" in load_changes(tmp_path)
 
 
+def test_each_dataset_has_its_own_description_of_changes(tmp_path):
+    paths = [tmp_path / "train.jsonl", tmp_path / "validation.jsonl"]
+    for record_count in (1, 2):
+        for index, path in enumerate(paths):
+            path.write_text(f"{index}\n" * record_count)
+        fingerprints = [compute_fingerprint(path, tmp_path)["dataset"] for path in paths]
+    for path, fingerprint in zip(paths, fingerprints, strict=True):
+        changes = load_changes(tmp_path, fingerprint)
+        assert [other for other in paths if other.name in changes] == [path]
+        assert path.name in load_changes(tmp_path, "a wrapper's hash")
+
+
 def test_renamed_shard_changes_the_fingerprint_with_the_order(tmp_path, pattern):
     original = compute_fingerprint(pattern, tmp_path)
     (pattern.parent / "004.jsonl").rename(pattern.parent / "009.jsonl")

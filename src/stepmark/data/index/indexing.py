@@ -197,7 +197,7 @@ class Indexer(msgspec.Struct, frozen=True):
                         str,
                     )[source_rank]
                     if changes:
-                        save_changes(self.context.cache_directory, changes)
+                        save_changes(self._get_cache_path(), index.content_digest, changes)
                 return index
         encoded = b""
         if any(status.checksum != source.checksum for status in statuses):

@@ -24,7 +24,7 @@ _BLOCK_FORMAT = struct.Struct("<QIIQ")
 TYPE_DETAILS_SEPARATOR = "\0details "
 """What follows it in Shard.record_type is covered by the footer or by Shard.details."""
 _CACHE_HEADER = b"stepmark shard index 2\n"
-_CHANGES_NAME = "shard-changes.txt"
+_CHANGES_SUFFIX = ".changes"
 _CHECKSUM_SIZE = 16
 
 logger = logging.getLogger(__name__)
@@ -183,16 +183,23 @@ def _write_cache_file(path: Path, encoded: bytes, log_level: int = logging.WARNI
     _replace_cache_file(path, [_CACHE_HEADER, xxhash.xxh3_128_digest(encoded), encoded], log_level)
 
 
-def save_changes(cache_directory: Path, changes: str) -> None:
+def save_changes(index_path: Path, content_digest: str, changes: str) -> None:
     """Keep the description of the files that differed from the index that is being replaced."""
-    _replace_cache_file(cache_directory / _CHANGES_NAME, [changes.encode()])
+    content = f"{content_digest} {changes}".encode()
+    _replace_cache_file(index_path.with_suffix(_CHANGES_SUFFIX), [content])
 
 
-def load_changes(cache_directory: Path) -> str:
-    try:
-        return (cache_directory / _CHANGES_NAME).read_bytes().decode(errors="replace")
-    except OSError:
-        return ""
+def load_changes(cache_directory: Path, fingerprint: str = "") -> str:
+    """Describe the last change of each dataset whose content digest is in `fingerprint`.
+
+    A wrapper may hash those digests, so without a match the result covers all datasets.
+    """
+    entries = []
+    with suppress(OSError):
+        for path in sorted(cache_directory.glob(f"*{_CHANGES_SUFFIX}")):
+            entries.append(path.read_bytes().decode(errors="replace").partition(" "))
+    matches = [entry for entry in entries if entry[0] in fingerprint]
+    return ", ".join(changes for _, _, changes in matches or entries)
 
 
 def _replace_cache_file(path: Path, chunks: list[bytes], log_level: int = logging.WARNING) -> None:
