@@ -11,15 +11,15 @@ records are left to their own files in [bugs/](bugs/).
 | Lead | Verdict | Evidence |
 |---|---|---|
 | An environment variable is read only through `setdefault`. | Run: reproduced | A recovery loses its change, with exit code 0. Fixed: [environment_read_through_setdefault_lost](bugs/environment_read_through_setdefault_lost.md) |
-| A step changes Accelerate's `gradient_accumulation_steps`. | Run: reproduced | The same. With a prepared model and optimizer, the result was exact. |
-| A counter outside `state` starts at `time.time_ns()`. | Run: reproduced | A recovery resets it, with exit code 0. |
-| A per-epoch `LambdaLR` that ended at 0 is extended. | Run: reproduced | One epoch trains at rate 0, with exit code 0. |
+| A step changes Accelerate's `gradient_accumulation_steps`. | Run: reproduced | The same. With a prepared model and optimizer, the result was exact. Open: [accelerate_accumulation_change_lost](bugs/accelerate_accumulation_change_lost.md) |
+| A counter outside `state` starts at `time.time_ns()`. | Run: reproduced | A recovery resets it, with exit code 0. Open: [counter_in_clock_range_lost](bugs/counter_in_clock_range_lost.md) |
+| A per-epoch `LambdaLR` that ended at 0 is extended. | Run: reproduced | One epoch trains at rate 0, with exit code 0. Open: [extended_schedule_keeps_zero_rate](bugs/extended_schedule_keeps_zero_rate.md) |
 | SIGTERM reaches serving commands right after `rollback`. | Run: reproduced | Some print `finished` and exit 0. [serving_node_misses_rollback](bugs/serving_node_misses_rollback.md), fixed |
-| Two stores differ only in credentials. | Run: reproduced | With equal sizes and times, `count_steps` is wrong, and the read fails. |
+| Two stores differ only in credentials. | Run: reproduced | With equal sizes and times, `count_steps` is wrong, and the read fails. Open: [stores_with_other_credentials_share_index](bugs/stores_with_other_credentials_share_index.md) |
 | `status` while a finished job's nodes exit | Run: reproduced | It says `some data is unreadable`. [exiting_job_reports_unreadable_data](bugs/exiting_job_reports_unreadable_data.md), fixed |
 | Two datasets have changed shards. | Run: reproduced | The refusal names the other dataset's shard. Fixed: [refusal_names_other_dataset_shard](bugs/refusal_names_other_dataset_shard.md) |
 | A small float8 `broadcast` | Run: reproduced | The job fails. If it catches the error, it keeps restarting. Fixed: [float8_broadcast_raises_on_root](bugs/float8_broadcast_raises_on_root.md) |
-| Tuples that hold their predecessor twice | Run: reproduced | 19 levels took 10 s, and 24 did not finish in 45 s. |
+| Tuples that hold their predecessor twice | Run: reproduced | 19 levels took 10 s, and 24 did not finish in 45 s. Open: [shared_tuples_expand_exponentially](bugs/shared_tuples_expand_exponentially.md) |
 | A rank reaches only the fourth node of a failure domain that it needs. | Run: reproduced | Nothing commits, and `status` names the other nodes. [fourth_node_of_domain_never_offered](bugs/fourth_node_of_domain_never_offered.md), open |
 | An agent outlives a failed replay check. | Run: reproduced | [surviving_agent_repeats_replay_failure](bugs/surviving_agent_repeats_replay_failure.md) holds only if the step no longer differs. Otherwise the job fails despite `--allow-change replay`. Fixed: [stale_replay_failure_fails_next_launch](bugs/stale_replay_failure_fails_next_launch.md) |
 | `--from-step` selects a milestone before a failed replay check. | Run: reproduced | It needs `--allow-change replay`. [replay_failure_blocks_older_milestone](bugs/replay_failure_blocks_older_milestone.md), fixed |

@@ -44,8 +44,7 @@ These orders of events are possible in the product. The tests [wait them out](ac
 - Seen without a script: a dataset that holds an open `.npz` file is named as changed. `all_reduce(sum(floats))` fails the job if one
   rank's batch is empty, because that sum is an `int`.
 - Not tried: the prefetch threads of two loaders may race on a dataset's file handle. A Delta Lake directory includes its removed files.
-- By reading: `launch_file_lists` still grows with each new dataset that the job has not written to a local disk, and datasets
-  whose stores differ only in credentials share an index.
+- By reading: `launch_file_lists` still grows with each new dataset that the job has not written to a local disk.
 - A mistyped S3 endpoint is waited for like an outage, since the two look alike. `status` named the endpoint, and `stop` took 6 s.
 - Tar members in hidden directories are records. They are in WebDataset's own reader too (run once), so the manual now says so.
 - Not reproduced: a wrapper that copies `batch.records` ahead, in a generator's deque or local or through a thread's queue. The
@@ -53,8 +52,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 - By reading: a scheduler that repeats `--allow-change dataset` accepts a second change. Its command equals that of a user who
   intends one, so a fix needs an option that names the accepted fingerprint.
 - A `drain` ends a job that has an undeclared variable.
-- By reading: a changed number is not named while it stays in a clock's range, which is seconds wide when the loop starts.
-  Changes of Accelerate's singletons are never named.
 - By reading: a byte that changes before the agent digests a snapshot is committed, like one in the live state. An earlier digest
   only moves that window ([changed-buffers.md](../changed-buffers.md)). A read into `state` that is in flight at a step's end tears a
   snapshot, as a writing thread does ([snapshot-pause.md](../snapshot-pause.md)).
@@ -66,8 +63,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 ## PyTorch
 
 - Seen without a script: an optimizer inside two wrappers, with float32 state for bfloat16 parameters, fails the replay check.
-- If changed code edits only a `LambdaLR`'s function, the old rate stays until the next `scheduler.step()`, as after
-  PyTorch's `load_state_dict`. Recomputing it would change the bits of an unchanged function that reads `state`.
 - An unused prepared loader was once named as a changed variable.
 
 ## Tests

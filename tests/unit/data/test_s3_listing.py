@@ -133,3 +133,12 @@ def test_credentials_do_not_enter_the_name_of_an_index(create_store):
         for other in ({}, credentials)
     ]
     assert len({get_cache_name("", dataset._files) for dataset in datasets}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=(AssertionError, DataError), reason="a known issue")
+def test_stores_with_other_credentials_have_their_own_indexes(tmp_path, create_store):
+    store = create_store(["0.jsonl"])
+    read_store(store, "*.jsonl", tmp_path)
+    store.options = store.options | {"key": "other"}
+    store.objects["1.jsonl"] = b"1\n"  # Stands for an object that only the other key may list.
+    assert read_store(store, "*.jsonl", tmp_path) == [0, 1]

@@ -215,6 +215,40 @@ def test_new_rate_under_another_schedule_is_refused_and_the_advice_works(
     assert run_with_change(train, (0.1, 1), (0.1, 5), kill_steps, 12) == expected
 
 
+@pytest.mark.parametrize(
+    "assigns_rate",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a known issue"))],
+)
+def test_extended_lambda_schedule_applies_at_once(assigns_rate):
+    def train(worker, step_count):
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
+        scheduler = schedulers.LambdaLR(optimizer, lambda step: 1 - step / step_count)
+        for _ in worker.steps(state := {"optimizer": optimizer, "scheduler": scheduler}):
+            if assigns_rate:
+                optimizer.param_groups[0]["lr"] = 1 - scheduler.last_epoch / step_count
+            state["rate"] = optimizer.param_groups[0]["lr"]
+            optimizer.step()
+            scheduler.step()
+        return state["rate"]
+
+    assert run_with_change(train, 2, 4, [2], 3) == 0.5
+
+
+def test_unrelated_change_keeps_the_rate_of_a_schedule_that_reads_the_state():
+    def train(worker, _argument):
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
+        state = {"optimizer": optimizer, "token_count": 0}
+        state["scheduler"] = schedulers.LambdaLR(optimizer, lambda _: state["token_count"] / 8)
+        for _ in worker.steps(state):
+            state["rate"] = optimizer.param_groups[0]["lr"]
+            optimizer.step()
+            state["scheduler"].step()
+            state["token_count"] += 1
+        return state["rate"]
+
+    assert run_with_change(train, 1, 2, [1], 2) == LocalWorker(2).run_job(train, 1)
+
+
 @pytest.mark.parametrize("wrapper", ["accelerate", "zero"])
 def test_new_rate_under_a_lambda_schedule_reaches_a_wrapped_optimizer(wrapper, request):
     if wrapper == "zero":

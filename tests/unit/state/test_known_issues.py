@@ -5,6 +5,7 @@ import ctypes
 import os
 import shutil
 import sys
+import time
 import uuid
 from contextlib import suppress
 from functools import partial
@@ -14,7 +15,13 @@ import pytest
 
 from stepmark.errors import MismatchError, UsageError
 from stepmark.state import compute_state_digests
-from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, restore_copy
+from tests.unit.state.helpers import (
+    LocalWorker,
+    LostVariablesError,
+    check_job,
+    restore_copy,
+    take_snapshot,
+)
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -188,6 +195,41 @@ def test_global_of_a_library_is_not_lost(monkeypatch):
 
     monkeypatch.setattr(calendar.c, "firstweekday", 0)
     check_exact_or_refused(run_job)
+
+
+def test_accumulation_steps_of_an_accelerator_are_not_lost(request):
+    accelerate = pytest.importorskip("accelerate")
+    request.addfinalizer(partial(accelerate.state.AcceleratorState._reset_state, True))
+    request.addfinalizer(accelerate.state.GradientState._reset_state)
+
+    def run_job(worker):
+        accelerator = accelerate.Accelerator(cpu=True, gradient_accumulation_steps=2)
+        for step in worker.steps({}):
+            if step == 1:
+                accelerator.gradient_accumulation_steps = 4
+        return accelerator.gradient_accumulation_steps
+
+    check_exact_or_refused(run_job)
+
+
+def test_counter_that_starts_at_a_clock_reading_is_not_lost():
+    def run_job(worker):
+        first_id = next_id = time.time_ns()
+        for _ in worker.steps({}):
+            next_id += 1
+        return next_id - first_id
+
+    check_exact_or_refused(run_job)
+
+
+def test_shared_tuples_are_saved_once():
+    def measure_snapshot(depth):
+        value = []
+        for _ in range(depth):
+            value = (value, value)
+        return len(take_snapshot({"value": value}))
+
+    assert measure_snapshot(12) < 4 * measure_snapshot(6)
 
 
 def test_state_in_a_c_library_is_not_lost():

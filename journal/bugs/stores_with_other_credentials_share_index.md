@@ -1,0 +1,16 @@
+# Datasets that differ only in their credentials share an index
+
+Status: open
+
+**Found by** the tester of the listed leads, a model.
+
+**Symptom.** One URL served other bytes for each token. The second dataset counted 10 steps instead of 20, and its read
+failed with `changed after it was indexed`. In the test, it silently lacks a shard that only its own listing has.
+
+**Cause.** The name of an index [omits credentials](s3_endpoints_share_index.md).
+
+**Attempt.** With credentials in the name, the test passed, but `test_credentials_do_not_enter_the_name_of_an_index`
+failed. A hash of the secret would be stored, and a rotated token would lose the index and the launch's file list.
+
+**Test.** `test_stores_with_other_credentials_have_their_own_indexes` in `tests/unit/data/test_s3_listing.py` is
+expected to fail.
