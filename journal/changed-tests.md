@@ -270,3 +270,16 @@ an order of events that the test no longer meets. [leads.md](bugs/leads.md#windo
 | `test_repeated_warning_is_logged_once`, `test_value_that_exposes_no_contents_is_named_once`, `test_server_that_closes_...`, `test_missing_http_file_is_not_retried` | They ignore the log records of earlier tests' threads | Strict: all records of the tested code still count |
 | `test_progress_of_the_index_is_no_blocked_download` | Sends the progress text once the assigned download has begun | Strict: no assertion changed. The end of the cancelled early download cleared the text in 4 of 16 seeds, and in the default seed after a [change of the write-back](bugs/restarted_node_stays_ignored.md). |
 | `test_attribute_resets.py` | Three expected failures, because their fix was undone. `test_values_of_the_new_process_are_kept` no longer resets `best`. All were new after `9dac637`. | Weaker behaviour, and a known issue |
+
+## After `6d2904c`
+
+Each change was read by a model that did not write it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The `relaunched` drain in `test_repeated_commands` | Four cases replace it, because it expected success for a machine that had rejoined | Tightened: nothing showed any longer that a forced drain does not count |
+| `test_machines`, `test_extension_runs_once_...` | Wait until `redundancy` counts the confirmed nodes | Strict: no assertion changed |
+| The simulator's bound on retained checkpoints | Pinned ones do not count | The bound was wrong, since pins are kept in addition. It is equal without pins. |
+| `test_rollback_archive_state` | Asserts the decision instead of a field | Strict |
+| `planted_bugs`, `archive_model` and three stubs of reports | New fields | Strict |
+| `test_stored_parity`, `test_stop_scenarios`, `test_lease_renewal` | More cases | Stricter |

@@ -11,5 +11,5 @@ again. Relaying the agent counts through the other nodes would be exact, but cha
 **Tests.** `test_leader_with_too_few_agents_yields_to_coordinators_that_it_cannot_reach` and
 `test_leader_with_too_few_agents_yields_only_once_to_dead_coordinators`.
 
-**Cost.** If the standbys are dead, the waiting job has no leader for one `--failure-timeout`, and a read that starts then may time out. A coordinator
+**Cost.** If the standbys are dead, the waiting job has no leader for [at most 5 s](isolated_yield_fails_reads.md). A coordinator
 that has never heard another while it led does not yield.

@@ -5,6 +5,7 @@ import pytest
 from stepmark.protocol.control import Command
 from stepmark.quorum.messages import StorageDirective
 from stepmark.quorum.proposer import ProposerPhase
+from stepmark.reader.job import READ_TIMEOUT_SECONDS
 from tests.simulation.cluster import FAILURE_TIMEOUT
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
@@ -315,3 +316,24 @@ def test_leader_with_too_few_agents_yields_only_once_to_dead_coordinators():
     assert cluster.checker.newest.version.generation == generation
     cluster.start(*standby_hosts)
     cluster.run_until_step(cluster.get_committed_step() + 2)
+
+
+@pytest.mark.parametrize("are_standbys_dead", [False, True])
+def test_yield_with_a_long_failure_timeout_ends_before_a_read_times_out(are_standbys_dead):
+    cluster, _ = start_colocated_cluster()
+    cluster.relaunch_job(failure_timeout=20.0)
+    cluster.run_for(10.0)
+    assert cluster.find_leader().get_status().redundancy == 2
+    leader_host, step = cluster.find_leader().host, cluster.get_committed_step()
+    for host in [h for h in cluster.list_hosts("coordinator") if h is not leader_host]:
+        cluster.network.partitions.append({(leader_host, host), (host, leader_host)})
+        if are_standbys_dead:
+            cluster.cut_power(host)
+    leaderless_seconds = 0
+    for _ in range(120):
+        cluster.run_for(1.0)
+        leaderless_seconds += not any(status.has_quorum for status in cluster.list_statuses())
+        if has_resumed := cluster.get_committed_step() > step + 10:
+            break
+    assert leaderless_seconds < READ_TIMEOUT_SECONDS
+    assert has_resumed != are_standbys_dead

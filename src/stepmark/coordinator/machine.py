@@ -47,6 +47,8 @@ from stepmark.quorum.record import ControlRecord
 
 CoordinatorMessage = Report | RecordContent | FragmentsConfirmed | Command
 LEASE_SECONDS = 15.0
+MAX_ISOLATED_YIELD_SECONDS = 5.0
+"""Below a reader's timeout, because the other coordinators may be dead."""
 RECORDED_TARGET = "recorded:launch"
 """Only workers load the target, so a coordinator without one can lead a launch in progress."""
 
@@ -413,7 +415,8 @@ class CoordinatorMachine:
             decision = self.leader.advance_generation(now)
         if self._should_yield_in_isolation(now, self.leader.record):
             decision = LeaderDecision.RELEASE_LEADERSHIP
-        if decision is LeaderDecision.RELEASE_LEADERSHIP:
+            self._handover_deadline = now + min(config.failure_timeout, MAX_ISOLATED_YIELD_SECONDS)
+        elif decision is LeaderDecision.RELEASE_LEADERSHIP:
             self._handover_deadline = now + config.failure_timeout
         if decision is LeaderDecision.START_GENERATION:
             proposer.start_generation(proposer.generation + 1)

@@ -36,6 +36,8 @@ LINGER_SECONDS = 30.0
 """How long a coordinator waits for the other machines to learn that the job has ended."""
 SERVING_TIMEOUT_SECONDS = 10.0
 """If a quorum outlasts the job by this long, other machines serve it."""
+READER_GRACE_SECONDS = 3.0
+"""A restarted coordinator reports no reader until one renews its lease."""
 MAX_READER_WAIT_SECONDS = 300.0
 
 
@@ -303,9 +305,12 @@ def _wait_for_readers(
     supervisor: Supervisor, poller: _StatusPoller, is_terminating: threading.Event
 ) -> None:
     """Let the commands finish that began to read before the job ended."""
-    deadline = time.monotonic() + MAX_READER_WAIT_SECONDS
-    while (status := poller.status) and status.has_readers and time.monotonic() < deadline:
-        if is_terminating.is_set():
+    exit_time = time.monotonic()
+    deadline = exit_time + MAX_READER_WAIT_SECONDS
+    while not is_terminating.is_set():
+        if (status := poller.status) and status.has_readers:
+            exit_time = min(time.monotonic() + READER_GRACE_SECONDS, deadline)
+        if time.monotonic() >= exit_time:
             return
         supervisor.poll_nodes(POLL_SECONDS)
 
