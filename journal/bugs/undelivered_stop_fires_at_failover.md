@@ -1,3 +1,5 @@
+Status: open for a standby that is elected before it hears from a leader.
+
 # A failed `stop` ends the job at a later failover
 
 **Found by** the history tester, a model. In a partition, `stop` reached only a standby and exited 1. The job ran on after the partition, and stopped

@@ -114,6 +114,20 @@ def test_request_that_never_reached_the_leader_has_no_effect_after_a_failover(ac
     assert cluster.find_leader() is standby and not has_applied_request(cluster)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="undelivered_stop_fires_at_failover")
+def test_undelivered_stop_has_no_effect_if_the_leader_fails_during_the_partition():
+    cluster = start_cluster(step_count=1000, spares=1)
+    leader = cluster.find_leader()
+    [standby] = (node for node in cluster.list_nodes("coordinator") if node is not leader)
+    cluster.partition_network([standby.host])
+    standby.receive(None, replace(create_request(cluster, "stop"), generation=1))
+    cluster.run_for(2 * FAILURE_TIMEOUT)
+    cluster.crash_node(leader)
+    heal_network(cluster)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert not has_applied_request(cluster)
+
+
 @pytest.mark.parametrize("action", ["stop", "drain"])
 def test_request_that_the_leader_has_long_kept_survives_a_failover(action):
     cluster = start_cluster(step_count=1000, spares=1)
