@@ -306,3 +306,15 @@ def test_generated_dataset_is_refused_only_if_its_table_has_changed(expression, 
         job.run_steps(create_dataset(1), 5, ["args"])
     job.run_steps(create_dataset(0), 5, ["args"])
     assert job.step == 20
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="scratch_tensor_refuses_extension")
+def test_contents_of_a_scratch_tensor_may_change():
+    source = (
+        "import torch\nbuffer = torch.full([2**19], {})\n"
+        "function = lambda ids: buffer.zero_()[ids].tolist()"
+    )
+    job = Job(world_size=1)
+    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
+    job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
+    assert job.step == 20

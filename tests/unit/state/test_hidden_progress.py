@@ -117,6 +117,21 @@ def test_setdefault_reads_an_assigned_variable_only_if_its_result_is_used(monkey
     assert list_lost_names(train) == ["os.environ.STEPMARK_TEST_READ"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="unexecuted_assignment_refuses_setdefault"
+)
+def test_constant_default_is_not_named_if_its_assignment_never_runs(monkeypatch):
+    def train(worker):
+        for step in worker.steps(state := {}):
+            if step < 0:
+                os.environ["STEPMARK_TEST_CACHE"] = "other"
+            state["cache"] = os.environ.setdefault("STEPMARK_TEST_CACHE", "cache")
+
+    monkeypatch.setenv("STEPMARK_TEST_" + (name := "CACHE"), "")
+    monkeypatch.delenv(f"STEPMARK_TEST_{name}")
+    assert list_lost_names(train) == []
+
+
 def test_key_of_an_environment_update_is_named_only_if_the_job_reads_it(monkeypatch):
     def train(worker):
         for step in worker.steps({}):

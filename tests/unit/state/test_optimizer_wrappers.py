@@ -258,3 +258,33 @@ def test_step_can_load_a_plain_wrapper():
 @pytest.mark.xfail(strict=True, raises=MismatchError, reason="step_changes_wrapped_param_groups")
 def test_step_can_add_a_group_to_a_plain_wrapper():
     check_job(train, PlainWrapper, False, add_group)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="forwarding_wrapper_own_state_overwrites_inner"
+)
+def test_step_can_assign_the_state_of_a_forwarding_wrapper():
+    check_job(train, ForwardingWrapper, False, lambda wrapper: setattr(wrapper, "state", {}))
+
+
+def replace_containers(worker, read_result):
+    weight = torch.nn.Parameter(torch.ones(2))
+    optimizer = torch.optim.Adam([weight], 0.1)
+    state = {"weight": weight, "optimizer": optimizer}
+    for step in worker.steps(state):
+        if step == 2:
+            optimizer.load_state_dict(optimizer.state_dict())
+            state["moments"] = optimizer.state
+    return read_result(optimizer, state["moments"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rebound_optimizer_state_alias_lost")
+def test_replaced_optimizer_state_keeps_its_alias():
+    check_job(replace_containers, lambda optimizer, moments: optimizer.state is moments)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="reloaded_group_key_order_fails_replay"
+)
+def test_reloaded_group_keeps_its_key_order():
+    check_job(replace_containers, lambda optimizer, _: list(optimizer.param_groups[0]))
