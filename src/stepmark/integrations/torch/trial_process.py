@@ -3,6 +3,7 @@
 import fcntl
 import multiprocessing
 import os
+import signal
 import stat
 import time
 from collections.abc import Callable
@@ -58,6 +59,10 @@ def _run_check(check: Check[object], sender: Connection) -> None:
         result = None
     except Exception as error:
         result = f"the loader raised {error!r}"
+    # A loader process that starts after its parent's death never exits.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # PyTorch's handler raises.
+    for child in multiprocessing.active_children():
+        child.kill()
     sender.send(result)
 
 
