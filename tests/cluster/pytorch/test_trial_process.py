@@ -20,7 +20,7 @@ def has_exited(pid):
 
 def test_trial_leaves_no_child_process():
     def start_child(report_progress):
-        child = multiprocessing.Process(target=time.sleep, args=(120,), daemon=True)
+        child = multiprocessing.Process(target=time.sleep, args=(120,))
         child.start()
         return child.pid
 
