@@ -22,8 +22,8 @@ def run_step(descriptor, batch, accepted_changes=()):
     check.end_step(Mock())
 
 
-def test_allowed_replay_change_ignores_the_log_of_a_surviving_agent(request):
-    descriptor = os.memfd_create("digests")
+def test_allowed_replay_change_ignores_the_log_of_a_surviving_agent(request, tmp_path):
+    descriptor = os.open(tmp_path / "digests", os.O_RDWR | os.O_CREAT)
     request.addfinalizer(lambda: os.close(descriptor))
     run_step(descriptor, batch=1)
     with pytest.raises(StepReplayError):
