@@ -13,7 +13,7 @@ records are left to their own files in [bugs/](bugs/).
 | An environment variable is read only through `setdefault`. | Run: reproduced | A recovery loses its change, with exit code 0. Fixed: [environment_read_through_setdefault_lost](bugs/environment_read_through_setdefault_lost.md) |
 | A step changes Accelerate's `gradient_accumulation_steps`. | Run: reproduced | The same. With a prepared model and optimizer, the result was exact. Open: [accelerate_accumulation_change_lost](bugs/accelerate_accumulation_change_lost.md) |
 | A counter outside `state` starts at `time.time_ns()`. | Run: reproduced | A recovery resets it, with exit code 0. Open: [counter_in_clock_range_lost](bugs/counter_in_clock_range_lost.md) |
-| A per-epoch `LambdaLR` that ended at 0 is extended. | Run: reproduced | One epoch trains at rate 0, with exit code 0. Open: [extended_schedule_keeps_zero_rate](bugs/extended_schedule_keeps_zero_rate.md) |
+| A per-epoch `LambdaLR` that ended at 0 is extended. | Run: reproduced | One epoch trains at rate 0, with exit code 0. Fixed: [extended_schedule_keeps_zero_rate](bugs/extended_schedule_keeps_zero_rate.md) |
 | SIGTERM reaches serving commands right after `rollback`. | Run: reproduced | Some print `finished` and exit 0. [serving_node_misses_rollback](bugs/serving_node_misses_rollback.md), fixed |
 | Two stores differ only in credentials. | Run: reproduced | With equal sizes and times, `count_steps` is wrong, and the read fails. Open: [stores_with_other_credentials_share_index](bugs/stores_with_other_credentials_share_index.md) |
 | `status` while a finished job's nodes exit | Run: reproduced | It says `some data is unreadable`. [exiting_job_reports_unreadable_data](bugs/exiting_job_reports_unreadable_data.md), fixed |

@@ -25,6 +25,7 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.torch.gradient_flags import GradientFlags
+from stepmark.state.torch.schedulers import LambdaSchedules
 from stepmark.state.torch.training_state import TrainingState
 from stepmark.state.variables.block_users import BlockUsers
 from stepmark.state.variables.check import VariableCheck
@@ -82,6 +83,7 @@ class LoopState:
         self._origins = origins = Origins(state, program, job)
         self._job = job
         self._gradient_flags = GradientFlags(origins.objects)
+        self._schedules = LambdaSchedules(origins.objects, job)
         self._check = VariableCheck(state, origins, _add_loop_package(job, loop_module))
         self._saved_check = self._check
         """The one that computes the digests of the restored snapshot's version."""
@@ -122,6 +124,14 @@ class LoopState:
         )
         structure = restore.structure
         if structure.program != origins.program:
+            if self._schedules.digests:
+                self._schedules.apply_changes(
+                    structure,
+                    origins.objects,
+                    self._read_state().graph.references,
+                    restore.recomputed_ids,
+                    self._is_state_confirmed,
+                )
             restore.replaced_keys += self._gradient_flags.apply_changes(
                 structure, origins.objects, self._is_state_confirmed
             )
@@ -178,6 +188,7 @@ class LoopState:
             structure.origins.values()
         )
         self._gradient_flags.describe_initial_values(structure)
+        structure.schedule_digests = self._schedules.digests
         structure.variable_origins = self._variable_origins
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)

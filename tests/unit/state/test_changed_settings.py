@@ -215,10 +215,7 @@ def test_new_rate_under_another_schedule_is_refused_and_the_advice_works(
     assert run_with_change(train, (0.1, 1), (0.1, 5), kill_steps, 12) == expected
 
 
-@pytest.mark.parametrize(
-    "assigns_rate",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a known issue"))],
-)
+@pytest.mark.parametrize("assigns_rate", [True, False])
 def test_extended_lambda_schedule_applies_at_once(assigns_rate):
     def train(worker, step_count):
         optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)

@@ -143,6 +143,8 @@ class Structure(_CommonFields):
     trainable_nodes: list[Index] | None = None
     # By the node of an initial optimizer, the nodes in each of its groups at that time.
     parameter_groups: dict[Index, list[list[Index]]] = {}
+    # By the origin of a LambdaLR, a digest of the code and initial values that its functions read.
+    schedule_digests: dict[str, int] = {}
 
 
 class StructureV1(_CommonFields):

@@ -1,0 +1,179 @@
+"""A changed function of a LambdaLR applies at the first resumed step, or the resume is refused."""
+
+import copy
+import random
+from argparse import Namespace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from stepmark.errors import MismatchError
+from tests.unit.state.helpers import LocalWorker
+
+torch = pytest.importorskip("torch")
+schedulers = torch.optim.lr_scheduler
+
+
+class Decay:
+    def __init__(self, arguments, state=None):
+        self.arguments, self.state = arguments, state
+
+    step_count = property(lambda self: self.arguments.step_count)
+
+    def __call__(self, step):
+        return 1 - step / self.step_count
+
+
+class CountingDecay(Decay):
+    call_count = 0
+
+    def __call__(self, step):
+        self.call_count += 1
+        return step * self.step_count / self.call_count
+
+
+def compute_decay(step, step_count):
+    return 1 - step / step_count
+
+
+def read_state_setting(arguments, state):
+    state["settings"] = vars(arguments)
+    return lambda step: 1 - step / state["settings"]["step_count"]
+
+
+def read_array(arguments, _state):
+    rates = 1 - np.arange(8) / arguments.step_count
+    return lambda step: rates[step].item()
+
+
+CONSTANT_SCHEDULES = {
+    "namespace": lambda arguments, _: lambda step: 1 - step / arguments.step_count,
+    "partial": lambda arguments, _: partial(compute_decay, step_count=arguments.step_count),
+    "callable": lambda arguments, _: Decay(copy.copy(arguments)),
+    "method": lambda arguments, state: Decay(arguments, state).__call__,
+    "state setting": read_state_setting,
+    "array": read_array,
+}
+VARIABLE_SCHEDULES = {
+    "counter": lambda arguments, state: lambda _: state["count"] / arguments.step_count,
+    "tensor": lambda arguments, state: lambda _: state["total"].item() / arguments.step_count,
+    "generator": lambda arguments, state: (
+        lambda step: step * state["rng"].random() / arguments.step_count
+    ),
+    "global generator": lambda arguments, _: (
+        lambda step: step * random.random() / arguments.step_count
+    ),
+    "callable": lambda arguments, _: CountingDecay(copy.copy(arguments)),
+}
+
+
+def list_rates(worker, create_function, new_step_count, is_sequential=False, is_tensor=False):
+    """Each resume has another program, whose schedule has `new_step_count` steps instead of 2."""
+    is_resumed = worker.generation > 1
+    worker.program = "new" if is_resumed else "old"
+    arguments = Namespace(step_count=new_step_count if is_resumed else 2, name=worker.program)
+    rate = torch.tensor(1.0) if is_tensor else 1.0
+    optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], rate)
+    state = {"optimizer": optimizer, "rates": [], "count": 0, "total": torch.zeros(())}
+    state["rng"] = random.Random(0)
+    scheduler = schedulers.LambdaLR(optimizer, create_function(arguments, state))
+    if is_sequential:
+        warmup = schedulers.LambdaLR(optimizer, lambda _: 0.0)
+        scheduler = schedulers.SequentialLR(optimizer, [warmup, scheduler], [1])
+    state["scheduler"] = scheduler
+    for _ in worker.steps(state):
+        state["rates"].append(float(optimizer.param_groups[0]["lr"]))
+        assert scheduler.get_last_lr() == state["rates"][-1:]
+        optimizer.step()
+        scheduler.step()
+        state["count"] += 1
+        state["total"] += 1
+    return state["rates"]
+
+
+@pytest.mark.parametrize("is_tensor", [False, True])
+@pytest.mark.parametrize("name", CONSTANT_SCHEDULES)
+def test_extended_schedule_applies_at_the_first_step(name, is_tensor):
+    worker = LocalWorker(4, [2, 3])
+    rates = worker.run_job(list_rates, CONSTANT_SCHEDULES[name], 4, False, is_tensor)
+    assert rates == [1, 0.5, 0.5, 0.25]
+
+
+def test_extended_part_of_a_sequential_schedule_applies_at_the_first_step():
+    rates = LocalWorker(5, [3, 4]).run_job(list_rates, CONSTANT_SCHEDULES["partial"], 4, True)
+    assert rates == [0, 1, 0.5, 0.5, 0.25]
+
+
+@pytest.mark.parametrize("name", VARIABLE_SCHEDULES)
+def test_changed_function_of_variable_inputs_is_refused(name):
+    with pytest.raises(MismatchError, match="LambdaLR at state key 'scheduler' another function"):
+        LocalWorker(3, [2]).run_job(list_rates, VARIABLE_SCHEDULES[name], 4)
+    worker = LocalWorker(3, [2], accepted_changes=["state"])
+    expected = LocalWorker(3).run_job(list_rates, VARIABLE_SCHEDULES[name], 2)
+    assert worker.run_job(list_rates, VARIABLE_SCHEDULES[name], 4) == expected
+
+
+@pytest.mark.parametrize("schedule", [*CONSTANT_SCHEDULES.values(), *VARIABLE_SCHEDULES.values()])
+def test_unrelated_change_keeps_all_rates(schedule):
+    expected = LocalWorker(4).run_job(list_rates, schedule, 2)
+    assert LocalWorker(4, [1, 2]).run_job(list_rates, schedule, 2) == expected
+
+
+@pytest.mark.parametrize("source", ["process_local", "state", "base_lrs", "last_epoch"])
+def test_unrelated_change_keeps_a_rate_whose_input_has_changed_since(source):
+    def train(worker):
+        worker.program = str(worker.generation)
+        optimizer, scale = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0), [1]
+        state = {"optimizer": optimizer, "factor": 1, "rates": []}
+        functions = {"process_local": lambda _: scale[0], "state": lambda _: state["factor"]}
+        function = functions.get(source, lambda step: 0.5**step)
+        state["scheduler"] = scheduler = schedulers.LambdaLR(optimizer, function)
+        for step in worker.steps(state, process_local=["scale"]):
+            state["rates"].append(optimizer.param_groups[0]["lr"])
+            state["factor"] = scale[0] = step + 2
+            optimizer.step()
+            scheduler.step()
+            state["factor"] = 1
+            if source == "base_lrs":
+                scheduler.base_lrs[0] /= 2
+            elif source == "last_epoch":
+                scheduler.last_epoch = -1
+        return state["rates"]
+
+    assert LocalWorker(3, [2]).run_job(train) == LocalWorker(3).run_job(train)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
+def test_extended_chained_schedule_applies_at_the_first_step():
+    def train(worker):
+        worker.program, step_count = str(worker.generation), 2 * worker.generation
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
+        decay = schedulers.LambdaLR(optimizer, partial(compute_decay, step_count=step_count))
+        scheduler = schedulers.ChainedScheduler([decay, schedulers.ExponentialLR(optimizer, 0.5)])
+        for _ in worker.steps(state := {"optimizer": optimizer, "scheduler": scheduler}):
+            state["rate"] = optimizer.param_groups[0]["lr"]
+            optimizer.step()
+            scheduler.step()
+        return state["rate"]
+
+    assert LocalWorker(3, [2]).run_job(train) == 0.25
+
+
+def test_rate_is_final_before_the_first_batch():
+    def train(worker, is_derived):
+        worker.program = str(worker.generation)
+        step_count, limit = 2 * worker.generation, 0
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
+        scheduler = schedulers.LambdaLR(optimizer, lambda step: 1 - step / (limit or step_count))
+        batches = worker.steps({"optimizer": optimizer, "scheduler": scheduler})
+        rate, limit = optimizer.param_groups[0]["lr"], 8 * is_derived
+        for _ in batches:
+            optimizer.step()
+            scheduler.step()
+        return rate
+
+    for is_derived, expected in [(False, 0.5), (True, 0.75)]:
+        assert (
+            LocalWorker(3, [2], accepted_changes=["state"]).run_job(train, is_derived) == expected
+        )
