@@ -1,8 +1,17 @@
-"""Writes a checkpoint and its output in the archive format of parts/archive.py."""
+"""Writes a checkpoint and its output in the archive format of parts/archive.py.
+
+Concurrent commands need no lock, given that a listing shows every completed write:
+- The names of a command's objects end with a random suffix, so only its own record names them.
+- A command writes a marker file, and then its record, unless the record has changed since its
+  start. It then deletes the marker.
+- A command deletes older objects only if, after it has written its record, their command has no
+  marker and the record is still its own. That other command can then never write its record.
+"""
 
 import re
+import secrets
 import threading
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Literal
 
 from msgspec.structs import replace
@@ -11,7 +20,6 @@ from stepmark.errors import CorruptionError, StepmarkError, UsageError
 from stepmark.export.checkpoint_reader import CheckpointReader
 from stepmark.export.destination import open_destination
 from stepmark.parts.archive import (
-    COMMAND_COPY,
     OBJECT_DIRECTORY,
     RECORD_NAME,
     Archive,
@@ -22,9 +30,13 @@ from stepmark.parts.archive import (
 from stepmark.parts.blocks import CHANGED_BUFFER_ERROR, BlockView, combine_digests
 from stepmark.parts.download import matches_digest
 from stepmark.parts.extents import find_remainder, locate_shares
-from stepmark.parts.external_directory import PARTIAL_SUFFIX, ExternalDirectory
+from stepmark.parts.external_directory import (
+    PARTIAL_SUFFIX,
+    ExternalDirectory,
+    open_external_directory,
+)
 from stepmark.protocol.archive import create_archive_record, drop_later_outcome
-from stepmark.quorum.envelope import encode_envelope
+from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.record import (
     ControlRecord,
     ObjectKey,
@@ -34,72 +46,118 @@ from stepmark.quorum.record import (
     StoredObject,
 )
 
-_DIGEST_PATTERN = re.compile(r"[0-9a-f]{32}")
+_OBJECT_PATTERN = re.compile(r"[0-9a-f]{32}(\.0-0-0-0-\d+)?", re.ASCII)
+"""parse_copy_id returns COMMAND_COPY for these names. Earlier releases wrote no suffix."""
+_MARKER_NAME = "publishing"
 
 
 def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> ControlRecord:
     """An earlier archive at url stays usable until the new record replaces its record."""
-    with reader.hold_lease():
-        directory = open_destination(url, overwrite)
-        if overwrite and any(parse_copy_id(name).epoch for name in directory.list_sizes()):
-            raise UsageError(f"a job has written {url} with --archive; choose another destination")
-        initial_names = directory.list_sizes(OBJECT_DIRECTORY).keys()
-        copies = reader.map_ranks(_RankArchiver(reader, directory).copy_rank, reader.list_ranks())
-    source, parts = reader.record, tuple(part for part, _ in copies)
-    shared = tuple(tuple(map(_flatten_share, content)) for content in reader.checkpoint.shared)
-    record = create_archive_record(
-        drop_later_outcome(source, reader.checkpoint.step),
-        replace(reader.checkpoint, parts=parts, shared=shared),
-        {rank: segments for rank, (_, segments) in enumerate(copies) if segments},
-    )
-    archive, sizes = Archive(directory), directory.list_sizes(OBJECT_DIRECTORY)
-    archive.check_sizes(record.iterate_objects(), sizes)
-    # A newer file that record does not name belongs to a concurrent command.
-    initial_sizes = {name: size for name, size in sizes.items() if name in initial_names}
-    obsolete = _list_obsolete_files(archive, record, initial_sizes) if overwrite else []
-    directory.write(RECORD_NAME, encode_envelope(record))
+    suffix = f".0-0-0-0-{secrets.randbits(62)}"
+    with ExitStack() as cleanup:
+        with reader.hold_lease():
+            directory = open_destination(url, overwrite)
+            if overwrite and any(parse_copy_id(name).epoch for name in directory.list_sizes()):
+                raise UsageError(
+                    f"a job has written {url} with --archive; choose another destination"
+                )
+            earlier_record = _read_encoded_record(directory)
+            initial_sizes = directory.list_sizes(OBJECT_DIRECTORY) if overwrite else {}
+            cleanup.callback(_delete_own_files, url, suffix)
+            archiver = _RankArchiver(reader, directory, suffix)
+            copies = reader.map_ranks(archiver.copy_rank, reader.list_ranks())
+        archive, record = Archive(directory), _create_record(reader, copies, suffix)
+        obsolete = _list_obsolete_files(archive, earlier_record, initial_sizes)
+        directory.write(marker := f"{OBJECT_DIRECTORY}/{_MARKER_NAME}{suffix}", b"\n")
+        sizes = directory.list_sizes(OBJECT_DIRECTORY)
+        if _read_encoded_record(directory) != earlier_record:
+            raise _create_conflict_error(directory)
+        archive.check_sizes(record.iterate_objects(), sizes)
+        cleanup.pop_all()  # A write that fails may still have replaced the record.
+    try:
+        writer = open_external_directory(url, partial_suffix=suffix + PARTIAL_SUFFIX)
+        writer.write(RECORD_NAME, encode_envelope(record))
+    finally:
+        with suppress(OSError):  # A bucket may forbid deletion.
+            directory.delete(marker)
+    names = directory.list_sizes(OBJECT_DIRECTORY)
     _check_published(archive, record)
-    for name in obsolete:
-        directory.delete(f"{OBJECT_DIRECTORY}/{name}")
+    for name, other_suffix in obsolete.items():
+        if _MARKER_NAME + other_suffix not in names:
+            directory.delete(f"{OBJECT_DIRECTORY}/{name}")
     _check_published(archive, record)
     return record
 
 
+def _create_record(
+    reader: CheckpointReader, copies: list[tuple[Part, tuple[OutputSegment, ...]]], suffix: str
+) -> ControlRecord:
+    checkpoint = reader.checkpoint
+    shared = tuple(tuple(_flatten_share(s, suffix) for s in shares) for shares in checkpoint.shared)
+    return create_archive_record(
+        drop_later_outcome(reader.record, checkpoint.step),
+        replace(checkpoint, parts=tuple(part for part, _ in copies), shared=shared),
+        {rank: segments for rank, (_, segments) in enumerate(copies) if segments},
+    )
+
+
+def _read_encoded_record(directory: ExternalDirectory) -> bytes:
+    """Return no bytes if directory has no record."""
+    if encoded := bytearray(directory.list_sizes().get(RECORD_NAME, 0)):
+        directory.read_into(RECORD_NAME, memoryview(encoded))
+    return bytes(encoded)
+
+
+def _delete_own_files(url: str, suffix: str) -> None:
+    """Repeated failures must not fill the store. The next overwrite deletes any remainder."""
+    with suppress(OSError):
+        directory = open_external_directory(url, max_retries=0)
+        for name in directory.list_sizes(OBJECT_DIRECTORY):
+            if name.endswith(suffix):
+                directory.delete(f"{OBJECT_DIRECTORY}/{name}")
+
+
+def _create_conflict_error(directory: ExternalDirectory) -> StepmarkError:
+    return StepmarkError(
+        f"another command has overwritten {directory.url}, which now holds that command's archive"
+    )
+
+
 def _check_published(archive: Archive, record: ControlRecord) -> None:
-    """Raise if a concurrent command has replaced record, or has deleted one of its objects."""
-    names = set(map(get_file_name, archive.read_newest_record().iterate_objects()))
-    if names != set(map(get_file_name, record.iterate_objects())):
-        raise StepmarkError(
-            f"another command has overwritten {archive.directory.url}, which may now be "
-            "incomplete; archive again once that command has exited"
-        )
-    archive.check_sizes(record.iterate_objects(), archive.directory.list_sizes(OBJECT_DIRECTORY))
+    """Raise if a concurrent command has replaced record, or if one of its objects is missing."""
+    sizes = archive.directory.list_sizes(OBJECT_DIRECTORY)
+    if _read_encoded_record(archive.directory) != encode_envelope(record):
+        archive.read_newest_record()  # Raises if the store has damaged the record.
+        raise _create_conflict_error(archive.directory)
+    archive.check_sizes(record.iterate_objects(), sizes)
 
 
 def _list_obsolete_files(
-    archive: Archive, record: ControlRecord, sizes: dict[str, int]
-) -> list[str]:
-    """A file is an archive's if the earlier record names it, or if its name is its digest."""
+    archive: Archive, earlier_record: bytes, sizes: dict[str, int]
+) -> dict[str, str]:
+    """Return the suffix of each file in sizes that a command has written.
+
+    A file without a suffix counts if earlier_record names it, or if its name is its digest.
+    """
     earlier_names: set[str] = set()
-    if RECORD_NAME in (entries := archive.directory.list_sizes()):
-        with suppress(CorruptionError):
-            earlier = archive.read_record(COMMAND_COPY, entries)
-            earlier_names.update(map(get_file_name, earlier.iterate_objects()))
-    obsolete = []
-    for name in sizes.keys() - set(map(get_file_name, record.iterate_objects())):
-        if not _DIGEST_PATTERN.fullmatch(name.removesuffix(PARTIAL_SUFFIX)):
+    with suppress(CorruptionError):
+        earlier = decode_envelope(earlier_record, ControlRecord)
+        earlier_names.update(map(get_file_name, earlier.iterate_objects()))
+    obsolete = {}
+    for name, size in sizes.items():
+        if not (match := _OBJECT_PATTERN.fullmatch(name.removesuffix(PARTIAL_SUFFIX))):
             continue
         with suppress(CorruptionError):
-            if name not in earlier_names and not name.endswith(PARTIAL_SUFFIX):
+            if not (match[1] or name in earlier_names or name.endswith(PARTIAL_SUFFIX)):
                 key = ObjectKey(0, 0, 0, "part")
-                archive.verify_object(StoredObject(key, sizes[name], bytes.fromhex(name), 1, ()))
-            obsolete.append(name)
+                archive.verify_object(StoredObject(key, size, bytes.fromhex(name), 1, ()))
+            obsolete[name] = match[1] or ""
     return obsolete
 
 
-def _flatten_share(share: Share) -> Share:
-    key = (share.delta or share.base).key
-    return Share(share.size, share.digest, StoredObject(key, share.size, share.digest, 1, ()))
+def _flatten_share(share: Share, suffix: str) -> Share:
+    stored = StoredObject((share.delta or share.base).key, share.size, share.digest, 1, (), suffix)
+    return Share(share.size, share.digest, stored)
 
 
 def _check_unchanged(data: memoryview, digest: bytes) -> None:
@@ -108,8 +166,11 @@ def _check_unchanged(data: memoryview, digest: bytes) -> None:
 
 
 class _RankArchiver:
-    def __init__(self, reader: CheckpointReader, directory: ExternalDirectory) -> None:
+    def __init__(
+        self, reader: CheckpointReader, directory: ExternalDirectory, suffix: str = ""
+    ) -> None:
         self._reader = reader
+        self._suffix = suffix
         self._directory = directory
         self._claimed_digests: set[bytes] = set()
         self._lock = threading.Lock()
@@ -119,7 +180,7 @@ class _RankArchiver:
         checkpoint = self._reader.checkpoint
         part, buffer = checkpoint.parts[rank], self._reader.read_part(rank)
         for share, extents in locate_shares(part, checkpoint.get_shared_contents(rank)):
-            self._write_once(_flatten_share(share).base, extents.create_view(buffer))
+            self._write_once(_flatten_share(share, self._suffix).base, extents.create_view(buffer))
         remainder = find_remainder(part.size, part.shared).create_view(buffer)
         base = self._store_object(remainder, 0, rank, "part")
         if base.digest != part.digest:  # The remainder's digest is only as good as the buffer.
@@ -136,7 +197,9 @@ class _RankArchiver:
         self, view: BlockView, index: int, rank: int, kind: Literal["part", "output"]
     ) -> StoredObject:
         digest = combine_digests(view.compute_block_digests())
-        stored = StoredObject(ObjectKey(0, index, rank, kind), view.size, digest, 1, ())
+        stored = StoredObject(
+            ObjectKey(0, index, rank, kind), view.size, digest, 1, (), self._suffix
+        )
         self._write_once(stored, view)
         return stored
 

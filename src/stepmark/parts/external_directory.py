@@ -54,10 +54,15 @@ class ExternalDirectory(Protocol):
         """Delete the incomplete multipart uploads whose base name satisfies is_obsolete."""
 
 
-def open_external_directory(url: str, max_retries: float = math.inf) -> ExternalDirectory:
+def open_external_directory(
+    url: str, max_retries: float = math.inf, partial_suffix: str = PARTIAL_SUFFIX
+) -> ExternalDirectory:
+    """partial_suffix names a file until it is complete. Writers of one name each need their own."""
     if not url:
         raise UsageError("the directory or URL is empty")
-    return _LocalDirectory(url) if is_local_path(url) else _RemoteDirectory(url, max_retries)
+    if is_local_path(url):
+        return _LocalDirectory(url, partial_suffix)
+    return _RemoteDirectory(url, max_retries, partial_suffix)
 
 
 def is_local_path(url: str) -> bool:
@@ -86,8 +91,9 @@ def _is_object_store(url: str) -> bool:
 
 
 class _LocalDirectory:
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, partial_suffix: str = PARTIAL_SUFFIX) -> None:
         self.url = url
+        self._partial_suffix = partial_suffix
         path = Path(_LOCAL_PREFIX.sub("", url))
         try:
             path = path.expanduser()
@@ -120,7 +126,7 @@ class _LocalDirectory:
         self.write_chunks(name, lambda: [data])
 
     def write_chunks(self, name: str, iterate_chunks: ChunkSource, size: int = 0) -> None:
-        path, partial_path = self._root / name, self._root / (name + PARTIAL_SUFFIX)
+        path, partial_path = self._root / name, self._root / (name + self._partial_suffix)
         create_directory(path.parent)
         try:
             with create_file(partial_path) as file:
@@ -146,12 +152,13 @@ class _LocalDirectory:
 
 
 class _RemoteDirectory:
-    def __init__(self, url: str, max_retries: float) -> None:
+    def __init__(self, url: str, max_retries: float, partial_suffix: str) -> None:
         import fsspec  # Imported here because it doubles the start-up time of a node.
         from fsspec.implementations.cached import CachingFileSystem
 
         self.url = url.rstrip("/")
         self._max_retries = max_retries
+        self._partial_suffix = partial_suffix
         try:
             self._filesystem, root = fsspec.url_to_fs(url, use_listings_cache=False)
         except (ImportError, ValueError) as error:
@@ -249,11 +256,11 @@ class _RemoteDirectory:
                 write_file(path)
                 return
             try:
-                write_file(path + PARTIAL_SUFFIX)
-                self._rename_file(path + PARTIAL_SUFFIX, path)
+                write_file(path + self._partial_suffix)
+                self._rename_file(path + self._partial_suffix, path)
             except BaseException:
                 with suppress(Exception):
-                    self._filesystem.rm_file(path + PARTIAL_SUFFIX)
+                    self._filesystem.rm_file(path + self._partial_suffix)
                 raise
 
         self._call_store("write", name, write_and_rename)

@@ -1,5 +1,6 @@
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -212,6 +213,7 @@ def test_object_that_the_store_damages_fails_the_command(finished_run_dir, tmp_p
     with pytest.raises(stepmark.CorruptionError, match="does not match its digest"):
         read_command_output("archive", tmp_path, "--dir", finished_run_dir)
     assert not (tmp_path / "record").exists()
+    assert not list(tmp_path.glob("objects/*"))
 
 
 def test_overwrite_keeps_the_objects_of_a_command_that_has_replaced_its_record(
@@ -264,9 +266,6 @@ def test_command_fails_if_another_has_deleted_its_objects(finished_run_dir, tmp_
         read_command_output("archive", tmp_path, "--dir", finished_run_dir)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=stepmark.CorruptionError, reason="concurrent_overwrites_destroy_archive"
-)
 def test_overwrite_keeps_an_archive_that_is_written_during_its_deletions(
     finished_run_dir, tmp_path, monkeypatch
 ):
@@ -283,3 +282,51 @@ def test_overwrite_keeps_an_archive_that_is_written_during_its_deletions(
     with pytest.raises(stepmark.StepmarkError, match="another command has overwritten"):
         read_command_output(*command, "--step", find_middle_step(finished_run_dir))
     assert read_archive_record(str(tmp_path)).get_committed_step() == STEP_COUNT
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+def test_overwrite_keeps_the_objects_of_a_command_only_if_that_may_write_its_record(
+    finished_run_dir, tmp_path, monkeypatch, has_marker
+):
+    command = ("archive", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    step, write_file = find_middle_step(finished_run_dir), _LocalDirectory.write
+
+    def run_other_command_and_write(self, name, data):
+        if name.startswith("record" if has_marker else "objects/publishing"):
+            run_command(*command)
+        write_file(self, name, data)
+
+    monkeypatch.setattr(_LocalDirectory, "write", run_other_command_and_write)
+    with nullcontext() if has_marker else pytest.raises(stepmark.StepmarkError, match="another"):
+        read_command_output(*command, "--step", step)
+    expected_step = step if has_marker else STEP_COUNT
+    assert read_archive_record(str(tmp_path)).get_committed_step() == expected_step
+    run_command(*command)
+    test_overwritten_archive_holds_only_the_new_objects(tmp_path)
+
+
+def test_overwrite_deletes_the_objects_of_killed_commands_of_any_release(
+    archive, finished_run_dir, tmp_path
+):
+    destination = copy_directory(archive, tmp_path / "destination")
+    (destination / "record").unlink()
+    path = min(destination.glob("objects/*"))
+    path.rename(path.with_suffix(""))
+    run_command("archive", destination, "--dir", finished_run_dir, "--overwrite")
+    test_overwritten_archive_holds_only_the_new_objects(destination)
+
+
+def test_concurrent_commands_write_their_records_to_separate_files(
+    finished_run_dir, tmp_path, monkeypatch
+):
+    command = ("archive", tmp_path, "--dir", finished_run_dir, "--overwrite")
+    step, rename_file = find_middle_step(finished_run_dir), Path.replace
+
+    def run_other_command_and_rename(self, target):
+        if target.name == "record":
+            run_command(*command)
+        rename_file(self, target)
+
+    monkeypatch.setattr(Path, "replace", run_other_command_and_rename)
+    read_command_output(*command, "--step", step)
+    assert read_archive_record(str(tmp_path)).get_committed_step() == step
