@@ -6,8 +6,14 @@ Status: open
 
 **Cause.** While a majority of the voters serve a finished job, each new command gets its outcome.
 
-**Why it is open.** That answer is right for a late machine of the finished launch, and for a serving machine that restarts with its target. The
-step count is known only once the job's function runs, and the command and the code may be the same. The final line now says to end the serving
-commands first. No data is lost.
+**Partial fix.** The manual's extensions all pass `--allow-change` or `--continue-after`. Such a command now exits 75 if `finished` is its first status
+and the record's launch does not include it.
 
-**Test.** `test_extension_beside_a_serving_majority_does_not_report_the_old_outcome` is expected to fail.
+**Why the rest stays.** A step count from a file or the environment changes neither the command nor a fingerprint. That command equals a late
+machine's, or that of a serving machine that restarts, for which `finished` is right. Only the job's function knows the count. The final line says to
+end the serving commands first. No data is lost.
+
+**Tests.** `test_declared_extension_beside_a_serving_majority_exits_75`, and
+`test_extension_beside_a_serving_majority_does_not_report_the_old_outcome`, which is expected to fail.
+
+**Cost.** A machine of an extension that starts only after that has finished exits 75 too.

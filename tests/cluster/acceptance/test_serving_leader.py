@@ -94,6 +94,14 @@ def test_extension_beside_a_serving_majority_says_why_it_does_not_run(machines):
     assert "to extend the job, first end" in extend_beside_serving_majority(machines)
 
 
+def test_declared_extension_beside_a_serving_majority_exits_75(machines):
+    finish_job(machines, "--create", "--keep-serving", "--allow-change", "code")
+    machines.start([3], *OPTIONS, "--no-storage", "--allow-change", "code", workers=1)
+    machines.start([4], *OPTIONS, "--no-storage", "--continue-after", 30, workers=1)
+    machines.wait(75, [3, 4])
+    assert machines.read_logs().count("has run no step; to extend the job, first end") == 2
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="extension_exits_0_beside_serving_majority"
 )
