@@ -21,7 +21,7 @@ from stepmark.cli.display import (
     format_unsaved_variables,
     warn_of_lost_variables,
 )
-from stepmark.cli.options import open_job_or_archive, use_options
+from stepmark.cli.options import AcceptLostOutput, open_job_or_archive, use_options
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import ArchiveStatus
 from stepmark.protocol.text import describe_disk_errors, format_count, join_names
@@ -116,6 +116,7 @@ def write_output(
     follow: Annotated[
         bool, Option("--follow", help="Append the output of each commit until the job ends.")
     ] = False,
+    accept_lost_output: AcceptLostOutput = False,
 ) -> None:
     """Write the committed output, in rank order and then step order."""
     if sys.__stdout__ is None:
@@ -129,7 +130,8 @@ def write_output(
             if rank is not None and view.record.world_size:
                 view.check_rank(rank)
             ranks = range(view.record.world_size) if rank is None else (rank,)
-            sys.stdout.buffer.writelines(iterate_job_output(job, view.record, ranks, written))
+            chunks = iterate_job_output(job, view.record, ranks, written, accept_lost_output)
+            sys.stdout.buffer.writelines(chunks)
             sys.stdout.buffer.flush()
             written = view.record.get_newest_checkpoint()
             history = get_newest_history(view.record)

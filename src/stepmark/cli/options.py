@@ -25,6 +25,9 @@ from stepmark.transport.tokens import read_secret
 DEFAULT_PORT = 7450
 MAX_WORKERS = 16384
 DEFAULTS = JobConfig()
+AcceptLostOutput = Annotated[
+    bool, Option("--accept-lost-output", help="Omit lost output, with a warning for each gap.")
+]
 ArchiveUrl = Annotated[str | None, Option(help="Read this archive (a directory or URL) instead.")]
 RunDirectory = Annotated[Path | None, Option("--dir", help="The run directory.")]
 JoinedHosts = Annotated[

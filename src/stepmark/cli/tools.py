@@ -10,6 +10,7 @@ from typer import Argument, Exit, Option
 from stepmark.cli.display import ProgressDisplay, escape_controls, warn_of_lost_variables
 from stepmark.cli.options import (
     MAX_WORKERS,
+    AcceptLostOutput,
     ArchiveUrl,
     JoinedHosts,
     RunDirectory,
@@ -51,13 +52,14 @@ def export_checkpoint(
         ),
     ] = None,
     overwrite: Overwrite = False,
+    accept_lost_output: AcceptLostOutput = False,
 ) -> None:
     """Write a checkpoint as one safetensors file per rank, with the output up to its step."""
     from stepmark.export import safetensors_writer, weights_writer
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     with keep_readable(job):
-        reader = CheckpointReader(job, step)
+        reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.lost_variables)
         if weights is not None:
             weights_writer.export_weights(reader, destination, weights, rank or 0, overwrite)
@@ -70,14 +72,18 @@ def export_checkpoint(
 
 @use_options(job=open_job_or_archive)
 def archive_checkpoint(
-    job: Job, destination: Destination, step: Step = None, overwrite: Overwrite = False
+    job: Job,
+    destination: Destination,
+    step: Step = None,
+    overwrite: Overwrite = False,
+    accept_lost_output: AcceptLostOutput = False,
 ) -> None:
     """Copy a checkpoint and its output off the cluster, to resume with --from-archive."""
     from stepmark.export import archive_writer
     from stepmark.export.checkpoint_reader import CheckpointReader
 
     with keep_readable(job):
-        reader = CheckpointReader(job, step)
+        reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.lost_variables)
         archive_writer.archive_checkpoint(reader, destination, overwrite)
     _print_copy(f"archived step {reader.checkpoint.step}", destination)

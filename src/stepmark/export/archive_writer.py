@@ -187,9 +187,12 @@ class _RankArchiver:
             _check_unchanged(buffer, part.digest)
         segments, offset = [], 0
         for index, data in enumerate(self._reader.iterate_output(rank)):
-            stored = self._store_object(BlockView(data), index, rank, "output")
-            segments.append(OutputSegment(offset, stored.size, stored))
-            offset += stored.size
+            if isinstance(data, OutputSegment):
+                segments.append(data)
+            else:
+                stored = self._store_object(BlockView(data), index, rank, "output")
+                segments.append(OutputSegment(offset, stored.size, stored))
+            offset += segments[-1].size
         part = replace(part, base=base, delta=None, changed_blocks=b"", is_compressed=False)
         return part, tuple(segments)
 

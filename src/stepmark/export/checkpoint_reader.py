@@ -10,8 +10,10 @@ from rich.console import Console
 from rich.progress import track
 
 from stepmark.errors import StepmarkError
+from stepmark.quorum.record import OutputSegment
 from stepmark.reader.history import History
 from stepmark.reader.job import Job
+from stepmark.reader.output import OutputChunk, iterate_rank_output, warn_of_gap
 from stepmark.reader.retention import keep_readable
 from stepmark.reader.view import CommittedView
 
@@ -23,11 +25,12 @@ ResultT = TypeVar("ResultT")
 
 
 class CheckpointReader:
-    def __init__(self, job: Job, step: int | None) -> None:
+    def __init__(self, job: Job, step: int | None, accepts_lost_output: bool = False) -> None:
         view = job.get_view()
         self.record = view.record
         self.checkpoint = view.find_checkpoint(step)
         self._job = job
+        self._accepts_lost_output = accepts_lost_output
         self._history = History(view.record, self.checkpoint.step)
         view.check_imported()
 
@@ -44,9 +47,12 @@ class CheckpointReader:
 
         return self._job.read(read)
 
-    def iterate_output(self, rank: int) -> Iterator[memoryview]:
-        size = self.checkpoint.parts[rank].output_size
-        return self._job.iterate_output(rank, size, history=self._history)
+    def iterate_output(self, rank: int) -> Iterator[OutputChunk]:
+        size, accepts_loss = self.checkpoint.parts[rank].output_size, self._accepts_lost_output
+        for chunk in iterate_rank_output(self._job, self._history, accepts_loss, rank, 0, size):
+            if isinstance(chunk, OutputSegment):
+                warn_of_gap(chunk)
+            yield chunk
 
     def map_ranks(self, copy_rank: Callable[[int], ResultT], ranks: Sequence[int]) -> list[ResultT]:
         """Call copy_rank in as many threads as fit in memory."""

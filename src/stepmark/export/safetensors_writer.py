@@ -13,13 +13,15 @@ from stepmark.export.destination import open_destination
 from stepmark.export.earlier_files import MANIFEST_NAME, list_earlier_files
 from stepmark.parts.external_directory import ExternalDirectory
 from stepmark.parts.layout import split_part
-from stepmark.quorum.record import LostVariable
+from stepmark.quorum.record import LostVariable, OutputSegment
 
 
-class ExportedFile(msgspec.Struct):
+class ExportedFile(msgspec.Struct, omit_defaults=True):
     name: str
     size: int
     xxh3_64: str
+    lost_ranges: tuple[tuple[int, int], ...] = ()
+    """The start and end, in the rank's emitted output, of each gap that the file omits."""
 
 
 class ExportedRank(msgspec.Struct):
@@ -80,14 +82,20 @@ class _RankExporter:
 
     def _copy_output(self, rank: int) -> ExportedFile | None:
         name, hasher = f"rank-{rank:05d}.output", xxhash.xxh3_64()
+        lost_ranges: list[tuple[int, int]] = []
 
         def iterate_chunks() -> Iterator[memoryview]:
             hasher.reset()  # A retry starts over.
+            lost_ranges.clear()
             for chunk in self.reader.iterate_output(rank):
-                hasher.update(chunk)
-                yield chunk
+                if isinstance(chunk, OutputSegment):
+                    lost_ranges.append((chunk.offset, chunk.offset + chunk.size))
+                else:
+                    hasher.update(chunk)
+                    yield chunk
 
         if not (size := self.reader.checkpoint.parts[rank].output_size):
             return None
         self.directory.write_chunks(name, iterate_chunks)
-        return ExportedFile(name, size, hasher.hexdigest())
+        size -= sum(end - start for start, end in lost_ranges)
+        return ExportedFile(name, size, hasher.hexdigest(), tuple(lost_ranges))

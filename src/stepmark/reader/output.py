@@ -1,18 +1,21 @@
 """Reads the committed output of many ranks concurrently, and yields it in order."""
 
+import sys
 import time
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
 from stepmark.errors import StepmarkError
 from stepmark.protocol.control import FINAL_STATES
-from stepmark.quorum.record import Checkpoint, ControlRecord
+from stepmark.quorum.record import Checkpoint, ControlRecord, OutputSegment, create_gap
 from stepmark.reader.history import History, get_newest_history
 from stepmark.reader.job import Job
-from stepmark.reader.view import CommittedView
+from stepmark.reader.view import CommittedView, LostOutputError
 
 POLL_SECONDS = 0.5
 SILENCE_TIMEOUT_SECONDS = 600.0
@@ -20,6 +23,8 @@ READ_THREAD_COUNT = 16
 MAX_PENDING_COUNT = 4 * READ_THREAD_COUNT
 MAX_PENDING_BYTES = 64 << 20
 """The read-ahead. One segment is read whatever its size."""
+OutputChunk = memoryview | OutputSegment
+"""Bytes of a rank's output, or a gap in it."""
 
 
 class _Range(NamedTuple):
@@ -42,21 +47,55 @@ def follow_views(job: Job) -> Iterator[CommittedView]:
     yield job.get_view(refresh=True)
 
 
+def iterate_rank_output(
+    job: Job, history: History, accepts_loss: bool, rank: int, start: int, end: int
+) -> Iterator[OutputChunk]:
+    """With accepts_loss, yield a gap for each lost segment instead of raising LostOutputError."""
+    while True:
+        try:
+            for data in job.iterate_output(rank, end, start, history):
+                start += len(data)
+                yield data
+        except LostOutputError as error:
+            if not accepts_loss:
+                raise
+            yield (gap := create_gap(rank, start, min(end, error.end_offset)))
+            start += gap.size
+        else:
+            return
+
+
+def warn_of_gap(gap: OutputSegment) -> None:
+    rank, end = gap.stored.key.rank, gap.offset + gap.size
+    sys.stderr.write(f"warning: the output of rank {rank}, bytes {gap.offset} to {end}, is lost\n")
+
+
 def iterate_job_output(
-    job: Job, record: ControlRecord, ranks: Collection[int], after: Checkpoint | None = None
+    job: Job,
+    record: ControlRecord,
+    ranks: Collection[int],
+    after: Checkpoint | None = None,
+    accepts_loss: bool = False,
 ) -> Iterator[memoryview]:
     """Yield the output of ranks between `after` and record's newest checkpoint, in rank order."""
-    ranges, history = _list_ranges(record, ranks, after), get_newest_history(record)
+    ranges = _list_ranges(record, ranks, after)
+    read_range = partial(iterate_rank_output, job, get_newest_history(record), accepts_loss)
     if job.local_dir is None:
-        yield from _read_concurrently(job, history, deque(ranges))
-        return
-    # Local files have no round trips to overlap, and threads would only contend for the GIL.
-    for rank, start, end in ranges:
-        yield from job.iterate_output(rank, end, start, history)
+        chunks = _read_concurrently(read_range, deque(ranges))
+    else:  # Local files have no round trips to overlap, and threads would only contend for the GIL.
+        chunks = (chunk for output_range in ranges for chunk in read_range(*output_range))
+    with closing(chunks):
+        for chunk in chunks:
+            if isinstance(chunk, OutputSegment):
+                warn_of_gap(chunk)
+            else:
+                yield chunk
 
 
-def _read_concurrently(job: Job, history: History, waiting: deque[_Range]) -> Iterator[memoryview]:
-    pending: deque[tuple[_Range, Iterator[memoryview], Future[memoryview]]] = deque()
+def _read_concurrently(
+    read_range: Callable[[int, int, int], Iterator[OutputChunk]], waiting: deque[_Range]
+) -> Generator[OutputChunk]:
+    pending: deque[tuple[_Range, Iterator[OutputChunk], Future[OutputChunk]]] = deque()
     pending_bytes = 0
     executor = ThreadPoolExecutor(READ_THREAD_COUNT, "stepmark-output")
     try:
@@ -65,7 +104,7 @@ def _read_concurrently(job: Job, history: History, waiting: deque[_Range]) -> It
                 rank, start, end = waiting[0]
                 if pending and pending_bytes + end - start > MAX_PENDING_BYTES:
                     break
-                chunks = job.iterate_output(rank, end, start, history)
+                chunks = read_range(rank, start, end)
                 pending.append((waiting.popleft(), chunks, executor.submit(chunks.__next__)))
                 pending_bytes += end - start
             (_, start, end), chunks, first_chunk = pending.popleft()

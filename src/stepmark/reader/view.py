@@ -8,7 +8,19 @@ from stepmark.parts.blocks import BlockView
 from stepmark.parts.download import allocate_buffer, assemble_part, download_object, get_buffer_size
 from stepmark.parts.fragment_source import FragmentSource
 from stepmark.parts.transfer import Transfer
-from stepmark.quorum.record import Checkpoint, ControlRecord, StoredObject, describe_gap
+from stepmark.quorum.record import (
+    Checkpoint,
+    ControlRecord,
+    OutputSegment,
+    StoredObject,
+    describe_gap,
+)
+
+
+class LostOutputError(CorruptionError):
+    """A segment of a rank's output is lost, and not just unreachable."""
+
+    end_offset = 0
 
 
 @dataclass(frozen=True)
@@ -71,10 +83,18 @@ class CommittedView:
         """Return rank's output from offset to the end of the segment that holds it."""
         for segment in self.record.outputs.get(rank, ()):
             if segment.offset <= offset < segment.offset + segment.size:
-                if segment.is_gap:
-                    raise CorruptionError(describe_gap(segment))
-                return self.read_object(segment.stored)[offset - segment.offset : segment.size]
+                return self._read_segment(segment)[offset - segment.offset : segment.size]
         raise StepmarkError(f"the output of rank {rank} was rolled back below offset {offset}")
+
+    def _read_segment(self, segment: OutputSegment) -> memoryview:
+        try:
+            if segment.is_gap:
+                raise CorruptionError(describe_gap(segment))
+            return self.read_object(segment.stored)
+        except CorruptionError as cause:
+            error = LostOutputError(f"{cause}; to read the rest, pass --accept-lost-output")
+            error.end_offset = segment.offset + segment.size
+            raise error from cause
 
     def _fill_view(self, stored: StoredObject, view: BlockView) -> list[bytes]:
         if isinstance(self.source, Archive):

@@ -1,10 +1,12 @@
 """A commit names no object that was damaged before it."""
 
+import json
 import shutil
 
 import pytest
 
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
+from tests.cluster.faults.fault_job import compute_expected_outputs
 from tests.cluster.faults.scenario import STOPPED_EXIT_CODE, flip_bit, truncate_file
 from tests.cluster.harness import run_command
 
@@ -63,17 +65,32 @@ def test_lost_output_stops_the_job_until_it_is_accepted(scenario):
     assert scenario.launch_and_commit(accept_lost_output=True).committed_step > step
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_output_after_an_accepted_loss_is_readable(scenario):
+def test_output_after_an_accepted_loss_is_readable(scenario, tmp_path):
     scenario.configure_job(state_bytes=1 << 14, output_bytes=OUTPUT_SEGMENT_BYTES // 4)
     scenario.launch_and_commit()
     scenario.stop_and_check()
-    for path in scenario.list_fragment_paths(scenario.read_record().outputs[1][0].stored):
+    segment = scenario.read_record().outputs[1][0]
+    for path in scenario.list_fragment_paths(segment.stored):
         path.unlink()
     scenario.launch_and_commit(accept_lost_output=True)
     run_command("stop", "--dir", scenario.run_dir)
     scenario.wait(STOPPED_EXIT_CODE)
-    assert run_command("output", "--rank", 1, "--dir", scenario.run_dir, check=False).stdout
+    step = scenario.read_record().get_committed_step()
+    expected = compute_expected_outputs(scenario.settings, 2, step)[1][segment.size :]
+    archive, export, option = tmp_path / "archive", tmp_path / "export", "--accept-lost-output"
+    run_command("archive", archive, "--dir", scenario.run_dir, option)
+    for source in (("--dir", scenario.run_dir), ("--archive", archive)):
+        refusal = run_command("output", "--rank", 1, *source, check=False)
+        assert (refusal.returncode, refusal.stdout) == (1, b"")
+        result = run_command("output", "--rank", 1, *source, option)
+        assert f"rank 1, bytes 0 to {segment.size}, is lost".encode() in result.stderr
+        run_command("export", export, "--overwrite", *source, option)
+        is_identical = result.stdout == (export / "rank-00001.output").read_bytes() == expected
+        assert expected and is_identical  # A diff of megabytes would take minutes.
+        entry = json.loads((export / "manifest.json").read_text())["ranks"][1]["output"]
+        assert (entry["size"], entry["lost_ranges"]) == (len(expected), [[0, segment.size]])
+    shutil.rmtree(scenario.run_dir)
+    assert scenario.launch_and_commit(from_archive=archive).committed_step > step
 
 
 def test_archive_with_a_gap_reports_it_and_resumes(scenario, tmp_path):
