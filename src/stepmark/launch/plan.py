@@ -6,7 +6,8 @@ import os
 import resource
 import secrets
 import socket
-from contextlib import ExitStack, closing
+import time
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from stepmark.files import create_directory, lock_directory, replace_file
 from stepmark.launch.access import check_token_file, claim_run_directory
 from stepmark.protocol.config import JobConfig, NodeConfig, Role, split_target
 from stepmark.protocol.gate import create_gate
+from stepmark.reader.client import ControlClient
 from stepmark.reader.lease import DirectoryLease
 from stepmark.reader.run_directory import (
     CREATED_NAME,
@@ -38,6 +40,8 @@ LOOPBACK = "127.0.0.1"
 MAX_COPY_THREADS = 4
 PORT_TIMEOUT_SECONDS = 10.0
 """The workers of a killed launcher hold its ports until the kernel has freed their memory."""
+RELEASE_TIMEOUT_SECONDS = 90.0
+"""Longer than a launcher's waits for other machines after the job's end."""
 
 
 @dataclass
@@ -180,6 +184,7 @@ def plan_machine(
     """The coordinator listens on `port`, the storage node on the next, then one per agent."""
     check_token_file(options.token_file)
     check_token_strength(options.token_file, options.credentials.job_name)
+    _wait_for_previous_launcher(run_dir)
     run_dir, lease = _prepare_directory(resources, run_dir, job)
     # With --from-archive, a machine that stores nothing may join its job's successor.
     job_id = read_job_id(run_dir) if options.has_storage or job.archive_url is None else 0
@@ -212,6 +217,35 @@ def plan_machine(
     plan.add_gate()
     plan.finalize_nodes(options.join, options.token_file)
     return plan
+
+
+def _wait_for_previous_launcher(run_dir: Path) -> None:
+    """A `node` command holds run_dir after `stop` has returned, until the coordinators exit."""
+    deadline, has_warned = time.monotonic() + RELEASE_TIMEOUT_SECONDS, False
+    with suppress(UsageError, OSError):  # _prepare_directory reports an unusable run_dir.
+        info = read_launch_info(run_dir)
+        if info.is_local or not _is_locked(run_dir):
+            return
+        credentials, job_id = info.load_credentials(), read_job_id(run_dir)
+        with closing(ControlClient(info.coordinators, credentials, job_id=job_id)) as client:
+            while _is_locked(run_dir) and time.monotonic() < deadline:
+                status = client.get_status(include_nodes=False)
+                if status and status.state == "running":
+                    return
+                if not has_warned:
+                    logging.getLogger(__name__).warning(
+                        "waiting for another `node` command to release %s", run_dir
+                    )
+                has_warned = True
+                time.sleep(0.1)
+
+
+def _is_locked(run_dir: Path) -> bool:
+    try:
+        os.close(lock_directory(run_dir))
+    except UsageError:
+        return True
+    return False
 
 
 def _merge_failure_domains(run_dir: Path, options: MachineOptions) -> dict[str, str]:
