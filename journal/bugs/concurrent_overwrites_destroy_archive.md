@@ -5,7 +5,7 @@
 **Cause.** Each command took the other's objects for obsolete. Objects were named by digest alone, so a paused command could also delete a file
 that a later one had written again. A first fix added checks around the deletions, which only reported the damage.
 
-**Fix.** It needs no lock and no conditional write. Each command's objects and temporary record have a random suffix. Before its record, a command writes a marker
+**Fix.** It needs no lock and no conditional write. Each overwrite's objects and temporary record have a random suffix. Before its record, a command writes a marker
 file, and gives up if the record has changed since its start. After its record, it deletes older objects, except those of a command with a
 marker. Of two commands, one therefore sees the other's marker or record. The record already had a field for the suffix, so readers are unchanged.
 

@@ -1,7 +1,8 @@
 """Writes a checkpoint and its output in the archive format of parts/archive.py.
 
 Concurrent commands need no lock, given that a listing shows every completed write:
-- The names of a command's objects end with a random suffix, so only its own record names them.
+- With overwrite, the names of a command's objects end with a random suffix, so only its own record
+  names them. Without it, the destination was empty, and the command deletes no object.
 - A command writes a marker file, and then its record, unless the record has changed since its
   start. It then deletes the marker.
 - A command deletes older objects only if, after it has written its record, their command has no
@@ -47,13 +48,15 @@ from stepmark.quorum.record import (
 )
 
 _OBJECT_PATTERN = re.compile(r"[0-9a-f]{32}(\.0-0-0-0-\d+)?", re.ASCII)
-"""parse_copy_id returns COMMAND_COPY for these names. Earlier releases wrote no suffix."""
+"""parse_copy_id returns COMMAND_COPY for these names."""
 _MARKER_NAME = "publishing"
 
 
 def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> ControlRecord:
     """An earlier archive at url stays usable until the new record replaces its record."""
-    suffix = f".0-0-0-0-{secrets.randbits(62)}"
+    command_id = secrets.randbits(62)
+    suffix = f".0-0-0-0-{command_id}" if overwrite else ""
+    marker = f"{OBJECT_DIRECTORY}/{_MARKER_NAME}{suffix}_{command_id}"
     with ExitStack() as cleanup:
         with reader.hold_lease():
             directory = open_destination(url, overwrite)
@@ -63,27 +66,27 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
                 )
             earlier_record = _read_encoded_record(directory)
             initial_sizes = directory.list_sizes(OBJECT_DIRECTORY) if overwrite else {}
-            cleanup.callback(_delete_own_files, url, suffix)
+            cleanup.callback(_delete_own_files, url, command_id)
             archiver = _RankArchiver(reader, directory, suffix)
             copies = reader.map_ranks(archiver.copy_rank, reader.list_ranks())
         archive, record = Archive(directory), _create_record(reader, copies, suffix)
         obsolete = _list_obsolete_files(archive, earlier_record, initial_sizes)
-        directory.write(marker := f"{OBJECT_DIRECTORY}/{_MARKER_NAME}{suffix}", b"\n")
+        directory.write(marker, b"\n")
         sizes = directory.list_sizes(OBJECT_DIRECTORY)
         if _read_encoded_record(directory) != earlier_record:
             raise _create_conflict_error(directory)
         archive.check_sizes(record.iterate_objects(), sizes)
         cleanup.pop_all()  # A write that fails may still have replaced the record.
     try:
-        writer = open_external_directory(url, partial_suffix=suffix + PARTIAL_SUFFIX)
+        writer = open_external_directory(url, partial_suffix=f".{command_id}{PARTIAL_SUFFIX}")
         writer.write(RECORD_NAME, encode_envelope(record))
     finally:
         with suppress(OSError):  # A bucket may forbid deletion.
             directory.delete(marker)
-    names = directory.list_sizes(OBJECT_DIRECTORY)
+    marker_stems = {name.rpartition("_")[0] for name in directory.list_sizes(OBJECT_DIRECTORY)}
     _check_published(archive, record)
     for name, other_suffix in obsolete.items():
-        if _MARKER_NAME + other_suffix not in names:
+        if _MARKER_NAME + other_suffix not in marker_stems:
             directory.delete(f"{OBJECT_DIRECTORY}/{name}")
     _check_published(archive, record)
     return record
@@ -108,12 +111,12 @@ def _read_encoded_record(directory: ExternalDirectory) -> bytes:
     return bytes(encoded)
 
 
-def _delete_own_files(url: str, suffix: str) -> None:
+def _delete_own_files(url: str, command_id: int) -> None:
     """Repeated failures must not fill the store. The next overwrite deletes any remainder."""
     with suppress(OSError):
         directory = open_external_directory(url, max_retries=0)
         for name in directory.list_sizes(OBJECT_DIRECTORY):
-            if name.endswith(suffix):
+            if name.endswith((f"-{command_id}", f"_{command_id}")):
                 directory.delete(f"{OBJECT_DIRECTORY}/{name}")
 
 

@@ -1,7 +1,7 @@
 """An archive: a copy of a job off the cluster, in a directory or under an fsspec URL.
 
 Its record is a control record with no holders, and is written last. Each object that it names is
-one file under objects/. `stepmark archive` writes `record` and `objects/DIGEST.SUFFIX`. A job that
+one file under objects/. `stepmark archive` writes `record` and `objects/DIGEST*`. A job that
 archives itself adds the CopyId to each name, and readers use the record with the highest one.
 """
 

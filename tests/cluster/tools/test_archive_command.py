@@ -205,15 +205,18 @@ def test_overwrite_keeps_a_file_of_the_user_that_is_named_like_an_object(
     assert path.exists()
 
 
-def test_object_that_the_store_damages_fails_the_command(finished_run_dir, tmp_path, monkeypatch):
+@pytest.mark.parametrize("options", [(), ("--overwrite",)])
+def test_object_that_the_store_damages_fails_the_command(
+    finished_run_dir, tmp_path, monkeypatch, options
+):
     write_file = _LocalDirectory.write
     monkeypatch.setattr(
         _LocalDirectory, "write", lambda self, name, data: write_file(self, name, bytes(len(data)))
     )
     with pytest.raises(stepmark.CorruptionError, match="does not match its digest"):
-        read_command_output("archive", tmp_path, "--dir", finished_run_dir)
+        read_command_output("archive", tmp_path, "--dir", finished_run_dir, *options)
     assert not (tmp_path / "record").exists()
-    assert not list(tmp_path.glob("objects/*"))
+    assert not (options and list(tmp_path.glob("objects/*")))
 
 
 def test_overwrite_keeps_the_objects_of_a_command_that_has_replaced_its_record(
@@ -284,9 +287,10 @@ def test_overwrite_keeps_an_archive_that_is_written_during_its_deletions(
     assert read_archive_record(str(tmp_path)).get_committed_step() == STEP_COUNT
 
 
+@pytest.mark.parametrize("options", [(), ("--overwrite",)])
 @pytest.mark.parametrize("has_marker", [False, True])
 def test_overwrite_keeps_the_objects_of_a_command_only_if_that_may_write_its_record(
-    finished_run_dir, tmp_path, monkeypatch, has_marker
+    finished_run_dir, tmp_path, monkeypatch, has_marker, options
 ):
     command = ("archive", tmp_path, "--dir", finished_run_dir, "--overwrite")
     step, write_file = find_middle_step(finished_run_dir), _LocalDirectory.write
@@ -298,7 +302,7 @@ def test_overwrite_keeps_the_objects_of_a_command_only_if_that_may_write_its_rec
 
     monkeypatch.setattr(_LocalDirectory, "write", run_other_command_and_write)
     with nullcontext() if has_marker else pytest.raises(stepmark.StepmarkError, match="another"):
-        read_command_output(*command, "--step", step)
+        read_command_output(*command[:-1], *options, "--step", step)
     expected_step = step if has_marker else STEP_COUNT
     assert read_archive_record(str(tmp_path)).get_committed_step() == expected_step
     run_command(*command)
