@@ -1,11 +1,18 @@
-Status: open
+Status: open for a computed default.
 
-# An assignment that never runs makes a constant `setdefault` a lost variable
+# An assignment that never runs made a constant `setdefault` a lost variable
 
 **Found by** the tester of the last client fixes, a model. The recovery was refused, with the variable's name. Release 0.3.0 passes.
 
 **Cause.** [The check](environment_read_through_setdefault_lost.md) reads the job's code, and does not know which assignments ran.
 
-**Why it is open.** No fix was attempted. The earlier bug was worse, because it lost a value silently.
+**Fix.** A variable that the loop has added is not named while it has the literal default that all of its `setdefault` calls
+pass, if nothing else reads it. A new process then gets the same value. Any other value is named. The test of that
+showed that Python 3.11 missed the assignment `os.environ.update(KEY=...)`, which now counts too.
 
-**Test.** `test_constant_default_is_not_named_if_its_assignment_never_runs`, which is expected to fail.
+**Left.** A computed default is still named. It may differ in a later step, and then a resume would lose the first one silently.
+
+**Test.** `test_constant_default_is_not_named_if_its_assignment_never_runs` and the two tests after it in
+`tests/unit/state/test_hidden_progress.py`. The last is expected to fail.
+
+**Cost.** None.

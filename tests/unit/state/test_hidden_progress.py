@@ -117,9 +117,6 @@ def test_setdefault_reads_an_assigned_variable_only_if_its_result_is_used(monkey
     assert list_lost_names(train) == ["os.environ.STEPMARK_TEST_READ"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="unexecuted_assignment_refuses_setdefault"
-)
 def test_constant_default_is_not_named_if_its_assignment_never_runs(monkeypatch):
     def train(worker):
         for step in worker.steps(state := {}):
@@ -129,7 +126,47 @@ def test_constant_default_is_not_named_if_its_assignment_never_runs(monkeypatch)
 
     monkeypatch.setenv("STEPMARK_TEST_" + (name := "CACHE"), "")
     monkeypatch.delenv(f"STEPMARK_TEST_{name}")
-    assert list_lost_names(train) == []
+    LocalWorker(6, [5]).run_job(train)
+
+
+def test_default_is_named_if_a_new_process_would_get_another_value(monkeypatch):
+    def train(worker):
+        os.environ["STEPMARK_TEST_RESET"] = "initial"
+        for step in worker.steps(state := {}):
+            state["late"] = os.environ.setdefault("STEPMARK_TEST_LATE", "a")
+            state["reset"] = os.environ.setdefault("STEPMARK_TEST_RESET", "a")
+            state["computed"] = os.environ.setdefault("STEPMARK_TEST_COMPUTED", "a" * (step + 1))
+            state["read"] = os.getenv("STEPMARK_TEST_READ")
+            state["default"] = os.environ.setdefault("STEPMARK_TEST_READ", "a")
+            if step == 0:
+                os.environ.setdefault("STEPMARK_TEST_TWICE", "b")
+            state["twice"] = os.environ.setdefault("STEPMARK_TEST_TWICE", "a")
+            if step == 3:
+                os.environ["STEPMARK_TEST_LATE"], os.environ["STEPMARK_TEST_RESET"] = "b", "a"
+            if step < 0:
+                os.environ.update(STEPMARK_TEST_TWICE="", STEPMARK_TEST_COMPUTED="")
+                os.environ["STEPMARK_TEST_READ"] = ""
+
+    keys = [f"STEPMARK_TEST_{name}" for name in ("COMPUTED", "LATE", "READ", "RESET", "TWICE")]
+    for index in range(len(keys)):  # A variable that holds a key would count as a read.
+        monkeypatch.setenv(keys[index], "")
+        monkeypatch.delenv(keys[index])
+    assert list_lost_names(train) == [f"os.environ.{key}" for key in keys]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostVariablesError, reason="unexecuted_assignment_refuses_setdefault"
+)
+def test_computed_default_is_not_named_if_its_assignment_never_runs(monkeypatch):
+    def train(worker):
+        for step in worker.steps(state := {}):
+            if step < 0:
+                os.environ["STEPMARK_TEST_PATH"] = "other"
+            state["path"] = os.environ.setdefault("STEPMARK_TEST_PATH", os.getcwd())
+
+    monkeypatch.setenv("STEPMARK_TEST_" + (name := "PATH"), "")
+    monkeypatch.delenv(f"STEPMARK_TEST_{name}")
+    LocalWorker(6, [5]).run_job(train)
 
 
 def test_key_of_an_environment_update_is_named_only_if_the_job_reads_it(monkeypatch):
