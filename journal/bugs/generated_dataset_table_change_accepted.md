@@ -8,8 +8,8 @@ over 1 MiB.
 
 **Fix.** It covers up to 1,024 rows of a table or column of pandas, Polars or pyarrow, and 1 MiB of a tensor's elements.
 
-**Not covered.** The unsampled rows, object arrays, pandas' extension arrays outside a table, and the tables of other
-libraries, such as `datasets`. Polars has no test.
+**Not covered.** The unsampled rows, and the tables of other libraries, except for those of
+[a later fix](generated_dataset_object_table_accepted.md). Polars has no test.
 
 **Test.** `test_generated_dataset_is_refused_only_if_its_table_has_changed`. The tester's script passes.
 

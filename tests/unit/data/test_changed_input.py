@@ -1,6 +1,7 @@
 """A resume with other input applies each remaining record once, or is refused."""
 
 import json
+import sys
 from collections import Counter
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -16,6 +17,7 @@ from tests.unit.data.support import ThreadGroup, simulate_process_restart
 from tests.unit.data.test_compositions import create_documents, create_numbers, property_settings
 
 REFUSAL = "would skip some records and repeat others.*--allow-change order: it starts epoch"
+STORED_DIGESTS = Path(__file__).parents[2] / "fixtures/function_digests_7c01453.json"
 
 
 @dataclass
@@ -284,6 +286,11 @@ def test_edit_that_does_not_reach_the_function_of_a_generated_dataset_is_accepte
     [
         "pandas.DataFrame({'key': keys, 'name': keys.astype(str)})",
         "pandas.Series(keys, index=keys / 2)",
+        "pandas.array(keys, 'Int64')",
+        "numpy.array(keys.astype(str), object).reshape(100, -1).T",
+        "numpy.array([keys[:10], keys[10:]], object)",
+        "datasets.Dataset.from_dict({'key': keys}).with_transform(lambda _: 1 / 0)",
+        "datasets.Dataset.from_dict({'key': numpy.sort(keys)}).select(keys)",
         "pyarrow.table({'key': keys})",
         "pyarrow.chunked_array([keys[:50], keys[50:]])",
         "torch.from_numpy(keys).reshape(100, -1).T",
@@ -308,13 +315,42 @@ def test_generated_dataset_is_refused_only_if_its_table_has_changed(expression, 
     assert job.step == 20
 
 
+@pytest.mark.parametrize("library", ["numpy", "torch"])
+def test_contents_of_a_scratch_tensor_may_change(library):
+    def create_dataset(buffer_value, table_value):
+        return create_generated_mix(
+            f"from {library} import add, full\n"
+            f"buffer, table = full([2**19], {buffer_value}), full([2**19], {table_value})\n"
+            "function = lambda ids: add(table, 1, out=buffer)[ids].tolist()"
+        )
+
+    job = Job(world_size=1)
+    job.run_steps(create_dataset(1, 7), 5, max_steps=2)
+    job.run_steps(create_dataset(2, 7), 5, ["args"], max_steps=2)  # It computes no batch.
+    with pytest.raises(MismatchError, match="--allow-change dataset"):
+        job.run_steps(create_dataset(1, 9), 5, ["args"])
+    job.run_steps(create_dataset(3, 7), 5, ["args"])
+    assert job.step == 20
+
+
 @pytest.mark.xfail(strict=True, raises=MismatchError, reason="scratch_tensor_refuses_extension")
-def test_contents_of_a_scratch_tensor_may_change():
+def test_contents_of_a_buffer_that_no_batch_has_used_may_change():
     source = (
-        "import torch\nbuffer = torch.full([2**19], {})\n"
-        "function = lambda ids: buffer.zero_()[ids].tolist()"
+        "import numpy\nbuffer = numpy.full(9, {})\n"
+        "function = lambda ids: numpy.abs(ids, out=buffer).copy() if len(ids) == 9 else ids"
     )
     job = Job(world_size=1)
     job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
     job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
+
+
+@pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the digests cover 3.11's bytecode")
+@pytest.mark.parametrize(("source", "digest"), json.loads(STORED_DIGESTS.read_text()).items())
+def test_stored_function_digest_is_accepted_only_for_its_function(source, digest):
+    job = Job(world_size=1)
+    job.run_steps(create_generated_mix(source), 5, max_steps=2)
+    job.cursors[0]["function_digest"] = digest
+    with pytest.raises(MismatchError, match="--allow-change dataset"):
+        job.run_steps(create_generated_mix(f"{source} + 1"), 5, ["code"])
+    job.run_steps(create_generated_mix(source), 5, ["args"])
     assert job.step == 20
