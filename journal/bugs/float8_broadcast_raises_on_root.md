@@ -11,5 +11,4 @@ float8.
 
 **Test.** `test_small_float8_tensors_are_transferred` in `tests/cluster/pytorch/test_process_group.py`.
 
-**Cost.** These calls do not notice ranks that mix float8 formats or uint8. By reading, other dtypes that NumPy lacks,
-such as complex32, still raise only on the sender.
+**Cost.** These calls do not notice ranks that mix float8 formats or uint8.

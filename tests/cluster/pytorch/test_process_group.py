@@ -35,6 +35,11 @@ def test_small_float8_tensors_are_transferred(cluster):
     cluster.wait(exit_code=0)
 
 
+def test_small_complex32_tensors_are_transferred(cluster):
+    GatedRun(cluster, f"{JOBS}:transfer_complex32_tensors", workers=2, restart_limit=1).start()
+    cluster.wait(exit_code=0)
+
+
 def test_invalid_collective_is_the_users_exception(cluster):
     GatedRun(cluster, f"{JOBS}:reduce_unsupported_dtype", workers=1, restart_limit=1).start()
     assert "a tensor of dtype torch.float8_e5m2" in cluster.wait(exit_code=1).read_log()

@@ -113,15 +113,22 @@ def reduce_unsupported_dtype(worker):
 
 
 def transfer_float8_tensors(worker):
+    transfer_tensors(worker, torch.arange(4.0).reshape(2, 2).T.to(torch.float8_e4m3fn))
+
+
+def transfer_complex32_tensors(worker):
+    transfer_tensors(worker, (torch.arange(4.0) + 2j).to(torch.complex32).reshape(2, 2).T.conj())
+
+
+def transfer_tensors(worker, expected):
     init_process_group(worker)
-    expected = torch.arange(4.0).reshape(2, 2).T.to(torch.float8_e4m3fn)
     is_root = worker.rank == 0
     calls = [
         lambda tensor: dist.broadcast(tensor, 0),
-        lambda tensor: dist.scatter(tensor, [expected] * 2 if is_root else None),
+        lambda tensor: dist.scatter(tensor, [expected.clone()] * 2 if is_root else None),
         lambda tensor: dist.send(tensor, 1) if is_root else dist.recv(tensor, 0),
     ]
     for batch in worker.steps({}, TorchLoader(StatefulDataLoader([worker.rank] * len(calls)))):
         tensor = expected.clone() if is_root else torch.zeros_like(expected)
         calls[batch.step](tensor)
-        assert torch.equal(tensor.float(), expected.float())
+        assert torch.equal(tensor.cfloat(), expected.cfloat())

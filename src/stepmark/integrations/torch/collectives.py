@@ -87,7 +87,8 @@ class TensorCollectives:
         self._check_count(outputs)
         if len({output.data_ptr() for output in outputs}) < len(outputs) and tensor.numel():
             # A received share would overwrite the one that is being sent. Gloo keeps the last.
-            for output, value in zip(outputs, self._gather_values(tensor), strict=True):
+            values = self._gather_values(view_transferable_tensor(tensor))
+            for output, value in zip(outputs, values, strict=True):
                 write_tensor(output, value)
             return
         write_tensor(outputs[self._group.rank], tensor)
@@ -134,14 +135,20 @@ class TensorCollectives:
 
 
 def view_transferable_tensor(tensor: torch.Tensor) -> torch.Tensor:
-    """View float8 elements, which NumPy lacks, as uint8. `write_tensor` accepts that view."""
-    is_float8 = tensor.itemsize == 1 and tensor.is_floating_point()
-    return tensor.data.view(torch.uint8) if is_float8 else tensor
+    """View float8 and complex32, which NumPy lacks, as integers. `write_tensor` accepts that."""
+    dtype = _get_transfer_dtype(tensor)
+    return tensor if dtype == tensor.dtype else tensor.data.resolve_conj().view(dtype)
+
+
+def _get_transfer_dtype(tensor: torch.Tensor) -> torch.dtype:
+    if tensor.itemsize == 1 and tensor.is_floating_point():
+        return torch.uint8
+    return torch.int32 if tensor.itemsize == 4 and tensor.is_complex() else tensor.dtype
 
 
 def write_tensor(output: torch.Tensor, value: torch.Tensor) -> None:
-    if value.dtype == torch.uint8:
-        output = view_transferable_tensor(output)
+    if output.dtype != value.dtype == _get_transfer_dtype(output):
+        value = value.view(output.dtype)
     _check_match(output, value)
     output.data.copy_(value.reshape(output.shape))
 
