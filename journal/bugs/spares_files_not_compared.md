@@ -10,8 +10,12 @@ since a shared file system may have grown, and then raises `DataError`, which mo
 that module-level code or only some ranks open. Probes run in batches, so a dataset for each rank needs few rounds.
 
 **Remaining cases.** URLs, since the credentials and endpoint may exist only inside the job's function; jobs with
-0.3.0's input rules; machines that join later or take over two failure timeouts; and a machine with fewer files, of
-which the rank lacks one. That would need the names in each report.
+0.3.0's input rules; machines that join later or take over two failure timeouts; and a machine with
+[fewer files](smaller_spare_shard_left_out.md) than a rank that has over 16,384.
+
+No check can cover a late machine: it may start after the job has finished, and its extra file cannot be told from one that was
+added during the launch, which the launch must ignore. A spare cannot list a URL without running the job's function, which may
+set the endpoint. With its own defaults it would query another store.
 
 **Test.** `tests/cluster/acceptance/test_spare_copies.py`, `tests/unit/coordinator/test_spare_listings.py` and
 `tests/unit/data/test_launch_lists.py`, which has the expected failure for URLs. The script holds, also at module level.

@@ -33,6 +33,8 @@ class ListingProbe(Struct, frozen=True, array_like=True):
     directory_matcher: str
     includes_ranks: bool = False
     """Not all ranks open the dataset together, so their machines list it like the spares."""
+    name_hashes: bytes = b""
+    """Four bytes for each of the requester's files. Empty if it has too many."""
 
 
 class ListingTotals(Struct, frozen=True, array_like=True, order=True):
@@ -40,3 +42,5 @@ class ListingTotals(Struct, frozen=True, array_like=True, order=True):
     total_bytes: int = 0
     machine: str = ""
     names_digest: bytes = b""
+    other_name: bytes = b""
+    """The encoded name of a file that the probe's name_hashes lack, if there is one."""

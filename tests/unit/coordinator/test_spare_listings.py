@@ -29,8 +29,8 @@ class Cluster:
         probe = ListingProbe(key, (), "", includes_ranks)
         self.agents[rank].file_list_requests = (FileListRequest(key, probe=probe),)
 
-    def answer_probes(self, index, file_count, names=b""):
-        totals = ListingTotals(file_count, 0, str(index), names)
+    def answer_probes(self, index, file_count, names=b"", other_name=b""):
+        totals = ListingTotals(file_count, 0, str(index), names, other_name)
         keys = [probe.key for probe in self.listings.select_probes(str(index))]
         self.agents[index].spare_listing = SpareListing(1, dict.fromkeys(keys, totals))
 
@@ -58,6 +58,15 @@ def test_result_has_two_listings_if_the_names_differ():
     for index, names in enumerate([b"a", b"b", b"b"]):
         cluster.answer_probes(index, 3, names)
     assert cluster.get_machines() == {"key": ["2", "0"]}
+
+
+def test_result_has_the_smallest_listing_if_only_that_has_another_name():
+    cluster = Cluster()
+    cluster.request_probe(0, "key", includes_ranks=True)
+    cluster.get_machines()
+    for index, other_name in enumerate([b"", b"", b"extra"]):
+        cluster.answer_probes(index, 3 - index, bytes([index]), other_name)
+    assert cluster.get_machines() == {"key": ["0", "1", "2"]}
 
 
 def test_silent_agent_delays_only_the_first_dataset():

@@ -12,7 +12,7 @@ import pytest
 from stepmark.data import JsonlDataset
 from stepmark.data.index import indexing, spare_copies
 from stepmark.errors import DataError
-from stepmark.quorum.file_lists import ListingProbe, ListingTotals
+from stepmark.quorum.file_lists import ListingTotals
 from tests.unit.data.support import (
     MemoryFileLists,
     ThreadGroup,
@@ -154,9 +154,13 @@ def create_launch_with_spare(tmp_path, edit_spare):
     """The spare's copy is that of the ranks after edit_spare(directory)."""
     write_jsonl_shards(tmp_path / "data", SIZES)
     edit_spare(shutil.copytree(tmp_path / "data", tmp_path / "spare"))
-    probe = ListingProbe("", (f"{tmp_path}/spare/*.jsonl",), "")
+
+    def list_spares(probe, _rank_count):
+        probe = msgspec.structs.replace(probe, patterns=(f"{tmp_path}/spare/*.jsonl",))
+        return (spare_copies.list_probed_files(probe, "other"),)
+
     launch = Launch(tmp_path)
-    launch.file_lists.list_spares = lambda *_: (spare_copies.list_probed_files(probe, "other"),)
+    launch.file_lists.list_spares = list_spares
     return launch
 
 
@@ -170,6 +174,20 @@ def test_spare_with_as_many_files_of_other_names_is_reported(tmp_path):
     launch = create_launch_with_spare(tmp_path, lambda d: (d / "001.jsonl").rename(d / "5.jsonl"))
     with pytest.raises(DataError, match="but files of other names on the machine other"):
         launch.open_dataset("a")
+
+
+@pytest.mark.parametrize("name", ["001.jsonl", "003.jsonl"])
+def test_spare_with_fewer_files_is_reported_only_if_the_rank_lacks_one(tmp_path, name):
+    def edit_spare(directory):
+        (directory / "000.jsonl").unlink()
+        (directory / "001.jsonl").rename(directory / name)
+
+    launch = create_launch_with_spare(tmp_path, edit_spare)
+    if name == "001.jsonl":
+        assert launch.open_dataset("a")[1] == SIZES
+    else:
+        with pytest.raises(DataError, match="but files of other names on the machine other"):
+            launch.open_dataset("a")
 
 
 @pytest.mark.parametrize("name", ["002.jsonl", "003.jsonl"])

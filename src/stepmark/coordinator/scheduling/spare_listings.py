@@ -61,4 +61,5 @@ class SpareListings:
 def _select_largest(listings: list[ListingTotals]) -> tuple[ListingTotals, ...]:
     """Of two listings with different names, at least one differs from the requester's."""
     by_names = {listing.names_digest: listing for listing in sorted(listings)}
-    return tuple(sorted(by_names.values(), reverse=True)[:2])
+    ordered = sorted(by_names.values(), reverse=True)
+    return (*ordered[:2], *[listing for listing in ordered[2:] if listing.other_name][:1])

@@ -4,6 +4,7 @@ import os
 import time
 
 import xxhash
+from msgspec.structs import replace
 
 from stepmark.data.files.directories import match_parquet_directory, match_saved_directory
 from stepmark.data.files.file_systems import create_shard_files
@@ -15,6 +16,7 @@ from stepmark.quorum.file_lists import ListingProbe, ListingTotals
 
 INITIAL_DIRECTORY = os.path.join(os.getcwd(), "")
 _PROCESS_START_TIME = time.time()
+MAX_HASHED_NAMES = 16_384
 _MATCHERS = {each.__name__: each for each in (match_parquet_directory, match_saved_directory)}
 
 
@@ -31,18 +33,21 @@ def check_spare_copies(
     if all(_is_new_entry(files, file) for file in listed):
         return
     patterns = ((files.root + each).removeprefix(INITIAL_DIRECTORY) for each in files.patterns)
-    probe = ListingProbe(key, tuple(patterns), files.matcher_name)
+    hashes = b"".join(map(_hash_name, listed)) if len(listed) <= MAX_HASHED_NAMES else b""
+    probe = ListingProbe(key, tuple(patterns), files.matcher_name, name_hashes=hashes)
     own = _compute_totals(listed, "")
     others = context.file_lists.list_spares(probe, context.world_size)
-    if not (others := tuple(other for other in others if _has_more_data(other, own))):
+    if not (others := tuple(o for o in others if o.other_name or _has_more_data(o, own))):
         return
     # On a shared file system, the other machine may have seen a file that was added meanwhile.
-    own = _compute_totals(files.list_files(), "")
+    own = _compute_totals(current := files.list_files(), "")
+    own_names = {b"", *(file.encoded_name for file in current)}
     is_rewritten = any(_is_new_entry(files, file) for file in listed)
     for other in others:
-        if other.file_count > own.file_count if is_rewritten else _has_more_data(other, own):
+        has_more = other.other_name not in own_names or _has_more_data(other, own)
+        if other.file_count > own.file_count if is_rewritten else has_more:
             difference = f"{other.file_count} with {other.total_bytes}"
-            if other.file_count == own.file_count and other.names_digest != own.names_digest:
+            if other.file_count <= own.file_count and other.names_digest != own.names_digest:
                 difference = "files of other names"
             raise DataError(
                 f"{files.get_path(files.patterns[0])!r} has {own.file_count} files with "
@@ -62,9 +67,16 @@ def list_probed_files(probe: ListingProbe, machine: str) -> ListingTotals:
     patterns = [os.path.join(INITIAL_DIRECTORY, pattern) for pattern in probe.patterns]
     try:
         files = create_shard_files(patterns, None, _MATCHERS.get(probe.directory_matcher))
-        return _compute_totals(files.list_files(), machine)
+        listed = files.list_files()
     except (DataError, OSError):
         return ListingTotals()
+    hashes = {probe.name_hashes[i : i + 4] for i in range(0, len(probe.name_hashes), 4)}
+    names = (file.encoded_name for file in listed if hashes and _hash_name(file) not in hashes)
+    return replace(_compute_totals(listed, machine), other_name=next(names, b""))
+
+
+def _hash_name(file: ShardFile) -> bytes:
+    return xxhash.xxh32_digest(file.encoded_name)
 
 
 def is_new_file(files: ShardFiles, file: ShardFile) -> bool:
