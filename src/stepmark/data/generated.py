@@ -1,5 +1,8 @@
 """Datasets whose records come from a function of their ids."""
 
+import os
+import threading
+import weakref
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Protocol, runtime_checkable
 
@@ -8,12 +11,21 @@ import xxhash
 
 from stepmark.data.arguments import check_integer
 from stepmark.data.global_draws import call_user_code
-from stepmark.data.layout import MAX_BLOCK_COUNT, DatasetLayout, IntArray, compute_starts, divide_up
+from stepmark.data.layout import (
+    MAX_BLOCK_COUNT,
+    DatasetLayout,
+    IntArray,
+    RecordReader,
+    compute_starts,
+    divide_up,
+)
 from stepmark.errors import UsageError
 
 MAX_RECORD_COUNT = 2**40
 MAX_SHARD_COUNT = 2**22
 _MIN_BLOCK_RECORDS = 1024
+_read_locks = weakref.WeakValueDictionary[tuple[int, int], Any]()
+"""By process and dataset id. The threads of two loaders would race on a dataset's file offset."""
 
 
 @runtime_checkable
@@ -106,7 +118,15 @@ def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS
         ),
         block_starts=block_starts,
         block_bytes=0,
-        create_reader=lambda cancelled: (
-            lambda ids, segments: call_user_code(dataset.read_records, ids.copy())
-        ),
+        create_reader=lambda cancelled: _create_reader(dataset),
     )
+
+
+def _create_reader(dataset: Dataset) -> RecordReader:
+    lock = _read_locks.setdefault((os.getpid(), id(dataset)), threading.RLock())
+
+    def read_records(ids: IntArray) -> Any:
+        with lock:
+            return dataset.read_records(ids)
+
+    return lambda ids, segments: call_user_code(read_records, ids.copy())

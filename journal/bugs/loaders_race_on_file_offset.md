@@ -1,0 +1,16 @@
+Status: open for a file that two objects share.
+
+# Two loaders raced on a dataset's file offset
+
+**Found by** a tester, a model, by reading. In the reproduction, a batch had the records 2 to 5 instead of 0 to 3.
+
+**Cause.** Each loader calls `read_records` in its own prefetch thread, so one could seek between the other's `seek` and `read`.
+
+**Fix.** The loaders of one dataset object share a lock.
+
+**Left.** Two datasets, or a dataset and the step, may share a file too. One lock for all datasets would deadlock a dataset that
+reads from an inner loader, and no lock covers the step's own reads.
+
+**Test.** `tests/unit/data/test_shared_datasets.py`, whose expected failure shows the rest.
+
+**Cost.** Two loaders no longer read one dataset in parallel.
