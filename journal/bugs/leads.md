@@ -41,9 +41,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## Input and state
 
-- Seen without a script: a dataset that holds an open `.npz` file is named as changed. `all_reduce(sum(floats))` fails the job if one
-  rank's batch is empty, because that sum is an `int`.
-- Not tried: a Delta Lake directory includes its removed files.
 - By reading: `launch_file_lists` still grows with each new dataset that the job has not written to a local disk.
 - A mistyped S3 endpoint is waited for like an outage, since the two look alike. `status` named the endpoint, and `stop` took 6 s.
 - Tar members in hidden directories are records. They are in WebDataset's own reader too (run once), so the manual now says so.

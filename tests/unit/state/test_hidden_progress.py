@@ -13,6 +13,7 @@ import tarfile
 import tempfile
 import threading
 import types
+import zipfile
 import zlib
 
 import numpy as np
@@ -81,6 +82,16 @@ def test_hash_object_is_named_only_if_it_changes(create_hasher):
 def test_compressor_is_named_only_if_it_changes(create_compressor):
     check_job(train_with_value, create_compressor, lambda *_: None, step_count=2)
     names = list_lost_names(train_with_value, create_compressor, lambda c, _: c.compress(b"a"))
+    assert names == ["value"]
+
+
+def test_open_zip_file_is_not_named_but_its_open_member_is(tmp_path):
+    np.savez(path := f"{tmp_path}/arrays.npz", *np.arange(6))
+    check_job(train_with_value, lambda: np.load(path), lambda file, step: int(file[f"arr_{step}"]))
+    check_job(train_with_value, lambda: zipfile.ZipFile(path), lambda f, s: f.read(f"arr_{s}.npy"))
+    names = list_lost_names(
+        train_with_value, lambda: zipfile.ZipFile(path).open("arr_0.npy"), lambda f, _: f.read(1)
+    )
     assert names == ["value"]
 
 

@@ -84,7 +84,8 @@ class VariableCheck:
         reader = self._create_reader(graph)
         self._latest_digests, self._alias_names = {}, set()
         for _, name, value in self._find_variables(reader):
-            self._latest_digests[name] = reader.compute_digest(value)
+            digest = reader.compute_digest(value)
+            self._latest_digests[name] = reader.compute_stored_digest(value, digest)
             if reader.has_state_data:
                 self._alias_names.add(name)
 
@@ -189,9 +190,10 @@ class VariableCheck:
     ) -> None:
         key, name, value = variable
         digests = [reader.compute_digest(value)]
+        stored_digest = reader.compute_stored_digest(value, digests[0])
         if reader.has_state_data:
             is_initial = (
-                name in self._initial_content_digests and early_digests.get(name) in digests
+                name in self._initial_content_digests and early_digests.get(name) == stored_digest
             )
             digests.append(
                 self._initial_content_digests[name]
@@ -203,7 +205,7 @@ class VariableCheck:
             name, digests, is_clock_reading(value), slot_descriptor
         )
         if not self._baselines[key].is_clock_reading:
-            self._latest_digests[name] = digests[0]
+            self._latest_digests[name] = stored_digest
 
     def _create_reader(self, graph: Graph, skipped: Iterable[object] = ()) -> VariableReader:
         exempt_objects = [*list_global_generators(), *self._list_verified_objects(), *skipped]

@@ -39,13 +39,21 @@ class VariableReader:
         self.has_state_data = False
         if not isinstance(digester := self.digester, VariableDigester):
             return self._compute_digest(value, self._identify_with_data)
-        digester.has_scipy_cache = False
+        digester.has_scipy_cache = digester.has_zip_file = False
         digest = self._compute_digest(value, self._identify_with_data)
         if self.has_state_data and digester.has_scipy_cache:
             # A cache of the state's data depends on the step that filled it.
             digester.includes_scipy_caches = True
             digest = self._compute_digest(value, self._identify_with_data)
             digester.includes_scipy_caches = False
+        return digest
+
+    def compute_stored_digest(self, value: object, digest: int | None) -> int | None:
+        """Convert the last result of `compute_digest`. Stored digests cover ZIP files' offsets."""
+        if isinstance(digester := self.digester, VariableDigester) and digester.has_zip_file:
+            digester.includes_zip_offsets = True
+            digest = self.compute_digest(value)
+            digester.includes_zip_offsets = False
         return digest
 
     def compute_content_digest(self, value: object) -> int | None:

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import types
 import weakref
+import zipfile
 from collections.abc import Callable
 from typing import Any
 
@@ -41,6 +42,9 @@ class VariableDigester(Digester):
         self.has_scipy_cache = False
         """Whether a digest has omitted the caches of a SciPy object."""
         self.includes_scipy_caches = False
+        self.has_zip_file = False
+        """Whether a digest has omitted the offset of a ZIP archive."""
+        self.includes_zip_offsets = False
         self._library_cell_ids: set[int] = set()
 
     def split_code(self, value: Any) -> Parts:
@@ -55,6 +59,8 @@ class VariableDigester(Digester):
             return self._split_cell
         if is_array_class(cls) and get_package(cls) == "jaxlib":
             return _split_jax_array
+        if cls in (zipfile.ZipFile, np.lib.npyio.NpzFile):
+            return functools.partial(self._split_zip_file, split)
         if read_contents := find_content_reader(cls, self._is_job_module):
             return functools.partial(_split_contents, read_contents)
         library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
@@ -73,6 +79,14 @@ class VariableDigester(Digester):
         if (digest := super()._hash_memory(address, size, is_allocated)) is None:
             self.mapped_addresses.append(address)
         return digest
+
+    def _split_zip_file(self, split: Callable[[Any], Parts], value: Any) -> Parts:
+        """Each read of a member seeks first, so the offset of the archive's file is no progress."""
+        archive: Any = getattr(value, "zip", value)
+        if self.includes_zip_offsets or getattr(archive, "fp", None) is None or archive.mode != "r":
+            return split(value)
+        self.has_zip_file = True
+        return [(member.filename, member.CRC) for member in archive.infolist()], [archive.pwd]
 
     def _split_cell(self, cell: Any) -> Parts:
         """A library's function may convert its parameter at its first call, as from 30 to 30.0."""
