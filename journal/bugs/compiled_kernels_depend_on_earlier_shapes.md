@@ -13,4 +13,12 @@ than as its third. `dynamic=False` is exact, and is the script's control. It is 
 shape, and beyond Dynamo's limit falls back to eager code for the shapes that a process sees last. A fix must store and
 repeat the order of the compilations.
 
+Three more settings were run once in plain PyTorch, with five shapes and a second process that began at the third:
+
+| Setting | Result | Why it is no fix |
+|---|---|---|
+| Inductor's `cpp.dynamic_threads=True` and `unroll_reductions_threshold=1` | The first resumed step differs. | Its static kernel has other bits than the dynamic one. |
+| The same with `dynamic=True` | Exact | For that reason, it changes the bits of jobs with one shape, which are exact today. |
+| `torch.compiler.save_cache_artifacts` with a `job_id`, loaded by the second process | Exact | Checkpoints and archives would hold pickles of generated code, which a resume executes. |
+
 **Test.** `clients/compiled_kernels_depend_on_earlier_shapes.py` below `tests/known_bugs`, which is expected to fail.

@@ -7,7 +7,11 @@ Status: open.
 **Cause.** `TorchLoader` accepts a seek if the batches that it reads again and the dataset's variables equal the
 checkpoint's. It cannot read the memory of a C library, so it misses progress that affects only later batches.
 
-**Why it is open.** Only reading the whole input again at each resume would reproduce such progress.
+**Attempt.** With the seeks removed from `LoaderResume`, the test below passes, and 21 tests of seeks fail. Every recovery of
+every job then reads all of its earlier batches again, so a long job could stop making progress. It was undone.
+
+**Why it is open.** The repeated read cannot be limited to the affected datasets. In the test, the progress is a global of the C
+library, and no Python object differs from those of a dataset whose C decoder has no state.
 
 **Test.** `test_resume_keeps_progress_that_a_dataset_has_in_a_c_library` in
 `tests/cluster/pytorch/test_loader_epochs.py`.
