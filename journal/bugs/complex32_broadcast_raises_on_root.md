@@ -1,4 +1,4 @@
-# A small complex32 `broadcast` raised only on the root
+# A complex32 `gather` raised only on the senders
 
 **Found by** the fixer of [the same bug for float8](float8_broadcast_raises_on_root.md), a model.
 

@@ -126,6 +126,7 @@ def transfer_tensors(worker, expected):
     calls = [
         lambda tensor: dist.broadcast(tensor, 0),
         lambda tensor: dist.scatter(tensor, [expected.clone()] * 2 if is_root else None),
+        lambda tensor: dist.gather(expected, None if is_root else [tensor, tensor.clone()], 1),
         lambda tensor: dist.send(tensor, 1) if is_root else dist.recv(tensor, 0),
     ]
     for batch in worker.steps({}, TorchLoader(StatefulDataLoader([worker.rank] * len(calls)))):
