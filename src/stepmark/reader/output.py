@@ -15,7 +15,7 @@ from stepmark.protocol.control import FINAL_STATES
 from stepmark.quorum.record import Checkpoint, ControlRecord, OutputSegment, create_gap
 from stepmark.reader.history import History, get_newest_history
 from stepmark.reader.job import Job
-from stepmark.reader.view import CommittedView, LostOutputError
+from stepmark.reader.view import CommittedView, OutputCorruptionError
 
 POLL_SECONDS = 0.5
 SILENCE_TIMEOUT_SECONDS = 600.0
@@ -50,13 +50,13 @@ def follow_views(job: Job) -> Iterator[CommittedView]:
 def iterate_rank_output(
     job: Job, history: History, accepts_loss: bool, rank: int, start: int, end: int
 ) -> Iterator[OutputChunk]:
-    """With accepts_loss, yield a gap for each lost segment instead of raising LostOutputError."""
+    """With accepts_loss, yield a gap for each lost segment instead of raising."""
     while True:
         try:
             for data in job.iterate_output(rank, end, start, history):
                 start += len(data)
                 yield data
-        except LostOutputError as error:
+        except OutputCorruptionError as error:
             if not accepts_loss:
                 raise
             yield (gap := create_gap(rank, start, min(end, error.end_offset)))

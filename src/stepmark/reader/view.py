@@ -17,7 +17,7 @@ from stepmark.quorum.record import (
 )
 
 
-class LostOutputError(CorruptionError):
+class OutputCorruptionError(CorruptionError):
     """A segment of a rank's output is lost, and not just unreachable."""
 
     end_offset = 0
@@ -92,7 +92,7 @@ class CommittedView:
                 raise CorruptionError(describe_gap(segment))
             return self.read_object(segment.stored)
         except CorruptionError as cause:
-            error = LostOutputError(f"{cause}; to read the rest, pass --accept-lost-output")
+            error = OutputCorruptionError(f"{cause}; to read the rest, pass --accept-lost-output")
             error.end_offset = segment.offset + segment.size
             raise error from cause
 
