@@ -43,12 +43,28 @@ get_job_field() {
     scontrol show job "$SLURM_JOB_ID" | grep -o "\<$1=[^ ]*" | head -n 1 | cut -d = -f 2
 }
 
+count_finishes() {
+    cat "$stepmark_run_directory"/node-*/events.jsonl 2>/dev/null | grep -c '"state":"finished"' || true
+}
+
+# A finished job exits 75 if its last archive copy has failed. Each submission gets three launches
+# for that.
+stepmark_finish_limit_file="$stepmark_run_directory/finish-limit"
+if [ "${SLURM_RESTART_COUNT:-0}" -eq 0 ] || [ ! -s "$stepmark_finish_limit_file" ]; then
+    echo $(($(count_finishes) + 3)) >"$stepmark_finish_limit_file"
+fi
+stepmark_finish_limit=$(cat "$stepmark_finish_limit_file")
+
 # Each task calls it too: this script's node may have failed, and srun waits for a failed node.
 requeue_job() {
     case "$(get_job_field JobState) $(get_job_field Reason)" in
     RUNNING* | SIGNALING* | *TimeLimit) ;;
     *) return 0 ;; # It was cancelled, or has been requeued.
     esac
+    if [ "$(count_finishes)" -ge "$stepmark_finish_limit" ]; then
+        echo "no requeue: the job has finished 3 times without exit code 0" >&2
+        return 0
+    fi
     if mkdir "$stepmark_result_file.requeued" 2>/dev/null; then
         scontrol requeue "$SLURM_JOB_ID" || rmdir "$stepmark_result_file.requeued"
     fi
@@ -103,7 +119,8 @@ have_all_tasks_exited() {
 exit_code=0
 srun --no-kill --kill-on-bad-exit=0 --wait=0 bash -c "$(
     declare -p "${!stepmark_@}"
-    declare -f get_job_field requeue_job has_lost_batch_host have_all_tasks_exited run_task
+    declare -f get_job_field count_finishes requeue_job
+    declare -f has_lost_batch_host have_all_tasks_exited run_task
 ); run_task \"\$@\"" stepmark "$@" || exit_code=$?
 rm -rf "$stepmark_result_file.exited" || true
 if [ -e "$stepmark_result_file" ]; then

@@ -27,7 +27,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 - With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.
 - A failure that also restarts the launcher counts toward no limit. A standby that is killed during its import is not replaced.
 - A stop during a long reference step can commit an earlier snapshot as unverified.
-- The Slurm script requeues without end if the last archive copy can never succeed.
 
 ## Archives and exports
 

@@ -5,7 +5,9 @@ import shlex
 import subprocess
 import time
 from pathlib import Path
+from unittest.mock import patch
 
+import msgspec
 import pytest
 
 from tests.cluster.acceptance.machines import Machines
@@ -69,6 +71,21 @@ def test_stopped_job_is_requeued_after_a_node_failure(tmp_path, monkeypatch, sru
     monkeypatch.setitem(PROGRAMS, "srun", srun)
     run_script(tmp_path, "75 75")
     assert (tmp_path / "requeued").exists()
+
+
+def test_requeues_of_a_finished_job_are_limited_for_each_submission(tmp_path):
+    log = tmp_path / "runs" / "job" / "node-1" / "events.jsonl"
+    log.parent.mkdir(parents=True)
+    event = msgspec.json.encode({"event": "outcome", "state": "finished"}) + b"\n"
+    for index, expected_count in enumerate((1, 2, 2, 3, 4, 4)):
+        with patch.dict(PROGRAMS, srun=f"cp next {log}; {PROGRAMS['srun']}"):
+            (tmp_path / "next").write_bytes(event * (index + 1))
+            assert (
+                run_script(tmp_path, "75 75", SLURM_RESTART_COUNT=str(index % 3)).returncode == 75
+            )
+        assert len((tmp_path / "requeued").read_text()) == expected_count
+        for path in tmp_path.glob("runs/job/*.requeued"):  # Each submission has another job id.
+            path.rmdir()
 
 
 def test_cancelled_job_is_not_requeued(tmp_path):
