@@ -172,7 +172,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
         is_abandoned = state.is_final and bool(state.final_error)
         age_seconds = None if state.step is None else unix_time - state.unix_time
         error = state.final_error if is_abandoned else error
-        is_active = not record.launch_options or bool(record.launch_options.archive_destination)
+        options = record.launch_options  # Those from an archive have no workers and no URL.
+        is_active = not (options and options.workers) or bool(options.archive_destination)
         archive = ArchiveStatus(state.url, state.step, age_seconds, error, is_abandoned, is_active)
         return replace(
             self,

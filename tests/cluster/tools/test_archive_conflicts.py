@@ -60,3 +60,14 @@ def test_copy_of_a_run_directory_cannot_extend_the_archive_of_the_original(
     second_cluster.run(*arguments, **options | {"archive": tmp_path / "other"})
     output = read_command_output("output", "--archive", tmp_path / "other")
     assert output == second_cluster.read_output() and output.count(b"extra") == OPTIONS["workers"]
+
+
+def test_job_from_an_older_step_is_told_how_to_continue_its_archive(
+    cluster, second_cluster, tmp_path
+):
+    archive, arguments = tmp_path / "archive", (TARGET, STEP_COUNT, tmp_path)
+    options = OPTIONS | {"archive": archive, "milestone_steps": 4}
+    cluster.run(*arguments, **options)
+    second_cluster.run(*arguments, **options, from_archive=archive, from_step=4, exit_code=1)
+    assert "and without --from-step" in second_cluster.read_log()
+    assert "runs without --archive" not in second_cluster.read_log()
