@@ -77,7 +77,7 @@ records are left to their own files in [bugs/](bugs/).
 | A restart with a bare majority waits. | Read: known limit | [restart_needs_more_disks_than_documented](bugs/restart_needs_more_disks_than_documented.md) |
 | Two old disk images, or one with `--accept-bare-majority` | Read: known limit | Outside the [failure model](../docs/guarantees.md#assumptions) |
 | Damage after a read-back is committed. | Read: known limit | [commit_after_leader_pauses](bugs/commit_after_leader_pauses.md) shortens the window. |
-| Slurm keeps `--accept-lost-output`, and requeues without a limit. | Read: known limit | [schedulers.md](../docs/schedulers.md#slurm) |
+| Slurm keeps `--accept-lost-output`, and requeues without a limit. | Run: the first is open, the second fixed | [requeue_accepts_second_loss](bugs/requeue_accepts_second_loss.md), [slurm_requeues_without_end](bugs/slurm_requeues_without_end.md) |
 | A stop during a long step commits unverified. | Read: known limit | [check.md](../docs/check.md#replay-check) |
 | Unreduced FSDP2 gradients; the keys of an `AveragedModel` | Read: known limit | [pytorch.md](../docs/pytorch.md#sharded-training), [export.md](../docs/export.md#trained-weights) |
 | A rank whose uploads always fail is not moved. | Read: known limit | The cost in [restore_never_moves_to_spare](bugs/restore_never_moves_to_spare.md) |

@@ -30,12 +30,8 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## Archives and exports
 
-- Seen without a script: the refusal of `--from-archive A --from-step OLD --archive A` advises that same command. A job that 0.1.0
-  created from an archive cannot use that URL as `--archive` after the upgrade. An imported checkpoint keeps its source's pin.
 - The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.
 - A killed `export` or `archive` command leaves an incomplete multipart upload.
-- A requeue keeps `--accept-lost-output`, so a second loss could end with exit code 0. The script cannot drop it: the record does not hold
-  which loss was accepted, and a launch without the option failed at its first checkpoint.
 - A job of 0.2.0 whose archive lags may run without any copy. `--overwrite` may fail on SMB.
 
 ## Input and state

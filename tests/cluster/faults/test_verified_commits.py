@@ -8,7 +8,7 @@ import pytest
 from stepmark.protocol.config import OUTPUT_SEGMENT_BYTES
 from tests.cluster.faults.fault_job import compute_expected_outputs
 from tests.cluster.faults.scenario import STOPPED_EXIT_CODE, flip_bit, truncate_file
-from tests.cluster.harness import run_command
+from tests.cluster.harness import run_command, wait_until
 
 
 def commit_delta_checkpoints(scenario):
@@ -91,6 +91,26 @@ def test_output_after_an_accepted_loss_is_readable(scenario, tmp_path):
         assert (entry["size"], entry["lost_ranges"]) == (len(expected), [[0, segment.size]])
     shutil.rmtree(scenario.run_dir)
     assert scenario.launch_and_commit(from_archive=archive).committed_step > step
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requeue_accepts_second_loss")
+def test_accepted_loss_needs_no_option_in_the_next_launch(scenario):
+    """A requeue could then drop the option, which also accepts every later loss."""
+    scenario.configure_job(state_bytes=1 << 14, output_bytes=OUTPUT_SEGMENT_BYTES // 4)
+    scenario.launch_and_commit()
+    scenario.stop_and_check()
+    for rank in range(2):
+        for path in scenario.list_fragment_paths(scenario.read_record().outputs[rank][0].stored):
+            path.unlink()
+        scenario.launch_and_commit(accept_lost_output=True)
+        run_command("stop", "--dir", scenario.run_dir)
+        scenario.wait(STOPPED_EXIT_CODE)
+    step = scenario.read_record().get_committed_step()
+    scenario.launch(accept_lost_output=None)
+    wait_until(
+        lambda: scenario.process.poll() or scenario.read_record().get_committed_step() > step
+    )
+    assert scenario.process.poll() is None
 
 
 def test_archive_with_a_gap_reports_it_and_resumes(scenario, tmp_path):

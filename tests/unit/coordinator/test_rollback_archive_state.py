@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from stepmark.coordinator.archive.schedule import ArchiveSchedule
 from stepmark.coordinator.operations import _roll_back
+from stepmark.protocol.archive import ArchiveOwner, compute_origin
 from stepmark.quorum.record import ArchiveState, Checkpoint, ControlRecord, Outcome, Version
 
 
@@ -109,3 +110,13 @@ def test_copy_before_a_rollback_in_format_version_3_is_required(step, unix_time)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade_refuses_new_archive_url")
 def test_new_url_after_an_unarchived_rollback_in_format_version_3_requires_no_copy():
     assert decode_published_sequence("new", 40, 3.0) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="early_import_cannot_continue_archive"
+)
+def test_job_that_release_0_1_0_imported_may_continue_its_archive():
+    archived = ControlRecord(6, Version(1, 9), 1, (), checkpoints=(Checkpoint(20, 1, 1, 1.0, ()),))
+    record = ControlRecord(7, Version(2, 9), 1, (), checkpoints=(Checkpoint(40, 1, 1, 2.0, ()),))
+    owner = ArchiveOwner(archived.job_id, compute_origin(archived))
+    assert not owner.find_refusal(replace(record, archive_url="archive"), "archive")
