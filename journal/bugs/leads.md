@@ -54,8 +54,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## PyTorch
 
-- Seen without a script: after a step's `load_state_dict` on a forwarding wrapper, its `step` is named as lost. An alias of added or
-  reloaded groups fails the replay check.
 - Seen without a script: an optimizer inside two wrappers, with float32 state for bfloat16 parameters, fails the replay check.
 - An unused prepared loader was once named as a changed variable.
 

@@ -14,7 +14,7 @@ loaded one with its keys.
 An earlier attempt refilled them in `Optimizer.__setstate__`. That broke a subclass which reads its previous groups after
 `super().load_state_dict`.
 
-**Left.** [A step that replaces or adds groups](step_changes_wrapped_param_groups.md).
+**Left.** [Containers that the inner optimizer has dropped](detached_wrapper_state_not_saved.md).
 
 **Test.** `tests/unit/state/test_optimizer_wrappers.py`.
 

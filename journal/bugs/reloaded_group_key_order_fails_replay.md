@@ -1,12 +1,12 @@
-Status: open
-
-# A group that a step has reloaded gets its initial key order
+# A group that a step had reloaded got its initial key order
 
 **Found by** the tester of the last client fixes, a model. A step called `load_state_dict`, later steps copied a group's items, including
 `"params"`, into `state`, and the replay check failed. Release 0.3.0 passes.
 
-**Cause.** [Another fix](param_group_key_order_fails_replay.md) gives that key its initial index, which the snapshot lacks.
+**Cause.** [Another fix](param_group_key_order_fails_replay.md) gave that key its initial index, which the snapshot lacked.
 
-**Why it is open.** Each of the two orders fails one job, and the other job is the more common. Saving the index was not attempted.
+**Fix.** A snapshot has the index with [the group's identity](rebound_optimizer_state_alias_lost.md). Earlier snapshots get the initial one.
 
-**Test.** `test_reloaded_group_keeps_its_key_order`, which is expected to fail.
+**Test.** `test_reloaded_group_keeps_its_key_order`.
+
+**Cost.** One byte for each such group.

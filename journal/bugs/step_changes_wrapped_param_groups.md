@@ -1,18 +1,14 @@
-Status: open.
-
-# A step replaces or adds the groups of a wrapped optimizer
+# A step replaced or added the groups of a wrapped optimizer
 
 **Found by** the fixer of [optimizer_wrapper_loses_param_groups](optimizer_wrapper_loses_param_groups.md), a model.
-If a step calls a wrapper's `load_state_dict`, a resume can share other containers between it and its inner optimizer
-than the checkpoint did. If a step adds a group, the resume fails with `a different number of parameter groups`.
+If a step called a wrapper's `load_state_dict`, a resume could share other containers between it and its inner optimizer
+than the checkpoint did. If a step added a group, the resume failed with `a different number of parameter groups`.
 
-Both work for a subclass of `Optimizer` that shares the containers of one inner optimizer, and binds them again in its
-`load_state_dict`.
+**Cause.** A restore reproduced the initial sharing. The wrapper's `load_state_dict` runs before the inner optimizer gets its added groups.
 
-**Cause.** A snapshot has an optimizer's `state_dict`, and not the identity of its containers, so a restore reproduces the
-initial sharing. The wrapper's `load_state_dict` runs before the inner optimizer gets its added groups.
+**Fix.** A snapshot has [the identity of the containers](rebound_optimizer_state_alias_lost.md). During a restore, an optimizer that
+is loaded before its own node gets placeholders for the missing groups. [One case](detached_wrapper_state_not_saved.md) remains.
 
-**No fix was tried.** Saving the containers as nodes would store each setting under two key paths, which the merge of
-changed arguments does not handle.
+**Test.** `test_step_can_load_a_plain_wrapper` and `test_step_can_add_a_group_to_a_plain_wrapper`.
 
-**Test.** The two expected failures in `tests/unit/state/test_optimizer_wrappers.py`.
+**Cost.** None beyond that of the identity.

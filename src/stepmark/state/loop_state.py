@@ -25,6 +25,7 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.torch.gradient_flags import GradientFlags
+from stepmark.state.torch.optimizer_layouts import OptimizerLayouts
 from stepmark.state.torch.schedulers import LambdaSchedules
 from stepmark.state.torch.training_state import TrainingState
 from stepmark.state.variables.block_users import BlockUsers
@@ -83,6 +84,7 @@ class LoopState:
         self._origins = origins = Origins(state, program, job)
         self._job = job
         self._gradient_flags = GradientFlags(origins.objects)
+        self._optimizer_layouts = OptimizerLayouts(origins.objects)
         self._schedules = LambdaSchedules(origins.objects, job)
         self._check = VariableCheck(state, origins, _add_loop_package(job, loop_module))
         self._saved_check = self._check
@@ -188,6 +190,7 @@ class LoopState:
             structure.origins.values()
         )
         self._gradient_flags.describe_initial_values(structure)
+        self._optimizer_layouts.describe_layouts(graph, structure)
         structure.schedule_digests = self._schedules.digests
         structure.variable_origins = self._variable_origins
         if (initial := self._initial_callables) is None:

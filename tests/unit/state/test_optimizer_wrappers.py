@@ -1,12 +1,12 @@
 """A restore keeps the `param_groups` and `state` that wrappers share with their optimizers."""
 
+import copy
 from collections import defaultdict
 from types import SimpleNamespace
 
 import pytest
 
-from stepmark.errors import MismatchError
-from tests.unit.state.helpers import check_job
+from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job
 
 torch = pytest.importorskip("torch")
 Optimizer = torch.optim.Optimizer
@@ -250,19 +250,14 @@ def test_step_can_change_the_groups_of_an_optimizer_subclass(change_optimizer):
     check_job(train, RebindingWrapper, False, change_optimizer)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="step_changes_wrapped_param_groups")
 def test_step_can_load_a_plain_wrapper():
     check_job(train, PlainWrapper, False, reload_optimizer)
 
 
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="step_changes_wrapped_param_groups")
 def test_step_can_add_a_group_to_a_plain_wrapper():
     check_job(train, PlainWrapper, False, add_group)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="forwarding_wrapper_own_state_overwrites_inner"
-)
 def test_step_can_assign_the_state_of_a_forwarding_wrapper():
     check_job(train, ForwardingWrapper, False, lambda wrapper: setattr(wrapper, "state", {}))
 
@@ -278,13 +273,92 @@ def replace_containers(worker, read_result):
     return read_result(optimizer, state["moments"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rebound_optimizer_state_alias_lost")
 def test_replaced_optimizer_state_keeps_its_alias():
     check_job(replace_containers, lambda optimizer, moments: optimizer.state is moments)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="reloaded_group_key_order_fails_replay"
-)
 def test_reloaded_group_keeps_its_key_order():
     check_job(replace_containers, lambda optimizer, _: list(optimizer.param_groups[0]))
+
+
+def alias_containers(worker, change_name, is_alias_first, rate=0.5):
+    weights = [torch.nn.Parameter(torch.ones(2)) for _ in range(3)]
+    optimizer = torch.optim.Adam([{"params": [weight]} for weight in weights[:2]], rate)
+    state = dict.fromkeys(["aliases"] * is_alias_first) | {"weights": weights, "adam": optimizer}
+    for step in worker.steps(state):
+        if step == 1 and change_name == "reload":
+            optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+        elif step == 1 and change_name == "add":
+            optimizer.add_param_group({"lr": 0.25, "params": weights[2:]})
+        elif step == 1 and change_name == "remove":
+            del optimizer.param_groups[0]
+        elif step == 2:
+            state["aliases"] = [optimizer.state, optimizer.param_groups, *optimizer.param_groups]
+        for weight in weights[1:]:
+            weight.grad = weight.detach() + step
+        optimizer.step()
+    containers = [optimizer.state, optimizer.param_groups, *optimizer.param_groups]
+    assert list(map(id, containers)) == list(map(id, state["aliases"]))
+    groups = [(list(group), group["lr"]) for group in optimizer.param_groups]
+    return groups, [weight.tolist() for weight in weights]
+
+
+@pytest.mark.parametrize("is_alias_first", [False, True])
+@pytest.mark.parametrize("change_name", ["none", "reload", "add", "remove"])
+def test_step_can_store_aliases_of_the_containers(change_name, is_alias_first):
+    check_job(alias_containers, change_name, is_alias_first, step_count=4)
+
+
+@pytest.mark.parametrize("is_alias_first", [False, True])
+@pytest.mark.parametrize("change_name", ["none", "reload"])
+def test_new_rate_reaches_a_group_with_an_alias(change_name, is_alias_first):
+    def change_rate(worker):
+        worker.program, rate = ("old", 0.5) if worker.generation == 1 else ("new", 2.0)
+        return alias_containers(worker, change_name, is_alias_first, rate)
+
+    groups, _ = LocalWorker(5, [3, 4]).run_job(change_rate)
+    assert [rate for _, rate in groups] == [2.0, 2.0]
+
+
+def test_process_local_alias_follows_a_reloaded_group():
+    def reload_group(worker):
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(2))], 1.0)
+        (group,) = optimizer.param_groups
+        for step in worker.steps({"optimizer": optimizer}, process_local=["group"]):
+            if step == 1:
+                optimizer.load_state_dict(optimizer.state_dict())
+                (group,) = optimizer.param_groups
+            group["lr"] /= 2
+        return optimizer.param_groups[0]["lr"]
+
+    check_job(reload_group)
+
+
+class ExtendingWrapper(PlainWrapper):
+    def load_state_dict(self, state_dict):
+        for _ in state_dict["param_groups"][1:]:
+            add_group(self)
+        super().load_state_dict(state_dict)
+
+
+def test_load_state_dict_can_add_the_saved_groups():
+    check_job(train, ExtendingWrapper, False, add_group)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="detached_wrapper_state_not_saved")
+def test_optimizer_subclass_keeps_the_state_that_its_inner_optimizer_has_dropped():
+    check_job(
+        train, RebindingWrapper, False, lambda o: setattr(o.inner, "state", defaultdict(dict))
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=LostVariablesError, reason="wrapper_step_named_as_lost")
+def test_step_can_load_a_forwarding_wrapper():
+    def load_wrapper(worker):
+        class Wrapper(ForwardingWrapper):
+            def step(self):
+                self.inner.step()
+
+        return train(worker, Wrapper, False, lambda o: o.load_state_dict(o.state_dict()))
+
+    check_job(load_wrapper)

@@ -77,6 +77,18 @@ class AttributeTable(msgspec.Struct, array_like=True, gc=False):
     digests: dict[str, int | None] | None = None
 
 
+class OptimizerContainer(msgspec.Struct, array_like=True, gc=False):
+    """The identity of an optimizer's `state`, its `param_groups` or one group."""
+
+    # Optimizers that share the container have the same one.
+    name: str
+    kind: str
+    # Only a container with an alias in the state has one.
+    node: Index | None
+    # In a group, the index of the key "params".
+    params_index: Index | None
+
+
 class Change(msgspec.Struct, array_like=True, gc=False):
     """In version 2, what the loop did to the frame or object at `path`, outside the state.
 
@@ -145,6 +157,9 @@ class Structure(_CommonFields):
     parameter_groups: dict[Index, list[list[Index]]] = {}
     # By the origin of a LambdaLR, a digest of the code and initial values that its functions read.
     schedule_digests: dict[str, int] = {}
+    # By the node of an optimizer, its containers by slot: "state", "param_groups" or a group's
+    # index. An optimizer is omitted if it has its initial ones, and none of them is a node.
+    optimizer_layouts: dict[Index, dict[str, OptimizerContainer]] = {}
 
 
 class StructureV1(_CommonFields):

@@ -51,6 +51,7 @@ from stepmark.state.snapshot.paths import index_paths, is_subpath, join_attribut
 from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.optimizer_containers import OptimizerContainers
+from stepmark.state.torch.optimizer_layouts import LayoutRestore
 from stepmark.state.torch.schedulers import resolve_conflicts
 from stepmark.state.variables.block_users import create_placeholders
 
@@ -202,6 +203,10 @@ class StateRestore:
     @contextlib.contextmanager
     def _preserve_optimizer_containers(self, state: object) -> Iterator[None]:
         """Any object's `load_state_dict` may load an optimizer, so this follows the last call."""
+        layouts = LayoutRestore(self.structure, self._origins.objects, self._targets)
+        if layouts.loaded_indexes & self._builder.edits.keys():
+            # Changed settings reach a group through the state_dict, and its alias would undo them.
+            self._builder.kept_indexes |= layouts.group_indexes
         graph = self._origins.target.graph
         optimizers = [
             OptimizerContainers(value)
@@ -217,6 +222,8 @@ class StateRestore:
         for containers in optimizers:
             containers.restore_groups(kept_ids)
             containers.restore_state(kept_ids, self._may_overwrite_dict)
+            containers.remove_added_fields()
+        layouts.finish_groups(self._builder.objects)
 
     def _may_overwrite_dict(self, target: dict[Any, Any], source: dict[Any, Any]) -> bool:
         """A dict that the snapshot has restored as a node of its own must keep its values."""

@@ -15,9 +15,11 @@ class OptimizerContainers:
 
     def __init__(self, optimizer: Any) -> None:
         self._fields = vars(optimizer)
-        self._state = _get_field(optimizer, "state")
-        self.param_groups = _get_field(optimizer, "param_groups")
+        self._state = get_field(optimizer, "state")
+        self.param_groups = get_field(optimizer, "param_groups")
         self._groups = list(self.param_groups or ())
+        forwarded = {"state": self._state, "param_groups": self.param_groups}
+        self._forwarded = {n: v for n, v in forwarded.items() if n not in self._fields}
 
     def restore_groups(self, kept_ids: Container[int] = ()) -> None:
         """Refill and rebind the recorded groups, unless `kept_ids` has the id of a current one."""
@@ -42,8 +44,14 @@ class OptimizerContainers:
         if are_dicts and id(loaded) not in kept_ids and may_overwrite(self._state, loaded):
             self._fields["state"] = _refill_dict(self._state, loaded)
 
+    def remove_added_fields(self) -> None:
+        """A field would hide a later replacement of the container that `__getattr__` returns."""
+        for name, container in self._forwarded.items():
+            if container is not None and self._fields.get(name) is container:
+                del self._fields[name]
 
-def _get_field(optimizer: Any, name: str) -> Any:
+
+def get_field(optimizer: Any, name: str) -> Any:
     """A wrapper's `__getattr__` counts, because the field that a load adds would shadow it."""
     if hasattr(type(optimizer), name):
         return vars(optimizer).get(name)

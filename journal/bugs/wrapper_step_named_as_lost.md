@@ -1,0 +1,12 @@
+Status: open
+
+# A wrapper's `step` is named as changed after a step's `load_state_dict`
+
+**Found by** the tester of the last client fixes, a model, and reproduced in one process. The resume is refused.
+
+**Cause.** PyTorch replaces the `step` of an optimizer's class with a function that runs the step hooks. For a subclass that skips
+`Optimizer.__init__`, it does so at the first `load_state_dict`, so the loop does change the class.
+
+**Why it is open.** No fix was tried. The job can list the name in `process_local`.
+
+**Test.** `test_step_can_load_a_forwarding_wrapper`, which is expected to fail.
