@@ -11,7 +11,8 @@ it, and then failed to copy it to a new URL. The upgraded job exits 75, because 
 and needs no earlier copy. That covers a job that was archived at its end. It has no cost.
 
 **Why the rest stays.** Otherwise, the record of format version 3 is the same as that of a job whose unchanged URL is an absent mount, and so is the
-empty directory. Without the refusal, that job loses milestones, which is worse.
+empty directory. 0.3.0's `update_record` was run on both histories, and gave the same bytes, so no rule can tell them apart.
+Without the refusal, that job loses milestones, which is worse.
 
 **Tests.** `test_new_url_after_an_archived_rollback_in_format_version_3_requires_no_copy`, and
 `test_new_url_after_an_unarchived_rollback_in_format_version_3_requires_no_copy`, which is expected to fail.
