@@ -54,7 +54,6 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## PyTorch
 
-- Seen without a script: an optimizer inside two wrappers, with float32 state for bfloat16 parameters, fails the replay check.
 - An unused prepared loader was once named as a changed variable.
 
 ## Tests

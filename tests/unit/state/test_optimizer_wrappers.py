@@ -362,3 +362,38 @@ def test_step_can_load_a_forwarding_wrapper():
         return train(worker, Wrapper, False, lambda o: o.load_state_dict(o.state_dict()))
 
     check_job(load_wrapper)
+
+
+class Float32Momentum(Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter].setdefault("total", torch.zeros(2)).add_(0.1)
+
+
+class PlainHolder(PlainWrapper):
+    def __init__(self, inner):
+        self.inner = inner
+
+    param_groups = property(lambda self: self.inner.param_groups)
+
+
+class OptimizerHolder(PlainHolder, Optimizer):
+    pass
+
+
+@pytest.mark.parametrize("keys", [["outer"], ["inner", "outer"], ["outer", "inner"]])
+@pytest.mark.parametrize("middle_class", [PlainHolder, OptimizerHolder])
+@pytest.mark.parametrize("outer_class", [PlainHolder, OptimizerHolder])
+def test_wrapped_optimizer_keeps_the_dtype_of_its_state(outer_class, middle_class, keys):
+    def accumulate(worker):
+        weight = torch.nn.Parameter(torch.ones(2, dtype=torch.bfloat16))
+        inner = Float32Momentum([weight])
+        outer = outer_class(middle_class(inner))
+        for _ in worker.steps({key: inner if key == "inner" else outer for key in keys}):
+            inner.step()
+        return inner.state[weight]["total"].tolist()
+
+    check_job(accumulate, step_count=2)

@@ -93,6 +93,7 @@ class Builder:
         self._classes = classes
         self._arrays: dict[int, Any] = {}
         self._shared_references: dict[int, Any] = {}
+        self._loaded_optimizers: dict[int, tuple[Any, Any]] = {}
         self.edits: dict[int, Edit] = {}
         self.kept_indexes: set[int] = set()
         """Nodes whose targets are not refilled, because they are part of a new value."""
@@ -133,6 +134,10 @@ class Builder:
             else:
                 built = decode_scalar(node)
             self.objects[index] = built
+        for optimizer, state_dict in self._loaded_optimizers.values():
+            from stepmark.state.torch import modules
+
+            modules.undo_later_loads(optimizer, state_dict)
 
     @functools.cached_property
     def _paths(self) -> dict[int, str]:
@@ -236,6 +241,8 @@ class Builder:
 
                 load = modules.load_module if kind == "module" else modules.load_optimizer
                 load(target, *items[:2])
+                if kind == "optimizer":
+                    self._loaded_optimizers[index] = target, items[0]
             elif index not in self.objects:
                 target.load_state_dict(items[0])
         except Exception as error:

@@ -1,6 +1,7 @@
 """What PyTorch modules and optimizers leave out of `state_dict`. This module imports torch."""
 
 import copy
+import operator
 from typing import Any
 
 import torch
@@ -113,6 +114,18 @@ def load_optimizer(
             holder.param_groups = optimizer.param_groups
     if isinstance(state_dict, dict) and state_dict.keys() >= {"state", "param_groups"}:
         _restore_saved_tensors(optimizer, inner, state_dict)
+
+
+def undo_later_loads(optimizer: Any, state_dict: Any) -> None:
+    """A wrapper's load_state_dict may have cast the tensors again after `load_optimizer`."""
+    if type(optimizer).state_dict is not torch.optim.Optimizer.state_dict:
+        return
+    if "state_dict" in vars(optimizer) or optimizer._optimizer_state_dict_post_hooks:
+        return
+    # The wrapper gets the same entries as the optimizer, and may have removed keys from them.
+    entries = optimizer.state.values(), state_dict["state"].values()
+    if operator.eq(*([isinstance(e, dict) and e.keys() for e in part] for part in entries)):
+        _restore_saved_tensors(optimizer, [], state_dict)
 
 
 def _restore_saved_tensors(optimizer: Any, inner_optimizers: list[Any], state_dict: Any) -> None:
