@@ -265,42 +265,13 @@ def test_digest_of_equal_members_that_only_sets_reach_is_independent_of_addresse
     assert digests[0] == digests[1]
 
 
-@pytest.mark.parametrize(("digit_count", "depth"), [(5000, 0), (1, 300)])
-def test_long_key_and_deep_value_are_saved(digit_count, depth, request):
+def test_deep_value_is_saved(request):
     request.addfinalizer(partial(sys.setrecursionlimit, sys.getrecursionlimit()))
-    request.addfinalizer(partial(sys.set_int_max_str_digits, sys.get_int_max_str_digits()))
-    sys.setrecursionlimit(1000)  # A library may have changed these defaults.
-    sys.set_int_max_str_digits(4300)
+    sys.setrecursionlimit(1000)  # A library may have changed this default.
     value = []
-    for _ in range(depth):
+    for _ in range(300):
         value = (value,)
     try:
-        restore_copy({10**digit_count: value})
+        restore_copy({10: value})
     except (UsageError, ValueError) as error:
         raise AssertionError(error) from error
-
-
-def test_nested_object_keeps_sharing_an_array_that_its_state_dict_copies():
-    class Inner:
-        def state_dict(self):
-            return {"weights": self.weights.copy()}
-
-        def load_state_dict(self, state_dict):
-            self.weights = state_dict["weights"]
-
-    class Outer:
-        def state_dict(self):
-            return self.inner.state_dict()
-
-        def load_state_dict(self, state_dict):
-            self.inner.load_state_dict(state_dict)
-
-    def run_job(worker):
-        state = {"outer": Outer(), "weights": np.zeros(1)}
-        state["outer"].inner = Inner()
-        state["outer"].inner.weights = state["weights"]
-        for _ in worker.steps(state):
-            state["weights"] += 1
-        return state["outer"].inner.weights.item()
-
-    check_exact_or_refused(run_job)

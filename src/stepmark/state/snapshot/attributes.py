@@ -85,6 +85,11 @@ class AttributeTracker:
     def list_deleted_names(self, holder: object, values: dict[str, Any]) -> list[str]:
         return sorted(self._baselines.get(self._find_path(holder), {}).keys() - values.keys())
 
+    def list_unchanged_ids(self, holder: object) -> set[int]:
+        """Return the ids of the mutable objects in the attributes that no step has changed."""
+        baselines = self._baselines.get(self._find_path(holder), {}).values()
+        return {identity for baseline in baselines if baseline for identity in baseline.ids}
+
     def mark_changed(self, holder: object, names: Iterable[str]) -> None:
         """Call for restored attributes. Later snapshots save them whatever their values are."""
         baselines = self._baselines.get(self._find_path(holder), {})

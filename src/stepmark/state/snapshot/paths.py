@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from stepmark.state.codec.containers import compute_sort_key
 from stepmark.state.codec.scalars import decode_scalar
 from stepmark.state.snapshot.format import (
     STATE_DICT_KINDS,
@@ -27,7 +28,10 @@ SUBMODULES = "<submodules>"
 def join_path(path: str, key: object) -> str:
     if type(key) is str and key and key.isprintable() and not _RESERVED_CHARACTERS.search(key):
         return f"{path}/{key}" if path else key
-    return f"{path}[{key!r}]"
+    try:
+        return f"{path}[{key!r}]"
+    except ValueError:  # An integer exceeds sys.get_int_max_str_digits().
+        return f"{path}[{compute_sort_key(key)}]"
 
 
 def join_attribute_path(owner_path: str, name: str) -> str:

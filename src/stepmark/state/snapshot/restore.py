@@ -13,6 +13,7 @@ import msgspec
 from isal import isal_zlib
 
 from stepmark.errors import CorruptionError, MismatchError
+from stepmark.state.codec import instances
 from stepmark.state.codec.generators import set_global_states
 from stepmark.state.codec.packing import unpack_entries
 from stepmark.state.digests import compute_state_digests
@@ -322,7 +323,27 @@ class StateRestore:
             self.lost_names += tracker.load_table(owner, table, saved, values)
         if loaded:
             graph = Target(state, has_attributes=False).graph
+            roots = [owner.root for owner, table, _ in loaded if table.digests is None]
+            self._rebind_nested_aliases(set().union(*map(tracker.list_unchanged_ids, roots)), graph)
             self.lost_names += tracker.finish_restore(graph, loaded)
+
+    def _rebind_nested_aliases(self, unchanged_ids: set[int], restored: Graph) -> None:
+        """Undo the copies that `load_state_dict` has assigned inside unchanged attributes.
+
+        A snapshot omits such an attribute only if it still refers to the same objects of the state.
+        """
+        graph = self._origins.target.graph
+        built = {id(target): self._builder.objects[i] for i, target in self._targets.items()}
+        for identity in unchanged_ids & graph.references.keys() - built.keys():
+            (index,) = graph.references[identity]
+            node, holder = graph.nodes[index], graph.objects[index]
+            if type(node) is not Composite or node.kind != "instance":
+                continue
+            fields = instances.get_fields(holder)
+            for key, item in zip(node.keys, node.items, strict=True):
+                name, value = graph.get_object(key), built.get(id(graph.get_object(item)))
+                if id(value) in restored.references and fields.get(name, value) is not value:
+                    instances.set_field(holder, name, value)
 
 
 def _check_replaced_seeds(paths: list[str]) -> None:
