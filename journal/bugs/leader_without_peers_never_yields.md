@@ -11,5 +11,8 @@ again. Relaying the agent counts through the other nodes would be exact, but cha
 **Tests.** `test_leader_with_too_few_agents_yields_to_coordinators_that_it_cannot_reach` and
 `test_leader_with_too_few_agents_yields_only_once_to_dead_coordinators`.
 
-**Cost.** If the standbys are dead, the waiting job has no leader for [at most 5 s](isolated_yield_fails_reads.md). A coordinator
-that has never heard another while it led does not yield.
+**Cost.** If the standbys are dead, the waiting job has no leader for [at most 5 s](isolated_yield_fails_reads.md).
+
+**Remainder.** A coordinator that had received no other's report while it led did not yield, as when the links were cut before the launch. The timeout now
+also starts with its first term if `--join` names several coordinators. So a launch whose standbys and workers are late has that leaderless interval once.
+`test_leader_with_too_few_agents_yields_to_coordinators_that_never_reported` fails without this.

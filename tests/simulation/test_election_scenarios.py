@@ -305,6 +305,18 @@ def test_leader_with_too_few_agents_yields_to_coordinators_that_it_cannot_reach(
     cluster.run_until_step(cluster.get_committed_step() + 10)
 
 
+def test_leader_with_too_few_agents_yields_to_coordinators_that_never_reported():
+    cluster, standby_hosts = start_colocated_cluster()
+    leader_host = cluster.find_leader().host
+    for host in standby_hosts:
+        cluster.network.partitions.append({(leader_host, host), (host, leader_host)})
+    cluster.relaunch_job(accept_bare_majority=True)
+    cluster.cut_power(*standby_hosts)
+    cluster.run_until(lambda: any(status.has_quorum for status in cluster.list_statuses()))
+    cluster.start(*standby_hosts)
+    cluster.run_until_step(cluster.get_committed_step() + 10)
+
+
 def test_leader_with_too_few_agents_yields_only_once_to_dead_coordinators():
     cluster, standby_hosts = start_colocated_cluster()
     leader = cluster.find_leader()

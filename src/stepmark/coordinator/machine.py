@@ -96,7 +96,8 @@ class CoordinatorMachine:
         self._superseded_launch_ids: tuple[int, ...] = ()
         self._minority_start_time: float | None = None
         self._isolation_start_time: float | None = None
-        """None until a leader hears another coordinator, and after it has yielded in isolation."""
+        """None until a leader knows of another coordinator, and after a yield in isolation."""
+        self._coordinator_count = coordinator_count
         self._handover_deadline = float("-inf")
         """Until then it starts no election, even if its successor has a drain request too."""
 
@@ -399,6 +400,8 @@ class CoordinatorMachine:
             if not context.generation and is_launch_recorded(context, self.leader.record):
                 for step in self.leader.record.leased_steps:  # Their renewals may not have arrived.
                     context.leases.setdefault(step, now + READER_TIMEOUT_SECONDS)
+            if not context.generation and self._coordinator_count > 1:
+                self._isolation_start_time = now
             context.generation = proposer.generation
             self._recorder.start_generation(now, self.leader.record)
             context.log_event(
