@@ -8,7 +8,7 @@ each other domain. Every upload failed with `fewer than 2 storage nodes accept f
 **Fix.** `Placement.alternates` names up to two other nodes of each candidate's domain. The uploader substitutes them
 only if too few candidates remain, and still uses one node of each domain.
 
-**Limit.** A domain is unusable for a rank that reaches none of these three nodes. The simulator does not model
+**Limit.** Further nodes are offered only [after an abort](fourth_node_of_domain_never_offered.md). The simulator does not model
 alternates.
 
 **Test.** `tests/unit/parts/test_alternate_holders.py`. The tester's script passes.

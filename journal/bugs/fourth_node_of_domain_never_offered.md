@@ -1,12 +1,12 @@
-Status: open
-
 # A rank that reaches only the fourth node of a required failure domain commits nothing
 
 **Found by** the tester of the listed leads, a model. With four cut links, nothing committed in 40 s, and `status` named the nodes.
 
 **Cause.** Each retry offers the same candidate and [two alternates](cut_links_block_rack_checkpoints.md) of a domain.
 
-**Why it is open.** Offering all nodes makes each placement as large as the cluster, and costs a timeout for each node of a silent domain. Rotating
-them needs a retry count in the cached placements. Neither was tried. No data is lost.
+**Fix.** Each abort since the last commit adds two alternates to each domain. Always offering all nodes was tried too: with 1,024 nodes in three domains,
+a placement grew from 359 to 37,852 bytes.
 
-**Test.** `test_upload_uses_the_fourth_node_of_a_domain` is expected to fail.
+**Cost.** While the links are cut, each checkpoint first needs those aborts. Many consecutive aborts of any cause enlarge the placements.
+
+**Test.** `test_upload_uses_the_fourth_node_of_a_domain_after_an_abort`. It replaces an expected failure that allowed no retry. The tester's script was not rerun.

@@ -14,6 +14,8 @@ class StorageView:
         self._map_inputs: tuple[object, ...] = ()
         self._spare_storage: SpareStorage | None = None
         self._spare_inputs: tuple[object, ...] = ()
+        self._committed_step: int | None = None
+        self._abort_count_at_commit = 0
 
     def get_map(
         self, record: ControlRecord, group: RankGroup | None, draining: set[int]
@@ -22,6 +24,7 @@ class StorageView:
         slow_machines = self._context.slow_machines
         weights = self._context.receiver_weights
         spares = self._get_spare_storage(record, group) if group and group.is_running else None
+        abort_count = self._count_aborts_since_commit(record)
         inputs = (
             registry.storage_revision,
             record.parity_count,
@@ -29,6 +32,7 @@ class StorageView:
             slow_machines,
             spares,
             weights,
+            abort_count,
         )
         if inputs != self._map_inputs:
             self._map_inputs = inputs
@@ -46,8 +50,15 @@ class StorageView:
                 registry.unreliable_nodes,
                 spares,
                 weights,
+                abort_count,
             )
         return self._map
+
+    def _count_aborts_since_commit(self, record: ControlRecord) -> int:
+        total_count, step = self._context.event_counts["abort"], record.get_committed_step()
+        if step != self._committed_step:
+            self._committed_step, self._abort_count_at_commit = step, total_count
+        return total_count - self._abort_count_at_commit
 
     def _get_spare_storage(self, record: ControlRecord, group: RankGroup) -> SpareStorage | None:
         retained = [(checkpoint.step, checkpoint.pinned) for checkpoint in record.checkpoints]

@@ -5,16 +5,17 @@ from types import SimpleNamespace
 
 import pytest
 
-from stepmark.coordinator.checkpoint.placement import StorageMap
+from stepmark.coordinator.context import CoordinatorContext
+from stepmark.coordinator.storage_view import StorageView
 from stepmark.parts.blocks import BlockView
 from stepmark.parts.transfer import Transfer, TransferError
 from stepmark.parts.upload import Uploader
 from stepmark.protocol.config import JobConfig
-from stepmark.quorum.record import ObjectKey
+from stepmark.quorum.record import NO_VERSION, ControlRecord, ObjectKey
 from tests.unit.storage.fragment_cluster import CREDENTIALS, GENERATION, JOB_ID, compute_digest
 
 
-def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc"):
+def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc", abort_count=0):
     """domains names those of nodes 1 to 6. The upload starts on the machine of node 1."""
     reports = {
         holder.node_id: SimpleNamespace(
@@ -36,7 +37,12 @@ def upload_across_cut_links(storage, size, unreachable_ids, domains="abcabc"):
         )
         for holder in storage.holders[:6]
     }
-    placement = StorageMap(reports, (), 1, 8).get_placement("storage-1", 0.0)
+    registry = SimpleNamespace(storage=reports, storage_revision=1, unreliable_nodes=())
+    context = CoordinatorContext(None, JobConfig(), registry)
+    storage_view, record = StorageView(context), ControlRecord(JOB_ID, NO_VERSION, 1, ())
+    storage_view.get_map(record, None, set())
+    context.event_counts["abort"] += abort_count
+    placement = storage_view.get_map(record, None, set()).get_placement("storage-1", 0.0)
     view = BlockView(memoryview(random.Random(0).randbytes(size)))
     key = ObjectKey(GENERATION, size, 0, "part")
     uploader = Uploader(CREDENTIALS, JobConfig(failure_timeout=60.0))
@@ -59,6 +65,6 @@ def test_upload_uses_the_third_node_of_a_domain(storage):
     assert set(upload_across_cut_links(storage, 3000, {2, 3, 4, 6}, "abcccc").holders) == {1, 5}
 
 
-@pytest.mark.xfail(strict=True, raises=TransferError, reason="fourth_node_of_domain_never_offered")
-def test_upload_uses_the_fourth_node_of_a_domain(storage):
-    assert set(upload_across_cut_links(storage, 4000, {2, 3, 4, 5}, "abcccc").holders) == {1, 6}
+def test_upload_uses_the_fourth_node_of_a_domain_after_an_abort(storage):
+    stored = upload_across_cut_links(storage, 4000, {2, 3, 4, 5}, "abcccc", abort_count=1)
+    assert set(stored.holders) == {1, 6}

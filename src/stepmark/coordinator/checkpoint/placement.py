@@ -52,7 +52,9 @@ class StorageMap:
         unreliable_nodes: Collection[int] = (),
         spare_storage: SpareStorage | None = None,
         receiver_weights: Mapping[str, float] | None = None,
+        abort_count: int = 0,
     ) -> None:
+        """abort_count is the number of aborts since the last commit. Each adds alternates."""
         self.parity_count = parity_count
         self._nodes = dict(nodes)
         self._successors: dict[int, StorageReport] = {}
@@ -96,7 +98,7 @@ class StorageMap:
         self._alternates = {
             report.node_id: tuple(
                 _create_holder(reports[(index + 1 + offset) % len(reports)])
-                for offset in range(min(len(reports) - 1, REDIRECT_CANDIDATES))
+                for offset in range(min(len(reports) - 1, REDIRECT_CANDIDATES * (1 + abort_count)))
             )
             for reports in by_domain.values()
             for index, report in enumerate(reports)
