@@ -5,6 +5,7 @@ import os
 import shutil
 import time
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import pytest
@@ -29,8 +30,8 @@ class Launch:
         self.directory = directory
         self.file_lists = MemoryFileLists()
 
-    def open_dataset(self, *machines, pattern="data/*.jsonl"):
-        """Return the names and record counts that each rank of a new generation has."""
+    def open_dataset(self, *machines, pattern="data/*.jsonl", is_new_process=True):
+        """Return the names and record counts that each rank has."""
 
         def open_rank(context):
             dataset = JsonlDataset(self.directory / pattern)
@@ -38,7 +39,8 @@ class Launch:
             index = dataset._opened[1].index
             return [shard.file.name for shard in index.data.shards], dataset.get_shard_sizes()
 
-        simulate_process_restart()
+        if is_new_process:
+            simulate_process_restart()
         first, *others = ThreadGroup([self.directory / m for m in machines]).run_ranks(open_rank)
         assert all(other == first for other in others)
         return first
@@ -229,6 +231,52 @@ def test_job_may_write_its_files_again_with_other_bytes(tmp_path, monkeypatch, p
     assert len(launch.file_lists.lists) == ("*" in pattern)
     write_jsonl_shards(tmp_path / "data", [4, 5])
     assert launch.open_dataset(*machines, pattern=pattern) == (["000.jsonl"], [4])
+
+
+@pytest.mark.parametrize("pattern", ["data/*.jsonl", "data/000.jsonl"])
+@pytest.mark.parametrize("machines", [["a", "b"], ["a"]])
+def test_rewritten_files_give_the_same_index_with_and_without_a_recovery(
+    tmp_path, monkeypatch, pattern, machines
+):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    launch = Launch(tmp_path)
+    for sizes in ([3], [4, 5], [2]):
+        write_jsonl_shards(tmp_path / "data", sizes)
+        actual = launch.open_dataset(*machines, pattern=pattern, is_new_process=False)
+        assert actual == (["000.jsonl"], sizes[:1])
+    assert launch.open_dataset("spare", pattern=pattern) == actual
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="rewritten_dataset_keeps_old_index")
+def test_job_may_write_a_file_again_within_the_timestamp_resolution(tmp_path, monkeypatch):
+    def read_constant_times(read_status, *args, **kwargs):
+        return os.stat_result(read_status(*args, **kwargs), {"st_mtime_ns": 1, "st_ctime_ns": 1})
+
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    context = replace(create_context(tmp_path / "cache"), file_lists=MemoryFileLists())
+    with monkeypatch.context() as patch:
+        for name in ("stat", "lstat"):
+            patch.setattr(os, name, partial(read_constant_times, getattr(os, name)))
+        for value in (1, 2):
+            (path := tmp_path / "data.jsonl").write_text(f"{value}\n")
+            (dataset := JsonlDataset(path)).open(context)
+            assert dataset.read_records([0]) == [value]
+
+
+@pytest.mark.parametrize("has_new_file", [False, True])
+def test_dataset_with_an_older_file_keeps_its_index_after_a_write(
+    tmp_path, monkeypatch, has_new_file
+):
+    write_jsonl_shards(tmp_path / "data", [3, 1])
+    launch, path = Launch(tmp_path), tmp_path / "data/001.jsonl"
+    if has_new_file:
+        start_time = path.stat().st_ctime + 1e-3
+        monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", start_time)
+        while path.stat().st_ctime <= start_time + 1e-3:
+            path.write_text("1\n")
+    assert launch.open_dataset("a", "b")[1] == [3, 1]
+    path.write_text("1\n2\n")
+    assert launch.open_dataset("a", "b", is_new_process=False)[1] == [3, 1]
 
 
 @pytest.mark.xfail(

@@ -39,6 +39,7 @@ from stepmark.data.index.shard_index import (
     save_index,
 )
 from stepmark.data.index.spare_copies import INITIAL_DIRECTORY, check_spare_copies
+from stepmark.data.index.written_files import has_rewritten_files, track_written_files
 from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.rules import apply_rule, get_rules_version
@@ -90,25 +91,26 @@ class Indexer(msgspec.Struct, frozen=True):
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
         cache_path = self._get_cache_path()
         known = active_indexes.get(cache_path) or load_index(cache_path)
-        index = self._obtain_launch_index(known)
+        is_active = cache_path in active_indexes and not has_rewritten_files(cache_path)
+        index = self._obtain_launch_index(known, is_active)
         if index is not known:
             save_index(cache_path, index)
             shutil.rmtree(self._get_results_directory(), ignore_errors=True)
+        if index is not known or not is_active:
+            track_written_files(cache_path, self.files, index)
         active_indexes[cache_path] = index
         return index
 
-    def _obtain_launch_index(self, known: ShardIndex | None) -> ShardIndex:
+    def _obtain_launch_index(self, known: ShardIndex | None, is_active: bool) -> ShardIndex:
         key = get_list_key(self.format_name, self.files)
         file_list = find_launch_list(self.context, key)
         is_saved = is_launch_index(known, file_list)
-        is_active = self._get_cache_path() in active_indexes
         if file_list and not file_list.content_digest:  # The job may have written the files again.
             is_saved &= is_active
-        is_active = is_saved if file_list else is_active
         status = _Status(
             _get_definition(self.format_name, self.files),
             known.checksum if known else None,
-            is_active,
+            is_saved if file_list else is_active,
             is_saved,
             file_list is not None,
             key,
@@ -132,7 +134,8 @@ class Indexer(msgspec.Struct, frozen=True):
             return index
         if any(other.has_list for other in statuses):
             raise create_change_error(self.files)
-        return self._obtain_launch_index(known)  # Other ranks have fixed the list meanwhile.
+        # Other ranks have fixed the list meanwhile.
+        return self._obtain_launch_index(known, is_active)
 
     def _get_cache_path(self) -> Path:
         return self.context.cache_directory / get_cache_name(self.format_name, self.files)
