@@ -274,18 +274,28 @@ def _serve_job(
     status: JobStatus,
     is_terminating: threading.Event,
 ) -> JobStatus:
-    """Return status after SIGTERM, or that of a rollback which has replaced `finished`."""
+    """Return status after SIGTERM, with the rollbacks that were committed meanwhile."""
     observer.show_status(status)
     is_last_poll, earliest_exit = False, 0.0
     while not is_last_poll or time.monotonic() < earliest_exit:
         supervisor.poll_nodes(POLL_SECONDS, is_terminating.is_set())
         is_last_poll = is_terminating.is_set()
-        if status.state == "finished":
-            latest = poller.fetch_status() if is_last_poll else poller.status
-            if latest and latest.has_quorum and latest.state == "stopped":
-                observer.show_status(status := latest)
-                earliest_exit = time.monotonic() + ROLLBACK_ANNOUNCEMENT_SECONDS
+        latest = poller.fetch_status() if is_last_poll else poller.status
+        if latest and (rolled_back := _apply_rollback(status, latest)):
+            observer.show_status(status := rolled_back)
+            earliest_exit = time.monotonic() + ROLLBACK_ANNOUNCEMENT_SECONDS
     return status
+
+
+def _apply_rollback(status: JobStatus, latest: JobStatus) -> JobStatus | None:
+    """Return None unless latest shows a rollback. A failed launch keeps its exit code and error."""
+    if not latest.has_quorum or latest.state != "stopped":
+        return None
+    if status.state != "finished" and latest.committed_step >= status.committed_step:
+        return None
+    if status.state == "failed":
+        return replace(status, committed_step=latest.committed_step)
+    return latest
 
 
 def _has_left(plan: LaunchPlan, status: JobStatus) -> bool:

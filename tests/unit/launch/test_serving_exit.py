@@ -5,6 +5,7 @@ import time
 from unittest.mock import MagicMock
 
 import pytest
+from msgspec.structs import replace
 
 from stepmark.launch import launcher
 from stepmark.protocol.control import JobStatus
@@ -29,3 +30,16 @@ def test_serving_launcher_polls_once_more_after_sigterm(monkeypatch, last_reply)
         assert time.monotonic() - start_time >= launcher.ROLLBACK_ANNOUNCEMENT_SECONDS
     else:
         assert status is FINISHED
+
+
+@pytest.mark.parametrize("state", ["finished", "stopped", "failed"])
+def test_final_status_has_the_committed_step_of_the_last_rollback(monkeypatch, state):
+    monkeypatch.setattr(launcher, "ROLLBACK_ANNOUNCEMENT_SECONDS", 0)
+    poller = MagicMock(status=replace(ROLLED_BACK, committed_step=20))
+    poller.fetch_status.return_value = replace(ROLLED_BACK, committed_step=15)
+    observer, is_terminating = MagicMock(), MagicMock()
+    is_terminating.is_set.side_effect = [False, False, True, True]
+    final = replace(FINISHED, state=state, committed_step=23)
+    status = launcher._serve_job(MagicMock(), poller, observer, final, is_terminating)
+    assert status.committed_step == 15
+    assert status.state == ("failed" if state == "failed" else "stopped")
