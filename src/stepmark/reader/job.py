@@ -391,7 +391,8 @@ class Job:
         if error := self._client.job_error:
             raise UnreachableError(error)
         addresses = join_names(f"{host}:{port}" for host, port in self._coordinators)
+        release_hint = "" if self._has_answered() else ", or the job runs another Stepmark release"
         raise UnreachableError(
-            f"no coordinator answers at {addresses}; after a run, `stepmark node` without a "
-            "target serves the stored job"
+            f"no coordinator answers at {addresses}{release_hint}; after a run, `stepmark node` "
+            "without a target serves the stored job"
         )

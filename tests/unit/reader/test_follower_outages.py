@@ -158,3 +158,13 @@ def test_follower_waits_for_its_first_quorum(job, clock, monkeypatch, capfd):
     job._client.get_records = lambda: [RECORD_REPLY] * (clock.seconds > 60)
     follow_output(job, monkeypatch, create_reader(clock, 0))
     assert capfd.readouterr().out == "output"
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_job_that_never_answered_may_run_another_release(job, has_answered):
+    if has_answered:
+        job.get_status()
+    job._client.get_status = lambda **_: None
+    with pytest.raises(StepmarkError, match="no coordinator answers") as raised:
+        job.get_status()
+    assert ("another Stepmark release" in str(raised.value)) != has_answered
