@@ -82,7 +82,7 @@ records are left to their own files in [bugs/](bugs/).
 | Unreduced FSDP2 gradients; the keys of an `AveragedModel` | Read: known limit | [pytorch.md](../docs/pytorch.md#sharded-training), [export.md](../docs/export.md#trained-weights) |
 | A rank whose uploads always fail is not moved. | Read: known limit | The cost in [restore_never_moves_to_spare](bugs/restore_never_moves_to_spare.md) |
 | `torch.compile` with variable shapes | Read: known limit | [compiled_kernels_depend_on_earlier_shapes](bugs/compiled_kernels_depend_on_earlier_shapes.md) |
-| A cut link that only a `torch.distributed` group uses | Not tried | `_avoid_links` still considers only `get_peer_ranks`. |
+| A cut link that only a `torch.distributed` group uses | Run: reproduced | A livelock despite spares. Fixed: [torch_link_not_avoided](bugs/torch_link_not_avoided.md), [machine_link_tracked_per_agent](bugs/machine_link_tracked_per_agent.md) |
 | The wait for readers at a job's end stops at one unanswered poll. | Not tried | `_wait_for_readers` still has that condition. |
 | A `TorchLoader`'s variable changes and is reset before the snapshot. | Not tried |  |
 | Delayed packets | Not tried | The kernel had no netem. |

@@ -289,8 +289,11 @@ class FailureDetector:
     ) -> FailureDiagnosis:
         if not 0 <= peer_rank < len(reports):
             return FailureDiagnosis("link", (rank,), message)
-        link = frozenset(reports[index].info.process_id for index in (rank, peer_rank))
-        self._history.broken_links[link] = now + BROKEN_LINK_SECONDS
+        first, second = reports[rank].info, reports[peer_rank].info
+        links, end_time = self._history.broken_links, now + BROKEN_LINK_SECONDS
+        links[frozenset((first.process_id, second.process_id))] = end_time
+        if first.machine != second.machine:
+            links[frozenset((first.machine, second.machine))] = end_time
         return FailureDiagnosis("link", (rank, peer_rank), message)
 
 

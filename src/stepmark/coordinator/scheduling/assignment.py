@@ -15,8 +15,13 @@ from stepmark.quorum.speeds import Move
 
 DOWNLOAD_BYTES_PER_SECOND = 200e6
 """What a restore achieves on small machines. See journal/recovery.md."""
-Link = frozenset[int]
-"""The process ids of two agents."""
+Endpoint = int | str
+"""An agent's process id, or a machine's name."""
+Link = frozenset[Endpoint]
+"""Two agents, or two machines."""
+MAX_EXCLUSION_SETS = 256
+MAX_UNRESOLVED_RANKS = 8
+"""Both limit the time that the leader spends on links that no assignment can avoid."""
 
 
 @dataclass(frozen=True)
@@ -97,8 +102,16 @@ def assign_ranks(
         chosen.update(zip(unassigned_ranks, unclaimed, strict=False))
         spares += unclaimed[len(unassigned_ranks) :]
     order = [chosen[rank] for rank in range(world_size)] + spares
-    _avoid_links(order, world_size, broken_links)
-    _displace_ranks(order, world_size, {r.info.process_id: r.info.machine for r in agents}, health)
+    machines = {report.info.process_id: report.info.machine for report in agents}
+    agent_links = [link for link in broken_links if link <= machines.keys()]
+    connected = (
+        _exclude_endpoints(order, world_size, machines, broken_links, evicted)
+        or _exclude_endpoints(order, world_size, machines, agent_links, evicted)
+        or order
+    )
+    _avoid_links(connected, world_size, machines, broken_links)
+    order = list(dict.fromkeys(connected + order))
+    _displace_ranks(order, world_size, machines, health)
     return order[:world_size]
 
 
@@ -125,17 +138,55 @@ def _restarts_before_download(report: AgentReport, checkpoint: Checkpoint | None
     return part.digest in report.part_digests and report.load_seconds < download_seconds
 
 
-def _avoid_links(order: list[int], world_size: int, broken_links: Collection[Link]) -> None:
+def _exclude_endpoints(
+    order: list[int],
+    world_size: int,
+    machines: Mapping[int, str],
+    broken_links: Collection[Link],
+    evicted: Collection[int],
+) -> list[int] | None:
+    """Return an order in which no two ranks share a broken link; None if spares are lacking.
+
+    A torch.distributed group connects every pair of ranks, so one endpoint of each link must have
+    no rank. The search is breadth-first, and starts with the endpoint that has fewer ranks.
+    """
+    exclusion_sets: list[set[Endpoint]] = [set()]
+    for excluded in itertools.islice(exclusion_sets, MAX_EXCLUSION_SETS):
+        usable = {key for key in order if key not in excluded and machines[key] not in excluded}
+        spares = [key for key in order[world_size:] if key in usable and key not in evicted]
+        if len(usable.intersection(order[:world_size])) + len(spares) < world_size:
+            continue
+        assigned = [key if key in usable else spares.pop(0) for key in order[:world_size]]
+        rank_counts = Counter[Endpoint]([*assigned, *(machines[key] for key in assigned)])
+        used_links = [sorted(link, key=str) for link in broken_links if link <= rank_counts.keys()]
+        if not used_links:
+            return assigned + spares
+        # Links of machines come first, because excluding a machine also excludes its agents.
+        endpoints = min(used_links, key=lambda link: (link[0] in machines, str(link)))
+        endpoints.sort(key=lambda endpoint: rank_counts[endpoint])
+        exclusion_sets += [excluded | {endpoint} for endpoint in endpoints]
+    return None
+
+
+def _avoid_links(
+    order: list[int], world_size: int, machines: Mapping[int, str], broken_links: Collection[Link]
+) -> None:
     """Swap agents, spares first, until no exchange peers share a broken link, if possible."""
+    affected = set[Endpoint]().union(*broken_links)
+    affected_agents = {key for key in order if key in affected or machines[key] in affected}
 
     def count_broken(index: int) -> int:
-        if index >= world_size:
+        """A link of two agents has failed itself, so it outweighs all links of machines."""
+        if index >= world_size or (key := order[index]) not in affected_agents:
             return 0
-        peers = get_peer_ranks(index, world_size)
-        return sum(frozenset((order[index], order[peer])) in broken_links for peer in peers)
+        return sum(
+            2 * world_size * (frozenset((key, order[peer])) in broken_links)
+            + (frozenset((machines[key], machines[order[peer]])) in broken_links)
+            for peer in get_peer_ranks(index, world_size)
+        )
 
-    affected = set[int]().union(*broken_links)
-    suspects = [rank for rank in range(world_size) if order[rank] in affected]
+    suspects = [rank for rank in range(world_size) if order[rank] in affected_agents]
+    unresolved_count = 0
     for rank in sorted(suspects, key=count_broken, reverse=True):
         for other in reversed(range(len(order))):
             if not count_broken(rank):
@@ -144,6 +195,9 @@ def _avoid_links(order: list[int], world_size: int, broken_links: Collection[Lin
             order[rank], order[other] = order[other], order[rank]
             if count_broken(rank) + count_broken(other) >= before:
                 order[rank], order[other] = order[other], order[rank]
+        unresolved_count += count_broken(rank) > 0
+        if unresolved_count == MAX_UNRESOLVED_RANKS:
+            break
 
 
 def _displace_ranks(

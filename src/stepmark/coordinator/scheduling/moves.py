@@ -117,7 +117,7 @@ class Moves:
         return [
             report.info
             for process_id, report in self._context.registry.agents.items()
-            if process_id not in excluded
+            if excluded.isdisjoint((process_id, report.info.machine))
             and report.worker_is_ready
             and report.job_id == record.job_id
             and not find_refusal(report, group.requirements)
