@@ -13,6 +13,9 @@
   caches, or their contents may select a formula. So is an array or `DataFrame` of which `state` holds a view, because
   a restore separates the two. Restoring the view needs the match of a constant's objects that
   [failed for instances](listed_constant_copied.md).
+- **Also named, as in 0.3.0.** The client tester, a model, found `torch.distributions.Categorical`, which computes its
+  probabilities lazily, and scikit-learn's `KNeighborsClassifier` and `KernelDensity`, whose trees count their calls. No fix
+  was tried. `test_constant_distribution_is_not_named` is an expected failure.
 - **No longer named.** An assignment to `has_sorted_indices` or `has_canonical_format` with no other change. It matters
   only if the assigned value or the previous one is false for the matrix.
 - **Test.** The SciPy cases of `tests/unit/state/test_constants.py`. The script passes.

@@ -137,6 +137,7 @@ class Worker:
     def all_reduce(self, value: ValueT) -> ValueT:
         """Return the sum over all ranks of a number, NumPy or JAX array, or tensor.
 
+        value must have one type, dtype and shape on all ranks, at most 2 GiB, and no booleans.
         The sum is a new value. Its order of addition depends only on the ranks.
         """
         total: ValueT = self._run_collective(

@@ -42,6 +42,13 @@ def test_list_of_a_listed_constant_keeps_its_identity():
     check_exact_or_refused(run_job)
 
 
+def check_constants_are_not_named(run_job):
+    try:
+        check_job(run_job)
+    except LostVariablesError as error:
+        raise AssertionError(f"{error.args} never change") from error
+
+
 @pytest.mark.parametrize("use", ["cache", "view"])
 def test_constant_is_not_named(use):
     signal = pytest.importorskip("scipy.signal")
@@ -52,10 +59,18 @@ def test_constant_is_not_named(use):
         for step in worker.steps(state := {}):
             state["last"] = len(transform.f) if use == "cache" else points[step]
 
-    try:
-        check_job(run_job)
-    except LostVariablesError as error:
-        raise AssertionError(f"{error.args} never change") from error
+    check_constants_are_not_named(run_job)
+
+
+def test_constant_distribution_is_not_named():
+    torch = pytest.importorskip("torch")
+
+    def run_job(worker):
+        distribution = torch.distributions.Categorical(logits=torch.ones(3))
+        for _ in worker.steps(state := {}):
+            state["last"] = distribution.entropy().item()
+
+    check_constants_are_not_named(run_job)
 
 
 def resume_changed_job(job, before, after):
