@@ -1,5 +1,6 @@
 """The commands that export, monitor and check a job. Each imports its own heavy modules."""
 
+import signal
 import sys
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -58,6 +59,7 @@ def export_checkpoint(
     from stepmark.export import safetensors_writer, weights_writer
     from stepmark.export.checkpoint_reader import CheckpointReader
 
+    _check_overwrite(overwrite, accept_lost_output)
     with keep_readable(job):
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.lost_variables)
@@ -82,11 +84,23 @@ def archive_checkpoint(
     from stepmark.export import archive_writer
     from stepmark.export.checkpoint_reader import CheckpointReader
 
-    with keep_readable(job):
+    _check_overwrite(overwrite, accept_lost_output)
+    with keep_readable(job), ExitStack() as stack:
+        # SIGTERM must raise, so that the writer deletes its incomplete copy.
+        handler = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+        stack.callback(signal.signal, signal.SIGTERM, handler)
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.lost_variables)
         archive_writer.archive_checkpoint(reader, destination, overwrite)
     _print_copy(f"archived step {reader.checkpoint.step}", destination)
+
+
+def _check_overwrite(overwrite: bool, accept_lost_output: bool) -> None:
+    if overwrite and accept_lost_output:
+        raise UsageError(
+            "--overwrite with --accept-lost-output could delete the last copy of the lost output; "
+            "choose an empty destination and omit --overwrite"
+        )
 
 
 def _print_copy(description: str, destination: str) -> None:

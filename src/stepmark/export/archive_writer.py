@@ -60,10 +60,7 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
     with ExitStack() as cleanup:
         with reader.hold_lease():
             directory = open_destination(url, overwrite)
-            if overwrite and any(parse_copy_id(name).epoch for name in directory.list_sizes()):
-                raise UsageError(
-                    f"a job has written {url} with --archive; choose another destination"
-                )
+            _check_job_files(directory)
             earlier_record = _read_encoded_record(directory)
             initial_sizes = directory.list_sizes(OBJECT_DIRECTORY) if overwrite else {}
             cleanup.callback(_delete_own_files, url, command_id)
@@ -73,6 +70,7 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
         obsolete = _list_obsolete_files(archive, earlier_record, initial_sizes)
         directory.write(marker, b"\n")
         sizes = directory.list_sizes(OBJECT_DIRECTORY)
+        _check_job_files(directory)
         if _read_encoded_record(directory) != earlier_record:
             raise _create_conflict_error(directory)
         archive.check_sizes(record.iterate_objects(), sizes)
@@ -84,6 +82,7 @@ def archive_checkpoint(reader: CheckpointReader, url: str, overwrite: bool) -> C
         with suppress(OSError):  # A bucket may forbid deletion.
             directory.delete(marker)
     marker_stems = {name.rpartition("_")[0] for name in directory.list_sizes(OBJECT_DIRECTORY)}
+    _check_job_files(directory)
     _check_published(archive, record)
     for name, other_suffix in obsolete.items():
         if _MARKER_NAME + other_suffix not in marker_stems:
@@ -102,6 +101,14 @@ def _create_record(
         replace(checkpoint, parts=tuple(part for part, _ in copies), shared=shared),
         {rank: segments for rank, (_, segments) in enumerate(copies) if segments},
     )
+
+
+def _check_job_files(directory: ExternalDirectory) -> None:
+    """A job that continues an archive writes such a file before it reuses any object."""
+    if any(parse_copy_id(name).epoch for name in directory.list_sizes()):
+        raise UsageError(
+            f"a job has written {directory.url} with --archive; choose another destination"
+        )
 
 
 def _read_encoded_record(directory: ExternalDirectory) -> bytes:

@@ -107,3 +107,10 @@ def test_declared_extension_beside_a_serving_majority_exits_75(machines):
 )
 def test_extension_beside_a_serving_majority_does_not_report_the_old_outcome(machines):
     assert "finished" not in extend_beside_serving_majority(machines)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="serving_restart_reports_stopped")
+def test_late_machine_with_the_options_of_the_finished_launch_reports_finished(machines):
+    finish_job(machines, "--create", "--keep-serving", "--allow-change", "code")
+    machines.start([3], *OPTIONS, "--no-storage", "--allow-change", "code", workers=1)
+    machines.wait(0, [3])

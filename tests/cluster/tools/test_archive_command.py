@@ -1,4 +1,6 @@
+import signal
 import subprocess
+import sys
 from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
@@ -334,3 +336,55 @@ def test_concurrent_commands_write_their_records_to_separate_files(
     monkeypatch.setattr(Path, "replace", run_other_command_and_rename)
     read_command_output(*command, "--step", step)
     assert read_archive_record(str(tmp_path)).get_committed_step() == step
+
+
+@pytest.mark.parametrize("prefix", ["objects/publishing", "record"])
+def test_overwrite_keeps_the_objects_of_an_archive_that_a_job_has_continued(
+    archive, finished_run_dir, cluster, tmp_path, monkeypatch, prefix
+):
+    destination, write_file = copy_directory(archive, tmp_path / "copy"), _LocalDirectory.write
+
+    def run_job_and_write(self, name, data):
+        if name.startswith(prefix):
+            cluster.run(
+                TARGET, *ARGUMENTS, **OPTIONS, from_archive=destination, archive=destination
+            )
+        write_file(self, name, data)
+
+    monkeypatch.setattr(_LocalDirectory, "write", run_job_and_write)
+    with pytest.raises(stepmark.UsageError, match="a job has written"):
+        read_command_output("archive", destination, "--dir", finished_run_dir, "--overwrite")
+    assert read_command_output("output", "--archive", destination) == EXPECTED_OUTPUT
+
+
+@pytest.mark.parametrize("command", ["archive", "export"])
+def test_copy_that_may_lack_output_overwrites_nothing(finished_run_dir, tmp_path, command):
+    options = ("--dir", finished_run_dir, "--overwrite", "--accept-lost-output")
+    with pytest.raises(stepmark.UsageError, match="last copy of the lost output"):
+        read_command_output(command, tmp_path, *options)
+    assert not list(tmp_path.iterdir())
+
+
+SIGNALED_COMMAND = """
+import signal
+from stepmark.cli.main import main
+from stepmark.export import archive_writer
+
+archive_writer._create_record = lambda *_: signal.raise_signal({number})
+main()
+"""
+KILLED_OVERWRITE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="killed_overwrite_fills_store"
+)
+
+
+@pytest.mark.parametrize(
+    "number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=KILLED_OVERWRITE)]
+)
+def test_signaled_overwrite_leaves_no_objects(archive, finished_run_dir, tmp_path, number):
+    destination = copy_directory(archive, tmp_path / "copy")
+    command = [sys.executable, "-c", SIGNALED_COMMAND.format(number=number.value)]
+    arguments = ["archive", destination, "--dir", finished_run_dir, "--overwrite"]
+    result = subprocess.run([*command, *arguments], timeout=TIMEOUT_SECONDS, check=False)
+    assert result.returncode in (-number, 128 + number)
+    test_overwritten_archive_holds_only_the_new_objects(destination)
