@@ -53,6 +53,11 @@ from stepmark.state.snapshot.saved_variables import SavedVariables
 from stepmark.state.snapshot.settings import Conflict, Edit, Merge
 from stepmark.state.torch.optimizer_containers import OptimizerContainers
 from stepmark.state.torch.optimizer_layouts import LayoutRestore
+from stepmark.state.torch.schedule_lengths import (
+    SavedSchedules,
+    apply_schedule_lengths,
+    read_saved_schedules,
+)
 from stepmark.state.torch.schedulers import resolve_conflicts
 from stepmark.state.variables.block_users import create_placeholders
 
@@ -87,6 +92,7 @@ class StateRestore:
     ) -> None:
         self._origins, self._buffer, self._thread_count = origins, buffer, thread_count
         self.replaced_keys: list[str] = []
+        self._saved_schedules: SavedSchedules = {}
         with _report_corruption():
             decoded = decode_structure(buffer)
             self.structure = structure = migrate_structure(decoded, origins.objects)
@@ -112,6 +118,7 @@ class StateRestore:
                 self._load_attributes(state, initial)
             saved_variables.apply_changes(builder.get_object)
             self.recomputed_ids = resolve_conflicts(conflicts, origins.objects)
+            apply_schedule_lengths(self._saved_schedules, origins.objects)
             set_global_states(builder.get_object(structure.global_generators))
             self.cursor = builder.get_object(structure.cursor)
             self.placeholders = create_placeholders(structure.block_users, builder.get_object)
@@ -192,6 +199,7 @@ class StateRestore:
             for index, path in merge.replaced_paths.items()
             if index in self._targets and is_subpath(structure.origins[index], path)
         }
+        self._saved_schedules = read_saved_schedules(merge.changed_dicts, self._origins.objects)
         return merge.conflicts
 
     def _read_bytes(self, value: Value) -> bytes:

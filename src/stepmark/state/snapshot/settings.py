@@ -78,12 +78,14 @@ class Merge:
         edits: By the index of a saved node.
         replaced_paths: By the index of a saved node, the path of a replaced value that contains it.
         replaced_keys: The path of each replaced value.
+        changed_dicts: Each initial dict that the program has changed, with its saved outline.
     """
 
     def __init__(self, graph: Graph, saved: Outliner) -> None:
         self.edits: dict[int, Edit] = {}
         self.replaced_paths: dict[int, str] = {}
         self.replaced_keys: list[str] = []
+        self.changed_dicts: list[tuple[dict[Any, Any], Outline]] = []
         self.conflicts: list[Conflict] = []
         self._graph, self._saved = graph, saved
 
@@ -101,6 +103,8 @@ class Merge:
         """Return a list with the new value or Edit, or an empty one to keep the saved value."""
         base, new, saved = map(convert_plain, outlines)
         if all(type(value) is Outline and value.kind == base.kind for value in (base, new, saved)):
+            if type(live) is dict:
+                self.changed_dicts.append((live, saved))
             edit = self._merge_entries(path, (base, new, saved), live, has_fixed_keys)
             if not (edit.replaced or edit.removed or edit.added):
                 return []

@@ -67,7 +67,7 @@ class LambdaSchedules:
             may_call = (is_changed or is_constant) and inputs.digest == digest
             if may_call and not inputs.is_opaque and (rates := _compute_pure_rates(scheduler)):
                 if rates != scheduler._last_lr:
-                    _assign_rates(scheduler, rates)
+                    assign_rates(scheduler, rates)
                     outer._last_lr = rates
             elif is_changed and not is_confirmed:
                 raise MismatchError(
@@ -98,7 +98,7 @@ def resolve_conflicts(conflicts: list[Conflict], objects: dict[str, Any]) -> set
             )
         schedulers[id(scheduler)] = scheduler
     for scheduler in schedulers.values():
-        _assign_rates(scheduler, _compute_rates(scheduler))
+        assign_rates(scheduler, _compute_rates(scheduler))
     return set(schedulers)
 
 
@@ -120,7 +120,7 @@ def _compute_pure_rates(scheduler: Any) -> list[Any] | None:
     return None
 
 
-def _assign_rates(scheduler: Any, rates: list[Any]) -> None:
+def assign_rates(scheduler: Any, rates: list[Any]) -> None:
     scheduler._last_lr = rates
     for group, rate in zip(scheduler.optimizer.param_groups, rates, strict=True):
         if is_library_instance(group["lr"], "torch", "Tensor"):
@@ -131,7 +131,7 @@ def _assign_rates(scheduler: Any, rates: list[Any]) -> None:
 
 def _find_outer_scheduler(scheduler: Any, objects: dict[str, Any]) -> Any:
     """Return `scheduler` or its SequentialLR, or None if other code has set the current rates."""
-    others = [value for value in _list_schedulers(scheduler, objects) if value is not scheduler]
+    others = [value for value in list_schedulers(scheduler, objects) if value is not scheduler]
     if not _has_set_rates(scheduler, objects):
         return None
     for outer in others:
@@ -144,7 +144,7 @@ def _find_outer_scheduler(scheduler: Any, objects: dict[str, Any]) -> Any:
 
 def _find_lambda_scheduler(owner: Any, objects: dict[str, Any]) -> Any:
     """Return the only scheduler of the optimizer, if it is a LambdaLR that has set its rates."""
-    schedulers = _list_schedulers(owner, objects)
+    schedulers = list_schedulers(owner, objects)
     is_single = list(map(type, schedulers)) == [find_class(_LAMBDA_CLASS)]
     return schedulers[0] if is_single and _has_set_rates(schedulers[0], objects) else None
 
@@ -154,7 +154,7 @@ def _has_set_rates(scheduler: Any, objects: dict[str, Any]) -> bool:
     return bool([group["lr"] for group in groups] == scheduler.get_last_lr())
 
 
-def _list_schedulers(owner: Any, objects: dict[str, Any]) -> list[Any]:
+def list_schedulers(owner: Any, objects: dict[str, Any]) -> list[Any]:
     optimizer = _find_scheduled_optimizer(owner, objects)
     base_class = find_class("torch.optim.lr_scheduler:LRScheduler")
     schedulers = {

@@ -1,0 +1,73 @@
+"""A scheduler whose length has changed continues with the rates of the new schedule."""
+
+import pytest
+
+from tests.unit.state.helpers import LocalWorker
+
+torch = pytest.importorskip("torch")
+schedulers = torch.optim.lr_scheduler
+
+
+def create_sequence(optimizer, length, warmup_length):
+    warmup = schedulers.LinearLR(optimizer, 0.1, total_iters=warmup_length)
+    decay = schedulers.CosineAnnealingLR(optimizer, length - warmup_length)
+    return schedulers.SequentialLR(optimizer, [warmup, decay], [warmup_length])
+
+
+def create_chain(optimizer, length):
+    decay = schedulers.CosineAnnealingLR(optimizer, length)
+    return schedulers.ChainedScheduler([decay, schedulers.ExponentialLR(optimizer, 0.9)])
+
+
+SCHEDULES = {
+    "cosine": schedulers.CosineAnnealingLR,
+    "linear": lambda optimizer, length: schedulers.LinearLR(optimizer, 1.0, 0.0, length),
+    "polynomial": schedulers.PolynomialLR,
+    "constant": lambda optimizer, length: schedulers.ConstantLR(optimizer, 0.5, length - 2),
+    "milestones": lambda optimizer, length: schedulers.MultiStepLR(optimizer, [2, length - 2]),
+    "fixed warmup": lambda optimizer, length: create_sequence(optimizer, length, 2),
+    "scaled warmup": lambda optimizer, length: create_sequence(optimizer, length, length // 5),
+    "resumed warmup": lambda optimizer, length: create_sequence(optimizer, length, length - 5),
+}
+
+
+def list_rates(worker, create_scheduler, lengths, is_tensor=False, halving_step=None):
+    """`lengths` has that of the first generation, and that of all later ones."""
+    worker.program = str(worker.generation)
+    rate = torch.tensor(0.1) if is_tensor else 0.1
+    optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], rate)
+    scheduler = create_scheduler(optimizer, lengths[worker.generation > 1])
+    state = {"optimizer": optimizer, "scheduler": scheduler, "rates": []}
+    for step in worker.steps(state):
+        state["rates"].append(float(optimizer.param_groups[0]["lr"]))
+        assert list(map(float, scheduler.get_last_lr())) == state["rates"][-1:]
+        if step == halving_step:
+            optimizer.param_groups[0]["lr"] /= 2
+        optimizer.step()
+        scheduler.step()
+    return state["rates"]
+
+
+@pytest.mark.parametrize("is_tensor", [False, True])
+@pytest.mark.parametrize("step", [1, 3, 10])
+@pytest.mark.parametrize("name", SCHEDULES)
+def test_extended_schedule_has_the_rates_of_its_new_length(name, step, is_tensor):
+    expected = LocalWorker(20).run_job(list_rates, SCHEDULES[name], [20, 20], is_tensor)
+    rates = LocalWorker(20, [step, 13]).run_job(list_rates, SCHEDULES[name], [10, 20], is_tensor)
+    assert rates[step:] == pytest.approx(expected[step:], rel=1e-5)
+
+
+@pytest.mark.parametrize("name", SCHEDULES)
+def test_unrelated_change_keeps_the_bits_of_all_rates(name):
+    expected = LocalWorker(10).run_job(list_rates, SCHEDULES[name], [10, 10])
+    assert LocalWorker(10, [3, 7]).run_job(list_rates, SCHEDULES[name], [10, 10]) == expected
+
+
+def test_new_length_keeps_a_rate_that_the_loop_has_modified():
+    arguments = list_rates, SCHEDULES["cosine"], [10, 20], False, 1
+    assert LocalWorker(6, [5]).run_job(*arguments) == LocalWorker(6).run_job(*arguments)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
+def test_extended_chained_cosine_schedule_has_a_positive_rate():
+    assert LocalWorker(12, [10]).run_job(list_rates, create_chain, [10, 20])[-1] > 0
