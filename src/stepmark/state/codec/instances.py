@@ -7,7 +7,7 @@ value       An immutable object of a standard class, by its constructor's argume
 iterator    In a variable of format version 2, an iterator over a list, tuple or range.
 global      A function of a numerical library, by name.
 constant    A dtype, or a class or function of NumPy or scikit-learn, that a step has assigned.
-enum        A member of an enumeration, by name.
+enum        A member of an enumeration, by name, or a combination of flags, by value.
 reference   An object that existed before the first step. A restore keeps it.
 unsaved     The rest. A restore installs an UnsavedValue, which raises an error when it is used.
 """
@@ -104,7 +104,9 @@ def list_arguments(kind: str, value: Any, protocol: int = 4) -> list[Any]:
     """Return the items of a node other than an instance. `protocol` 2 omits a datetime's fold."""
     if kind == "value":
         return list(value.__reduce_ex__(protocol)[1])
-    return [value.name] if kind == "enum" else []
+    if kind == "enum":
+        return [value.name if value.name in type(value).__members__ else value.value]
+    return []
 
 
 def build_instance(
@@ -122,6 +124,9 @@ def build_instance(
         return _find_constant(name)
     if kind == "global":
         return cls if find_global_name(cls) else None
+    if kind == "enum" and type(items[0]) is int:
+        with contextlib.suppress(ValueError):  # Changed code has removed a flag.
+            return cls(items[0]) if isinstance(cls, type) and issubclass(cls, enum.Flag) else None
     if kind == "enum":
         return cls.__members__.get(items[0]) if isinstance(cls, enum.EnumType) else None
     if kind == "instance":

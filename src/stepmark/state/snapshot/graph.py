@@ -1,5 +1,6 @@
 """Converts live objects to the node table of the snapshot format."""
 
+import enum
 import itertools
 import sys
 from collections import defaultdict, deque
@@ -310,6 +311,9 @@ class Graph:
         if reference := self.opaque_references.get(identity):
             return reference
         kind, type_name = instances.classify_value(value, self._owner_packages)
+        # Stored digests count a combination of flags in an attribute as a reference.
+        if issubclass(type(value), enum.Flag) and self._mode == "snapshot":
+            kind = kind if self.is_initial(value) else "enum"
         if kind != "enum" and (identity in self.references or identity in self._owner_ids):
             kind = "reference"
         elif kind != "instance" and self._is_pure_data(value):
@@ -427,6 +431,7 @@ class Graph:
             return self._describe_container("namedtuple", value_type._fields, value, name)
         kind, type_name = instances.classify_value(value, ())
         is_in_state = not self._owner_ids
+        kind = "enum" if issubclass(value_type, enum.Flag) else kind
         package = instances.get_package(value_type)
         is_data = package in ("pandas", "datetime", "zoneinfo") and kind != "value"
         is_data &= is_in_state or value_type.__hash__ not in (None, object.__hash__)
