@@ -21,6 +21,8 @@ from stepmark.state.memory.interpreter import IS_VERIFIED_INTERPRETER
 from stepmark.state.snapshot.paths import join_path
 
 MIN_ITEM_COUNT = 1001
+MAX_INITIAL_BYTES = 2**32 - 1
+"""The initial state's outline embeds each encoding as a MessagePack binary, with this limit."""
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _INLINE, _SEPARATE = 0, 1
 _CONTAINER_CODES: dict[Any, int] = {list: 2, tuple: 3, dict: 4}
@@ -57,6 +59,8 @@ def pack_entries(
         item_column, separate = packer.pack_column(items, kind == "tuple")
         data = b"" if mode == "target" else msgspec.msgpack.encode([key_column, item_column])
     except (_NotPlainError, OverflowError, UnicodeEncodeError):  # A long integer or a surrogate.
+        return None
+    if mode == "initial" and len(data) > MAX_INITIAL_BYTES:
         return None
     objects = {}
     for index, inner_keys, value in separate:
