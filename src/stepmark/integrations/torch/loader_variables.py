@@ -188,6 +188,9 @@ class LoaderVariableReader:
         cls: Any = type(value)
         if cls is itertools.count:
             return repr(value)
+        if cls.__name__ in ("Dataset", "File", "Group") and get_package(cls) == "h5py":
+            # Its fields hold addresses, and caches that a read fills. A closed one is false.
+            return (value.file.filename, value.name) if value else ()
         return _read_offset(value) if _is_file_class(cls) else None
 
     def _is_scope(self, value: Any, includes_records: bool) -> bool:
