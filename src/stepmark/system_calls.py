@@ -1,10 +1,13 @@
 """Linux system calls that `os` lacks in a Python that was built against an old C library."""
 
 import ctypes
+import mmap
 import os
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _SYS_PIDFD_OPEN = 434  # The same on every architecture. glibc has a wrapper only from 2.36.
+_MREMAP_FLAGS = 3  # MREMAP_MAYMOVE | MREMAP_FIXED
+_LIBC.mmap.restype = _LIBC.mremap.restype = ctypes.c_long
 
 
 def create_memory_file(name: str) -> int:
@@ -20,6 +23,15 @@ def create_event_file() -> int:
 def open_pidfd(pid: int) -> int:
     """Return a descriptor that is readable once the process has exited, as os.pidfd_open does."""
     return check_result(_LIBC.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def replace_mapping(address: int, contents: bytes) -> None:
+    """Replace the pages at `address` with a new shared anonymous mapping that has `contents`."""
+    size, flags = len(contents), mmap.MAP_SHARED | mmap.MAP_ANONYMOUS
+    protection = mmap.PROT_READ | mmap.PROT_WRITE
+    source = check_result(_LIBC.mmap(*map(ctypes.c_long, (0, size, protection, flags, -1, 0))))
+    ctypes.memmove(source, contents, size)
+    check_result(_LIBC.mremap(*map(ctypes.c_long, (source, size, size, _MREMAP_FLAGS, address))))
 
 
 def check_result(result: int) -> int:

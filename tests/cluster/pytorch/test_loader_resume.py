@@ -1,6 +1,7 @@
 """TorchLoader resumes exactly whatever its loader's state_dict omits, or names the cause."""
 
 import itertools
+import multiprocessing
 import os
 import random
 import time
@@ -204,3 +205,22 @@ def test_sampler_without_a_length_needs_a_sufficient_max_batches():
         TorchLoader(StatefulDataLoader(**options))
     with pytest.raises(DataError, match="more than 5 batches"):
         Run(options, max_batches=5).read_until(5)
+
+
+class SharedCounterCollator:
+    def __init__(self, counter):
+        self.counter = counter
+
+    def __call__(self, records):
+        self.counter.value += 1
+        return [*records, self.counter.value // 30]
+
+
+def test_counter_in_shared_memory_is_reproduced():
+    """Each counter has another offset, and no batch shows its value before the first resume."""
+    counters = [multiprocessing.Value("i", 0) for _ in range(4)]
+
+    def create_options():
+        return {"dataset": range(50), "collate_fn": SharedCounterCollator(counters.pop())}
+
+    assert read_with_resumes(create_options, [17, 44]) == read_with_resumes(create_options, [])

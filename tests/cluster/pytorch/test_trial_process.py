@@ -1,13 +1,16 @@
 """The forked process that tries a loader's seek."""
 
+import mmap
 import multiprocessing
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from tests.cluster.harness import wait_until
 
+torch = pytest.importorskip("torch")
 trial_process = pytest.importorskip("stepmark.integrations.torch.trial_process")
 
 
@@ -27,3 +30,54 @@ def test_trial_leaves_no_child_process():
     pid = trial_process.run_trial(start_child, lambda done, total: None)
     assert type(pid) is int
     wait_until(lambda: has_exited(pid))
+
+
+@pytest.mark.parametrize(
+    "create_counter",
+    [
+        pytest.param(lambda: multiprocessing.Array("i", 1), id="array"),
+        pytest.param(lambda: torch.zeros(1).share_memory_(), id="tensor"),
+        pytest.param(lambda: mmap.mmap(-1, 1), id="mapping"),
+        pytest.param(
+            lambda: mmap.mmap(-1, 2**29),
+            id="large mapping",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="trial_writes_large_shared_memory"
+            ),
+        ),
+    ],
+)
+def test_trial_shares_memory_only_with_its_children(create_counter):
+    counter = create_counter()
+    counter[0] = 5
+
+    def increment_counter():
+        counter[0] += 1
+
+    def run_child(report_progress):
+        increment_counter()
+        child = multiprocessing.get_context("fork").Process(target=increment_counter)
+        child.start()
+        child.join()
+        return int(counter[0])
+
+    assert trial_process.run_trial(run_child, lambda done, total: None) == 7
+    assert counter[0] == 5
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_trial_leaves_the_locks_of_its_parent_released(start_method):
+    """An idle process of a pool holds the lock of its queue when the trial ends."""
+    lock = multiprocessing.get_context(start_method).Lock()
+    assert trial_process.run_trial(lambda _: lock.acquire(), lambda done, total: None) is True
+    assert lock.acquire(block=False)
+
+
+def test_trial_ends_when_an_inherited_process_pool_fails(monkeypatch):
+    monkeypatch.setattr(trial_process, "_PROGRESS_TIMEOUT_SECONDS", 60)
+    deadline = time.monotonic() + 60
+    with ProcessPoolExecutor(2, multiprocessing.get_context("fork")) as pool:
+        for _ in range(5):
+            trial_process.run_trial(lambda _: pool.submit(abs, -1).result(), lambda *_: None)
+            assert time.monotonic() < deadline
+        assert pool.submit(abs, -1).result(timeout=60) == 1

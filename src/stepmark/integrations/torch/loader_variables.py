@@ -14,6 +14,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
+from multiprocessing.heap import BufferWrapper
 from types import CodeType, FunctionType, GeneratorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -38,6 +39,8 @@ from stepmark.worker.user_code import SCRIPT_MODULE_NAME, is_job_module
 Digests = dict[str, int]
 """By the name of a variable, such as `dataset.offsets` or `iterator.buffer`."""
 ITERATOR_NAME = "iterator"
+SHARED_VALUE_SUFFIX = ".<shared value>"
+"""Names a second digest, without the descriptor and offset of a `multiprocessing.Value`."""
 SEEK_VARIABLES: dict[str, set[str]] = {
     "torchdata": set(),
     "pandas": {"_engine"},
@@ -119,6 +122,7 @@ class LoaderVariableReader:
         self._prefix = ""
         self._current = _Variable("", None, False)
         self._item_indexes = itertools.count()
+        self._shared_names: set[str] = set()
 
     def read_iterator(self, iterator: object, seek_index: int) -> None:
         """Call after read_variables. The names of the new variables begin with ITERATOR_NAME."""
@@ -147,6 +151,10 @@ class LoaderVariableReader:
             self.digest_seconds[name] = time.thread_time() - start_time
             is_hidden = self._digester.has_unreadable_iterator and not is_seekable
             self.digests[name] = digest ^ seek_step if is_hidden else digest
+            if name in self._shared_names and not is_hidden:
+                self.digests[name + SHARED_VALUE_SUFFIX] = self._digester.compute_digest(
+                    value, lambda item: type(item) is BufferWrapper or self._identify_object(item)
+                )
 
     def _add_variable(self, name: str, value: Any) -> str:
         """Return its unique name."""
@@ -186,6 +194,8 @@ class LoaderVariableReader:
         elif self._is_scope(value, False):
             return self._add_variable(f"{self._current.name}[{next(self._item_indexes)}]", value)
         cls: Any = type(value)
+        if cls is BufferWrapper:
+            self._shared_names.add(self._current.name)
         if cls is itertools.count:
             return repr(value)
         if cls.__name__ in ("Dataset", "File", "Group") and get_package(cls) == "h5py":

@@ -1,19 +1,25 @@
 """Runs a check in a forked process, so that a failed seek leaves the loader's objects untouched."""
 
+import ctypes
 import fcntl
 import multiprocessing
 import os
+import re
 import signal
 import stat
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import TypeVar
 
 import torch
 
 from stepmark.errors import ForkError
+from stepmark.system_calls import replace_mapping
 
 ReportProgress = Callable[[int, int], None]
 ResultT = TypeVar("ResultT")
@@ -23,6 +29,11 @@ Check = Callable[[ReportProgress], ResultT]
 # A library's thread pool may deadlock after a fork.
 _PROGRESS_TIMEOUT_SECONDS = 20.0
 _POLL_SECONDS = 0.5
+_MAX_COPIED_BYTES = 256 * 2**20
+_SHARED_MAPPING = re.compile(
+    rb"^(\w+)-(\w+) rw-s [^/\n]*/dev/(?:zero|shm/(?:psm_|torch_|.* \(deleted\)$))", re.MULTILINE
+)
+"""Anonymous memory, and the memory and semaphores of `multiprocessing` and PyTorch."""
 
 
 def run_trial(check: Check[ResultT], report_progress: ReportProgress) -> ResultT | str | None:
@@ -53,17 +64,44 @@ def run_trial(check: Check[ResultT], report_progress: ReportProgress) -> ResultT
 def _run_check(check: Check[object], sender: Connection) -> None:
     torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
     _detach_descriptors(sender.fileno())
+    _detach_shared_memory()
+    threading.excepthook = partial(_handle_thread_error, sender)
     try:
         result = check(lambda done, total: sender.send((done, total)))
     except ForkError:
         result = None
     except Exception as error:
         result = f"the loader raised {error!r}"
-    # A loader process that starts after its parent's death never exits.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # PyTorch's handler raises.
+    _send_result(sender, result)
+
+
+def _handle_thread_error(sender: Connection, error: threading.ExceptHookArgs) -> None:
+    """A ProcessPoolExecutor's thread fails on its detached pipes, and no future then completes."""
+    if type(error.thread).__module__ == "concurrent.futures.process":
+        _send_result(sender, None)
+    else:
+        threading.__excepthook__(error)
+
+
+def _send_result(sender: Connection, result: object) -> None:
+    # A loader process that starts after its parent's death never exits.
     for child in multiprocessing.active_children():
         child.kill()
     sender.send(result)
+
+
+def _detach_shared_memory() -> None:
+    """Copy the smallest shared mappings. This process shares the copies only with its children.
+
+    A mapped file stays shared, so that it remains consistent with writes to other files.
+    """
+    bounds = _SHARED_MAPPING.findall(Path("/proc/self/maps").read_bytes())
+    mappings = sorted((int(end, 16) - int(start, 16), int(start, 16)) for start, end in bounds)
+    total_bytes = 0
+    for size, address in mappings:
+        if (total_bytes := total_bytes + size) <= _MAX_COPIED_BYTES:
+            replace_mapping(address, ctypes.string_at(address, size))
 
 
 def _detach_descriptors(kept_descriptor: int) -> None:

@@ -14,6 +14,7 @@ from stepmark.integrations.torch.loader_components import list_generators
 from stepmark.integrations.torch.loader_cursor import Changes, LoaderPosition
 from stepmark.integrations.torch.loader_variables import (
     ITERATOR_NAME,
+    SHARED_VALUE_SUFFIX,
     Digests,
     LoaderVariableReader,
     is_declared,
@@ -101,6 +102,14 @@ class VariableMonitor:
         names = [name for name, digest in saved.digests.items() if digests.get(name) != digest]
         if _combine_digests(digests, saved.digests) != saved.unchanged_digest:
             names += self.compute_changes(digests).digests.keys() - saved.digests.keys()
+        # Of a shared value's two digests the second counts, unless an earlier release omitted it.
+        names = [
+            name
+            for name in names
+            if name + SHARED_VALUE_SUFFIX not in saved.digests
+            and (name in saved.digests or not name.endswith(SHARED_VALUE_SUFFIX))
+        ]
+        names = [name.removesuffix(SHARED_VALUE_SUFFIX) for name in names]
         ignored_names = [*self.process_local, *self._uncompared_names]
         return [name for name in names if not is_declared(name, ignored_names)]
 
