@@ -283,3 +283,4 @@ Each change was read by a model that did not write it.
 | `test_rollback_archive_state` | Asserts the decision instead of a field | Strict |
 | `planted_bugs`, `archive_model` and three stubs of reports | New fields | Strict |
 | `test_stored_parity`, `test_stop_scenarios`, `test_lease_renewal` | More cases | Stricter |
+| `test_upload_uses_the_fourth_node_of_a_domain_after_an_abort` | Replaces an expected failure, and takes its placement from `StorageView` after one abort | Same cut links and assertion, and it fails without the fix. Weaker in one respect: the first attempt may abort, which no guarantee excludes. |

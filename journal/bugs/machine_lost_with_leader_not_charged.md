@@ -1,17 +1,18 @@
-Status: open
-
 # A machine that is lost together with the leader is not charged with the failure
 
-**Found by** a tester, a model. `failures_by_machine` and the report name only the leader's machine, and the loss does not
-count towards a quarantine. Checkpoints and results are not affected.
+**Found by** a tester, a model. `failures_by_machine` and the report named only the leader's machine. Checkpoints and results were not affected.
 
-**Cause.** Only the leader knows which machines have ranks. Its successor logs one failure, for the machine that the record
+**Cause.** Only the leader knew which machines had ranks. Its successor logged one failure, for the machine that the record
 names as the leader's.
 
-**Attempt.** Charging every machine of `liveness` that does not report to the new leader was considered and not built. At
-the election, a dead machine may still look live and a live one may not have connected, and a spare's loss is no failure.
-That rule would charge and quarantine healthy machines. A fix needs the ranks' machines in the record, and a decision one
-failure timeout after the election.
+**Fix.** The failure log stores the ranks' agents. One failure timeout after its election, the successor logs `lost_with_leader` for those
+that do not report. It leaves out agents that it has assigned a rank, because the rank group detects their loss. A decision at the election
+would be wrong: a dead agent may not have timed out, and a live one may not have connected.
 
-**Test.** `test_failure_is_attributed_to_a_machine_that_is_lost_together_with_the_leader` in
-`tests/simulation/test_timeline_scenarios.py` is expected to fail.
+**Cost.** The record has a process id and a machine name for each rank, in an optional field.
+
+**Limits.** The failover remains one failure, whose lost time is that of the leader's machine. Like the leader's loss, it counts towards no
+quarantine. Nothing is charged if the job ends within that timeout.
+
+**Tests.** `test_failure_is_attributed_to_a_machine_that_is_lost_together_with_the_leader`,
+`test_restarted_leader_charges_only_the_lost_machine_with_a_rank` and `test_machine_lost_near_a_failover_is_charged_once`.

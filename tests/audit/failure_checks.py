@@ -44,6 +44,8 @@ def check_failures_counted(scenario, history, model):
             and offset < commit["generation"] <= offset + reply["generation"]
         )
         maximum = count_failures(failure for failure in failures if failure["time"] < event["time"])
+        for loss in select_logged(history, "lost_with_leader"):
+            maximum.update(loss["machines"] if loss["time"] < event["time"] else ())
         counts = Counter({None: reply["failure_count"], **reply["failures_by_machine"]})
         if not minimum <= counts <= maximum:
             yield f"expected failure counts from {minimum} to {maximum}: {event}"

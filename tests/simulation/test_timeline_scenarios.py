@@ -158,10 +158,39 @@ def test_killed_launch_is_no_failure_of_the_leaders_machine():
     assert timeline.get_lost_seconds() < 3
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="a known issue")
 def test_failure_is_attributed_to_a_machine_that_is_lost_together_with_the_leader():
     cluster = start_cluster(spares=1, step_count=60)
     host = find_agent(cluster, 1).host
     cluster.cut_power(host, cluster.find_leader().host)
     cluster.run_until_step(30)
     assert cluster.find_leader().get_status(True).failures_by_machine[host.name] == 1
+
+
+@pytest.mark.parametrize("spare_count", [0, 2])
+@pytest.mark.parametrize("crash_count", [1, 2])
+def test_restarted_leader_charges_only_the_lost_machine_with_a_rank(spare_count, crash_count):
+    cluster = start_cluster(spares=spare_count, coordinators=1, step_count=1000)
+    rank_hosts = [find_agent(cluster, rank).host for rank in range(2)]
+    spare_hosts = [host for host in cluster.list_hosts("agent") if host not in rank_hosts]
+    cluster.cut_power(rank_hosts[1], *spare_hosts[:1])
+    for _ in range(crash_count):
+        cluster.crash_node(leader := cluster.find_leader())
+        cluster.start(leader.host)
+        cluster.run_until(cluster.find_leader)
+        cluster.run_for(FAILURE_TIMEOUT / 4)
+    cluster.run_for(3 * FAILURE_TIMEOUT)
+    status = get_status(cluster)
+    assert status.failures_by_machine == {leader.host.name: crash_count, rank_hosts[1].name: 1}
+    assert status.failure_count == crash_count
+
+
+@pytest.mark.parametrize("delay_timeouts", [0.0, 0.5, 0.9, 1.1, 1.5, 3.0])
+@pytest.mark.parametrize("is_leader_first", [False, True])
+def test_machine_lost_near_a_failover_is_charged_once(delay_timeouts, is_leader_first):
+    cluster = start_cluster(spares=1, step_count=1000)
+    hosts = [find_agent(cluster, 1).host, cluster.find_leader().host]
+    for host in reversed(hosts) if is_leader_first else hosts:
+        cluster.cut_power(host)
+        cluster.run_for(delay_timeouts * FAILURE_TIMEOUT)
+    cluster.run_for(5 * FAILURE_TIMEOUT)
+    assert get_status(cluster).failures_by_machine == {host.name: 1 for host in hosts}

@@ -286,6 +286,7 @@ class Leader:
                 self._allocate_attempt,
                 failed_steps,
             )
+            self.recorder.start_group(assignments)
             context.log_event("assignment", step=self.group.step, workers=record.world_size)
 
     def _end_job(

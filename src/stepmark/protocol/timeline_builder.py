@@ -71,7 +71,7 @@ class TimelineBuilder:
         if start_time is not None and event.event in ("assignment", "running", "commit"):
             self._start_launch(event, start_time)
         timeline.event_counts[event.event] = timeline.count_events(event.event) + 1
-        if event.event == "failure":
+        if event.event in ("failure", "lost_with_leader"):
             self._count_failure(event)
         if state.is_in_launch and state.next_launch_unix_time is None:
             previous_time = timeline.active_seconds

@@ -39,6 +39,8 @@ class FailureLog(Struct, frozen=True, omit_defaults=True):
     launch_generation: int = 0
     liveness: dict[str, bool] = field(default_factory=dict)
     """Whether each machine of that launch reports. A drained machine is left out."""
+    rank_agents: dict[int, str] = field(default_factory=dict)
+    """By process id, the machine of each agent whose loss a successor must count as a failure."""
 
     def list_dead_machines(self) -> tuple[str, ...]:
         return tuple(name for name, is_live in self.liveness.items() if not is_live)

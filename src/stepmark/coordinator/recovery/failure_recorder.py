@@ -21,7 +21,7 @@ ENTRY_LIMIT_FACTOR = 16
 """Entries per attempt of restart_limit. It exceeds the factors in attribution.py."""
 MAX_RANKS_PER_ENTRY = 32
 MAX_INTERRUPTIONS = 16
-STORED_EVENTS = ("failure", "running", "outage", "outage_end")
+STORED_EVENTS = ("failure", "lost_with_leader", "running", "outage", "outage_end")
 """Each starts a write, because a new leader could not infer it."""
 MAX_DEAD_MACHINES = 1024
 
@@ -34,6 +34,9 @@ class FailureRecorder:
         """The step at which a failure has interrupted the ranks, or 0 once they run again."""
         self._context = context
         self._clock = 0.0
+        self._inherited_agents: dict[int, str] = {}
+        """The rank_agents of a lost leader. Each is lost unless it reports at _report_deadline."""
+        self._report_deadline = 0.0
         self._stored_event_count = self._count_stored_events()
 
     def start_generation(self, now: float, record: ControlRecord) -> None:
@@ -41,13 +44,22 @@ class FailureRecorder:
         is_imported = record.timeline and not self.log.generation
         if is_imported or record.failure_log.generation > self.log.generation:
             self.log, self.reached_step = record.failure_log, 0
+            self._inherited_agents = {}
             self._context.live_timeline = LiveTimeline(record.timeline)
             self._stored_event_count = self._count_stored_events()
             if self.log.leader_machine:
                 self._add_interruption_time()
                 if is_launch_recorded(self._context, record):
                     self._log_lost_leader(self.log.leader_machine)
-        self.log, self._clock = replace(self.log, generation=record.version.generation), now
+                    self._inherit_agents(now)
+        self.log = replace(self.log, generation=record.version.generation, rank_agents={})
+        self._clock = now
+
+    def start_group(self, process_ids: Collection[int]) -> None:
+        """From now on, the rank group detects the loss of the agents of process_ids."""
+        agents = self._context.registry.agents
+        rank_agents = {key: agents[key].info.machine for key in process_ids}
+        self.log = replace(self.log, rank_agents=rank_agents)
 
     def advance_clock(self, now: float, record: ControlRecord, is_running: bool) -> None:
         log, seconds, self._clock = self.log, now - self._clock, now
@@ -76,6 +88,8 @@ class FailureRecorder:
             del live[name]
         liveness = dict.fromkeys(dead, False) | live
         self.log = replace(log, launch_generation=record.launch_generation, liveness=liveness)
+        if self._inherited_agents:
+            self._check_inherited_agents(draining)
 
     def add_failure(
         self,
@@ -139,7 +153,26 @@ class FailureRecorder:
         """is_ending says that this leader's end is planned."""
         self._stored_event_count = self._count_stored_events()
         leader_machine = "" if is_ending else self._context.info.machine
-        return replace(record, failure_log=replace(self.log, leader_machine=leader_machine))
+        rank_agents = {} if is_ending else self._inherited_agents | self.log.rank_agents
+        log = replace(self.log, leader_machine=leader_machine, rank_agents=rank_agents)
+        return replace(record, failure_log=log)
+
+    def _inherit_agents(self, now: float) -> None:
+        """At the election, a dead agent may not have timed out, nor a live one have connected."""
+        log, self._report_deadline = self.log, now + self._context.config.failure_timeout
+        self._inherited_agents = {
+            key: name for key, name in log.rank_agents.items() if name != log.leader_machine
+        }
+
+    def _check_inherited_agents(self, draining: Collection[int]) -> None:
+        context, inherited = self._context, self._inherited_agents
+        for key in (*draining, *self.log.rank_agents):
+            inherited.pop(key, None)
+        if self._clock <= self._report_deadline:
+            return
+        if machines := {inherited[key] for key in inherited.keys() - context.registry.agents}:
+            context.log_event("lost_with_leader", cause="lost", machines=sorted(machines))
+        inherited.clear()
 
     def _add_entry(
         self, diagnosis: FailureDiagnosis, nodes: Sequence[NodeInfo], step: int, committed_step: int
