@@ -1,6 +1,7 @@
 """A restore keeps the `param_groups` and `state` that wrappers share with their optimizers."""
 
 import copy
+import itertools
 from collections import defaultdict
 from types import SimpleNamespace
 
@@ -397,3 +398,32 @@ def test_wrapped_optimizer_keeps_the_dtype_of_its_state(outer_class, middle_clas
         return inner.state[weight]["total"].tolist()
 
     check_job(accumulate, step_count=2)
+
+
+@pytest.mark.parametrize(
+    "operations", list(itertools.permutations(["add", "remove", "reverse", "reload", "move"], 3))
+)
+def test_each_group_keeps_its_own_parameters(operations):
+    def change_groups(worker):
+        weights = [torch.nn.Parameter(torch.ones(1)) for _ in range(5)]
+        first = torch.optim.SGD([{"params": weights[:1]}, {"params": weights[1:3]}], 1.0)
+        second = torch.optim.SGD(weights[3:4], 0.5)
+        for step in worker.steps({"weights": weights, "first": first, "second": second}):
+            match operations[step : step + 1]:
+                case ["add"]:
+                    first.add_param_group({"params": weights[4:], "lr": 0.25})
+                case ["remove"]:
+                    del first.param_groups[0]
+                case ["reverse"]:
+                    first.param_groups.reverse()
+                case ["reload"]:
+                    first.load_state_dict(first.state_dict())
+                case ["move"]:
+                    second.param_groups[0] = first.param_groups.pop(0)
+            for weight in weights:
+                weight.grad = torch.ones(1)
+            first.step()
+            second.step()
+        return [weight.item() for weight in weights]
+
+    check_job(change_groups, step_count=5)

@@ -127,6 +127,9 @@ class LayoutRestore:
                 container = defaultdict(dict, initial)
             else:
                 container = list(initial) if saved.kind == "list" else dict(initial)
+                if saved.params_index is not None:
+                    # A load refills this list in place, and `initial` may now be in another slot.
+                    container = initial | {"params": list(initial["params"])}
             self._containers[saved.name] = container
         container = self._containers[saved.name]
         # A load_state_dict must not get the container that it may clear before it reads it.
