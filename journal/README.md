@@ -91,3 +91,4 @@ The tag `baseline`, commit `ce0966e78a4c082360e40542cb4c7896bfd0a50c`, is the fi
 [bugs/](bugs/) has one file for each bug: who found it, how it showed, its cause, its fix, its test and its cost.
 [bugs/leads.md](bugs/leads.md) lists what has not been reproduced.
 [listed-leads.md](listed-leads.md) has a verdict for each serious lead against 0.3.0.
+[listed-scripts.md](listed-scripts.md) has a verdict for each reproduction script that is known not to hold.

@@ -8,6 +8,6 @@
 separate field is needed.
 
 **Test.** `tests/simulation/test_launch_requirement_scenarios.py`:
-`test_job_on_mixed_processors_resumes_without_the_option`. The script holds.
+`test_job_on_mixed_processors_resumes_without_the_option`. The script needs [another setup](../listed-scripts.md) now, and then holds.
 
 **Cost.** None.
