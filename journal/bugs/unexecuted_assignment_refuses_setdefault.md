@@ -15,4 +15,4 @@ showed that Python 3.11 missed the assignment `os.environ.update(KEY=...)`, whic
 **Test.** `test_constant_default_is_not_named_if_its_assignment_never_runs` and the two tests after it in
 `tests/unit/state/test_hidden_progress.py`. The last is expected to fail.
 
-**Cost.** None.
+**Cost.** On Python 3.11, an unexecuted `update` with a computed default [now refuses a recovery](unexecuted_update_refuses_setdefault.md).

@@ -89,9 +89,18 @@ def test_open_zip_file_is_not_named_but_its_open_member_is(tmp_path):
     np.savez(path := f"{tmp_path}/arrays.npz", *np.arange(6))
     check_job(train_with_value, lambda: np.load(path), lambda file, step: int(file[f"arr_{step}"]))
     check_job(train_with_value, lambda: zipfile.ZipFile(path), lambda f, s: f.read(f"arr_{s}.npy"))
-    with zipfile.ZipFile(path) as archive, archive.open("arr_0.npy") as member:
-        names = list_lost_names(train_with_value, lambda: member, lambda file, _: file.read(1))
-    assert "value" in names
+    names = list_lost_names(
+        train_with_value,
+        lambda: zipfile.ZipFile(path).open("arr_0.npy"),  # noqa: SIM115
+        lambda file, _: file.read(1),
+    )
+    assert names == ["value"]
+
+
+def test_open_npz_file_is_named_if_its_files_list_changes(tmp_path):
+    np.savez(path := f"{tmp_path}/arrays.npz", *np.arange(6))
+    names = list_lost_names(train_with_value, lambda: np.load(path), lambda f, _: f.files.pop(0))
+    assert names == ["value"]
 
 
 def test_environment_variable_is_named_only_if_the_job_reads_it(monkeypatch):
@@ -172,6 +181,21 @@ def test_computed_default_is_not_named_if_its_assignment_never_runs(monkeypatch)
         for step in worker.steps(state := {}):
             if step < 0:
                 os.environ["STEPMARK_TEST_PATH"] = "other"
+            state["path"] = os.environ.setdefault("STEPMARK_TEST_PATH", os.getcwd())
+
+    monkeypatch.setenv("STEPMARK_TEST_" + (name := "PATH"), "")
+    monkeypatch.delenv(f"STEPMARK_TEST_{name}")
+    LocalWorker(6, [5]).run_job(train)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostVariablesError, reason="unexecuted_update_refuses_setdefault"
+)
+def test_computed_default_is_not_named_if_its_update_never_runs(monkeypatch):
+    def train(worker):
+        for step in worker.steps(state := {}):
+            if step < 0:
+                os.environ.update(STEPMARK_TEST_PATH="other")
             state["path"] = os.environ.setdefault("STEPMARK_TEST_PATH", os.getcwd())
 
     monkeypatch.setenv("STEPMARK_TEST_" + (name := "PATH"), "")

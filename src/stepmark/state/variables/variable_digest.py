@@ -86,7 +86,8 @@ class VariableDigester(Digester):
         if self.includes_zip_offsets or getattr(archive, "fp", None) is None or archive.mode != "r":
             return split(value)
         self.has_zip_file = True
-        return [(member.filename, member.CRC) for member in archive.infolist()], [archive.pwd]
+        members = [(member.filename, member.CRC) for member in archive.infolist()]
+        return members, [archive.pwd, getattr(value, "files", None)]
 
     def _split_cell(self, cell: Any) -> Parts:
         """A library's function may convert its parameter at its first call, as from 30 to 30.0."""
