@@ -1,4 +1,4 @@
-Status: open for a file that two objects share.
+Status: open for a file that two objects share, and after a lock timeout.
 
 # Two loaders raced on a dataset's file offset
 
@@ -9,8 +9,9 @@ Status: open for a file that two objects share.
 **Fix.** The loaders of one dataset object share a lock.
 
 **Left.** Two datasets, or a dataset and the step, may share a file too. One lock for all datasets would deadlock a dataset that
-reads from an inner loader, and no lock covers the step's own reads.
+reads from an inner loader, and no lock covers the step's own reads. The lock is no longer used after
+[a wait of 10 s](dataset_lock_deadlocks_with_job_lock.md).
 
-**Test.** `tests/unit/data/test_shared_datasets.py`, whose expected failure shows the rest.
+**Test.** `tests/unit/data/test_shared_datasets.py`, whose expected failures show the rest.
 
 **Cost.** Two loaders no longer read one dataset in parallel.
