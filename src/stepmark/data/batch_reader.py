@@ -10,7 +10,6 @@ import msgspec
 
 from stepmark.data.batch import Batch
 from stepmark.data.cursor import Cursor
-from stepmark.data.function_digest import FunctionDigest
 from stepmark.data.generator_setters import observe_torch_setters
 from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draws
 from stepmark.data.layout import IntArray
@@ -63,15 +62,11 @@ class _Item(msgspec.Struct):
 class BatchReader:
     prefetcher: Prefetcher[_Item]
 
-    def __init__(
-        self, schedule: Schedule, start: Cursor, function_digest: FunctionDigest | None = None
-    ) -> None:
+    def __init__(self, schedule: Schedule, start: Cursor) -> None:
         self.step_count = schedule.count_steps(start)
         self.next_step = start.step
         self._schedule = schedule
         self._start = start
-        self._function_digest = function_digest
-        self._record_function_digest()
         self._next_epoch = start.epoch
         self._stream_cursor = start.stream
         self._is_synchronous = start.is_synchronous
@@ -117,17 +112,7 @@ class BatchReader:
         self.prefetcher.close()
         self.prefetcher = Prefetcher(iter(()), 0, threading.Event())
 
-    def _record_function_digest(self) -> None:
-        if digest := self._function_digest:
-            self._start = msgspec.structs.replace(
-                self._start, function_digest=digest.value, buffer_indexes=digest.buffer_indexes
-            )
-        else:
-            self._start = msgspec.structs.replace(self._start, function_digest=None)
-
     def _advance_cursor(self, item: _Item) -> None:
-        if self.next_step == self._start.step:
-            self._record_function_digest()
         self.next_step += 1
         self._next_epoch, self._stream_cursor = item.next_epoch, item.stream_cursor
 
@@ -174,8 +159,6 @@ class BatchReader:
         """End after a change of a generator that is not attributed."""
         for step in range(first_step, self.step_count):
             item = self._read_item(stream, step, cancelled)
-            if self._function_digest:
-                self._function_digest.exclude_buffers()
             yield item
             if item.drawn_names:
                 return

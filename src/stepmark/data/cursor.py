@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from stepmark.data.function_digest import FunctionDigest
 from stepmark.data.order.streams import Position, ReadSettings, RecordSource
 from stepmark.errors import MismatchError
 
@@ -32,7 +31,6 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
         is_synchronous: User code draws from a global generator, so it must run between steps.
         function_digest: Of the functions of generated datasets, if there are any.
         window_blocks: The window size of each dataset, which changed records may no longer imply.
-        buffer_indexes: The values that `function_digest` omits. See FunctionDigest.
     """
 
     step: int
@@ -44,7 +42,6 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
     is_synchronous: bool = False
     function_digest: int | None = None
     window_blocks: list[int] = []
-    buffer_indexes: list[int] = []
 
 
 def decode_cursor(
@@ -77,17 +74,13 @@ def decode_cursor(
     return cursor
 
 
-def check_function_digest(
-    cursor: Cursor, digest: FunctionDigest | None, accepted: Collection[str]
-) -> None:
+def check_function_digest(cursor: Cursor, digests: list[int], accepted: Collection[str]) -> None:
     """Compare only after a change of the program, because the digest may depend on the process.
 
     Another version of Python has other bytecode.
     """
     is_compared = {"code", "args"} & {*accepted} and not {"dataset", "python"} & {*accepted}
-    saved = cursor.function_digest
-    is_equal = digest.match_saved_digest(saved, cursor.buffer_indexes) if digest else saved is None
-    if is_compared and not is_equal:
+    if is_compared and cursor.function_digest not in (None, *digests):
         raise MismatchError(
             "the change of code or arguments has reached the function of a GeneratedDataset, so "
             "its records may differ from the checkpoint's. With --allow-change dataset, the job "

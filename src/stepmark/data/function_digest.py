@@ -43,81 +43,54 @@ _OBJECT_TABLE_TYPES = (
 )
 
 
-class FunctionDigest:
-    """It is equal in all processes, unless such a value depends on the process.
+def compute_function_digests(
+    functions: Iterable[object], is_job_module: Callable[[str], bool]
+) -> list[int]:
+    """Return the digest to store, and then that without object tables, as in older checkpoints.
 
-    Attributes:
-        buffer_indexes: The arrays and tensors that the functions write to, by their indexes among
-            the values. The result of a pure function does not depend on their contents.
+    They are equal in all processes, unless such a value depends on the process. The elements of
+    object tables have their own `_MAX_VALUE_COUNT`, so that they displace no other value.
     """
-
-    def __init__(self, functions: list[object], is_job_module: Callable[[str], bool]) -> None:
-        self.buffer_indexes: list[int] = []
-        reader = _ValueReader(is_job_module, reads_object_tables=True)
-        self._descriptions = reader.list_descriptions(functions)
-        self._arrays = reader.arrays
-        self._legacy_digest: int | None = None
-        if reader.has_object_table:
-            reader = _ValueReader(is_job_module, reads_object_tables=False)
-            self._legacy_digest = _hash_descriptions(reader.list_descriptions(functions), ())
-        self.value = _hash_descriptions(self._descriptions, ())
-
-    def match_saved_digest(self, digest: int | None, buffer_indexes: list[int]) -> bool:
-        """Return whether a checkpoint has the same functions. If so, keep its `buffer_indexes`."""
-        if digest == _hash_descriptions(self._descriptions, buffer_indexes):
-            self.value, self.buffer_indexes = digest, buffer_indexes
-        return digest in (None, self.value, self._legacy_digest)
-
-    def exclude_buffers(self) -> None:
-        """Call it after a batch, in the thread that has computed it. Only the first call counts."""
-        arrays, self._arrays = self._arrays, {}
-        if indexes := [i for i, a in arrays.items() if _describe_array(a) != self._descriptions[i]]:
-            self.buffer_indexes = sorted({*self.buffer_indexes, *indexes})
-            self.value = _hash_descriptions(self._descriptions, self.buffer_indexes)
-
-
-def _hash_descriptions(descriptions: list[object], omitted_indexes: Iterable[int]) -> int:
-    omitted = set(omitted_indexes)
-    included = [item for index, item in enumerate(descriptions) if index not in omitted]
-    return xxhash.xxh3_64_intdigest(ascii(included).encode())
+    reader = _ValueReader(is_job_module)
+    digest = reader.compute_digest(list(functions))
+    if not reader.object_tables:
+        return [digest]
+    reader.reads_object_tables = True
+    return [reader.compute_digest([digest, *reader.object_tables.values()]), digest]
 
 
 class _ValueReader:
-    """Without `reads_object_tables`, it computes the digest of older checkpoints of format 4."""
-
-    def __init__(self, is_job_module: Callable[[str], bool], reads_object_tables: bool) -> None:
+    def __init__(self, is_job_module: Callable[[str], bool]) -> None:
         self.names = {"__call__", "__getitem__", "__wrapped__", "__bases__"}
         """The identifiers and strings in the code that has been read."""
-        self.arrays: dict[int, object] = {}
-        """The numeric arrays and the tensors, by the indexes of their descriptions."""
-        self.has_object_table = False
+        self.object_tables: dict[int, object] = {}
+        """By id, the tables that were found while `reads_object_tables` was false."""
+        self.reads_object_tables = False
         self._is_job_module = cache(is_job_module)
-        self._reads_object_tables = reads_object_tables
 
-    def list_descriptions(self, roots: list[object]) -> list[object]:
+    def compute_digest(self, roots: list[object]) -> int:
         while True:  # A function that is found later may name an attribute of an earlier object.
             name_count = len(self.names)
-            items = list(islice(self._describe_values(roots), _MAX_VALUE_COUNT))
+            descriptions = list(islice(self.describe_values(roots), _MAX_VALUE_COUNT))
             if len(self.names) == name_count:
-                self.arrays = {i: value for i, (value, _) in enumerate(items) if _is_array(value)}
-                return [description for _, description in items]
+                return xxhash.xxh3_64_intdigest(ascii(descriptions).encode())
 
-    def _describe_values(self, roots: list[object]) -> Iterator[tuple[object, object]]:
+    def describe_values(self, roots: list[object]) -> Iterator[object]:
         pending, visited = deque[Any](roots), dict[int, object]()
         while pending:
             cls = type(value := pending.popleft())
             if cls in (str, bytes):
-                yield value, value[:: 1 + len(value) // _MAX_ARRAY_BYTES]
+                yield value[:: 1 + len(value) // _MAX_ARRAY_BYTES]
             elif is_immutable(value) and not issubclass(cls, type):
-                yield value, compute_sort_key(value)
+                yield compute_sort_key(value)
             # Whether the compiler shares equal constants depends on the rest of the module.
             elif cls in (tuple, frozenset) or id(value) not in visited:
                 visited[id(value)] = value
                 try:
                     description, children = self._split_value(value)
-                except Exception:  # A library's object may raise anything.
+                except Exception:  # Such as a parameter of a lazy module, which has no size yet.
                     description, children = get_class_name(cls), ()
-                yield value, description
+                yield description
                 pending += children
 
     def _split_value(self, value: Any) -> tuple[object, Iterable[object]]:
@@ -133,11 +106,14 @@ class _ValueReader:
             return cls.__name__, [value.fget if cls is property else value.__func__]
         if issubclass(cls, partial):
             return sorted(value.keywords), (value.func, value.args, *value.keywords.values())
-        if _is_array(value):
-            return _describe_array(value), ()
-        if self._reads_object_tables and _is_object_table(value):
-            self.has_object_table = True
-            return _split_object_table(value)
+        if issubclass(cls, np.ndarray) and not value.dtype.hasobject:
+            return compute_sample_digest(value, _MAX_ARRAY_BYTES), ()
+        if is_library_instance(value, "torch", "Tensor"):
+            return (str(value.shape), _compute_tensor_digest(value)), ()
+        if any(is_library_instance(value, *names) for names in _OBJECT_TABLE_TYPES):
+            if self.reads_object_tables:
+                return _split_object_table(value)
+            self.object_tables[id(value)] = value
         if any(is_library_instance(value, *names) for names in _TABLE_TYPES):
             return (len(value), compute_value_digest(_sample_table(value))), ()
         if issubclass(cls, dict):
@@ -178,24 +154,6 @@ class _ValueReader:
     def _select_fields(self, fields: Mapping[str, Any]) -> tuple[object, Iterable[object]]:
         names = sorted(self.names.intersection(fields))
         return names, [fields[name] for name in names]
-
-
-def _is_array(value: Any) -> bool:
-    is_numeric = issubclass(type(value), np.ndarray) and not value.dtype.hasobject
-    return is_numeric or is_library_instance(value, "torch", "Tensor")
-
-
-def _describe_array(array: Any) -> object:
-    try:
-        if isinstance(array, np.ndarray):
-            return compute_sample_digest(array, _MAX_ARRAY_BYTES)
-        return str(array.shape), _compute_tensor_digest(array)
-    except Exception:  # Such as a parameter of a lazy module, which has no size yet.
-        return get_class_name(type(array))
-
-
-def _is_object_table(value: object) -> bool:
-    return any(is_library_instance(value, *names) for names in _OBJECT_TABLE_TYPES)
 
 
 def _split_object_table(table: Any) -> tuple[object, Iterable[object]]:

@@ -24,7 +24,7 @@ from stepmark.data.cursor import (
     decode_cursor,
     restore_windows,
 )
-from stepmark.data.function_digest import FunctionDigest
+from stepmark.data.function_digest import compute_function_digests
 from stepmark.data.generated import list_functions
 from stepmark.data.opening import check_packing_options, open_source
 from stepmark.data.order.streams import Position, ReadSettings, RecordSource
@@ -96,7 +96,7 @@ class Loader:
         self._skip_malformed = bool(skip_malformed)
         check_packing_options(dataset, epochs, skip_steps)
         self._schedule: Schedule | None = None
-        self._function_digest: FunctionDigest | None = None
+        self._function_digests: list[int] = []
         self._reader: BatchReader | None = None
         self._is_started = False
         self._batch: Batch | None = None
@@ -148,7 +148,7 @@ class Loader:
 
     def open(self, context: InputContext) -> None:
         if functions := list_functions(list_inner_datasets(self._dataset)):
-            self._function_digest = FunctionDigest(functions, context.is_job_module)
+            self._function_digests = compute_function_digests(functions, context.is_job_module)
         self._schedule = self._create_schedule(context)
 
     def get_fingerprint(self) -> dict[str, str]:
@@ -174,10 +174,12 @@ class Loader:
             )
         self.close()
         saved = decode_cursor(cursor, step, source, settings, self.get_fingerprint())
-        check_function_digest(saved, self._function_digest, settings.context.accepted_changes)
+        check_function_digest(saved, self._function_digests, settings.context.accepted_changes)
         saved = restore_windows(saved, source, settings)
+        function_digest = next(iter(self._function_digests), None)
+        saved = msgspec.structs.replace(saved, function_digest=function_digest)
         self._reader = BatchReader(
-            schedule, adapt_cursor(saved, source, settings, self._skip_steps), self._function_digest
+            schedule, adapt_cursor(saved, source, settings, self._skip_steps)
         )
         self._is_started = True
 

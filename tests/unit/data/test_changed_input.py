@@ -315,33 +315,58 @@ def test_generated_dataset_is_refused_only_if_its_table_has_changed(expression, 
     assert job.step == 20
 
 
-@pytest.mark.parametrize("library", ["numpy", "torch"])
-def test_contents_of_a_scratch_tensor_may_change(library):
-    def create_dataset(buffer_value, table_value):
-        return create_generated_mix(
-            f"from {library} import add, full\n"
-            f"buffer, table = full([2**19], {buffer_value}), full([2**19], {table_value})\n"
-            "function = lambda ids: add(table, 1, out=buffer)[ids].tolist()"
-        )
-
+def test_large_object_array_does_not_hide_a_changed_setting():
+    source = (
+        "import numpy, types\nargs = types.SimpleNamespace(seed={})\n"
+        "table = numpy.array([[0] * (100 + i % 7) for i in range(1000)], object)\n"
+        "get_seed = lambda: args.seed\n"
+        "function = lambda ids: ids % len(table) + get_seed()"
+    )
     job = Job(world_size=1)
-    job.run_steps(create_dataset(1, 7), 5, max_steps=2)
-    job.run_steps(create_dataset(2, 7), 5, ["args"], max_steps=2)  # It computes no batch.
+    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
     with pytest.raises(MismatchError, match="--allow-change dataset"):
-        job.run_steps(create_dataset(1, 9), 5, ["args"])
-    job.run_steps(create_dataset(3, 7), 5, ["args"])
+        job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
+    job.run_steps(create_generated_mix(source.format(1)), 5, ["args"])
+    assert job.step == 20
+
+
+def test_changed_table_is_refused_if_the_function_modifies_it_in_place():
+    source = (
+        "import numpy\ntable = numpy.arange(1000) + {}\n"
+        "function = lambda ids: table.clip(0, 50, out=table)[ids]"
+    )
+    job = Job(world_size=1)
+    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
+    with pytest.raises(MismatchError, match="--allow-change dataset"):
+        job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
+    job.run_steps(create_generated_mix(source.format(1)), 5, ["args"])
     assert job.step == 20
 
 
 @pytest.mark.xfail(strict=True, raises=MismatchError, reason="scratch_tensor_refuses_extension")
-def test_contents_of_a_buffer_that_no_batch_has_used_may_change():
+def test_contents_of_a_scratch_tensor_may_change():
     source = (
-        "import numpy\nbuffer = numpy.full(9, {})\n"
-        "function = lambda ids: numpy.abs(ids, out=buffer).copy() if len(ids) == 9 else ids"
+        "import torch\nbuffer = torch.full([2**19], {})\n"
+        "function = lambda ids: buffer.zero_()[ids].tolist()"
     )
     job = Job(world_size=1)
     job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
     job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
+    assert job.step == 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=MismatchError, reason="object_array_of_paths_refuses_extension"
+)
+def test_directory_in_an_object_array_of_paths_may_change():
+    source = (
+        "import numpy\npaths = numpy.array(['launch{}/7'], object)\n"
+        "function = lambda ids: ids + int(paths[0][-1])"
+    )
+    job = Job(world_size=1)
+    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
+    job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
+    assert job.step == 20
 
 
 @pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the digests cover 3.11's bytecode")
