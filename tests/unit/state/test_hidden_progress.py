@@ -195,10 +195,10 @@ def test_computed_default_is_not_named_if_its_update_never_runs(monkeypatch):
     def train(worker):
         for step in worker.steps(state := {}):
             if step < 0:
-                os.environ.update(STEPMARK_TEST_PATH="other")
-            state["path"] = os.environ.setdefault("STEPMARK_TEST_PATH", os.getcwd())
+                os.environ.update(STEPMARK_TEST_LOG_DIR="other")
+            state["path"] = os.environ.setdefault("STEPMARK_TEST_LOG_DIR", os.getcwd())
 
-    monkeypatch.setenv("STEPMARK_TEST_" + (name := "PATH"), "")
+    monkeypatch.setenv("STEPMARK_TEST_" + (name := "LOG_DIR"), "")
     monkeypatch.delenv(f"STEPMARK_TEST_{name}")
     LocalWorker(6, [5]).run_job(train)
 
