@@ -4,11 +4,14 @@ Status: open
 
 **Found by** the fixer of [extended_schedule_keeps_zero_rate](extended_schedule_keeps_zero_rate.md), a model.
 
-**Cause.** If a chained scheduler, a subclass or the loop contributes to the rate, it does not follow from the function. If the
-function reads `state`, only its digest shows a change. That omits arrays, and earlier releases stored none.
-The same holds for a new length of a `CosineAnnealingLR` or the like, whose later rates all derive from the saved one.
+**Cause.** If a chained scheduler, a subclass or the loop contributes to the rate, it does not follow from the function.
+A checkpoint records neither what the function read at its last call, nor whether the loop will step the scheduler again.
+So a resume replaces only a rate of 0. A new length of a `CosineAnnealingLR` or the like keeps the saved rate too, if other code
+contributes to it or a warm-up is at its end. All later rates then derive from the saved one.
 
-**Attempt.** Recomputing the rate of every function that reads `state` changed the bits of a job with an unchanged function.
+**Attempts.** Recomputing the rate of every function that reads `state` changed the bits of a job with an unchanged function.
+A stored digest of the function's inputs [rescaled a finished warm-up](extension_rescales_finished_warmup.md) and
+[refused a correct job](constant_schedule_refused.md).
 
-**Test.** `test_extended_chained_schedule_applies_at_the_first_step` and
-`test_extended_chained_cosine_schedule_has_a_positive_rate`, which are expected to fail.
+**Tests.** `test_extended_chained_schedule_applies_at_the_first_step`, `test_extended_chained_cosine_schedule_has_a_positive_rate` and
+`test_changed_schedule_replaces_a_positive_rate`, which are expected to fail.

@@ -8,10 +8,11 @@ with exit code 0.
 **Cause.** A resume recomputed the rate only if the initial rate had changed. Recomputing it regardless changes the bits of
 a job whose unchanged function reads `state`.
 
-**Fix.** `ScheduleInputs` finds what a function can read, without calling it, and a snapshot stores the initial digest of that.
-A changed program recomputes the rate if the function reads only constants, or if the digest has changed and the inputs still
-have their initial values. Any other changed digest is refused. [Some schedules](chained_schedule_keeps_saved_rate.md) remain.
+**Fix.** If all saved rates are 0, a changed program calls the function again. It applies the result if the function still
+returns the initial rate for the initial epoch, and draws from no global generator.
+[Some schedules](chained_schedule_keeps_saved_rate.md) remain. A first fix, which searched the function's inputs by name, caused
+[two](extension_rescales_finished_warmup.md) [regressions](constant_schedule_refused.md) and was removed.
 
 **Test.** `tests/unit/state/test_changed_schedules.py`.
 
-**Cost.** One digest for each `LambdaLR` in a snapshot, in an optional last field.
+**Cost.** [Up to two more calls](zero_rate_probe_has_side_effects.md) of the function in such a resume.

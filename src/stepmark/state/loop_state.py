@@ -85,7 +85,7 @@ class LoopState:
         self._job = job
         self._gradient_flags = GradientFlags(origins.objects)
         self._optimizer_layouts = OptimizerLayouts(origins.objects)
-        self._schedules = LambdaSchedules(origins.objects, job)
+        self._schedules = LambdaSchedules(origins.objects)
         self._check = VariableCheck(state, origins, _add_loop_package(job, loop_module))
         self._saved_check = self._check
         """The one that computes the digests of the restored snapshot's version."""
@@ -126,14 +126,7 @@ class LoopState:
         )
         structure = restore.structure
         if structure.program != origins.program:
-            if self._schedules.digests:
-                self._schedules.apply_changes(
-                    structure,
-                    origins.objects,
-                    self._read_state().graph.references,
-                    restore.recomputed_ids,
-                    self._is_state_confirmed,
-                )
+            self._schedules.replace_zero_rates(origins.objects)
             restore.replaced_keys += self._gradient_flags.apply_changes(
                 structure, origins.objects, self._is_state_confirmed
             )
@@ -191,7 +184,6 @@ class LoopState:
         )
         self._gradient_flags.describe_initial_values(structure)
         self._optimizer_layouts.describe_layouts(graph, structure)
-        structure.schedule_digests = self._schedules.digests
         structure.variable_origins = self._variable_origins
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)

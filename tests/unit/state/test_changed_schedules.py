@@ -1,4 +1,4 @@
-"""A changed function of a LambdaLR applies at the first resumed step, or the resume is refused."""
+"""An extended LambdaLR that ended at rate 0 has its new rate at the first resumed step."""
 
 import copy
 import random
@@ -8,7 +8,6 @@ from functools import partial
 import numpy as np
 import pytest
 
-from stepmark.errors import MismatchError
 from tests.unit.state.helpers import LocalWorker
 
 torch = pytest.importorskip("torch")
@@ -106,10 +105,8 @@ def test_extended_part_of_a_sequential_schedule_applies_at_the_first_step():
 
 
 @pytest.mark.parametrize("name", VARIABLE_SCHEDULES)
-def test_changed_function_of_variable_inputs_is_refused(name):
-    with pytest.raises(MismatchError, match="LambdaLR at state key 'scheduler' another function"):
-        LocalWorker(3, [2]).run_job(list_rates, VARIABLE_SCHEDULES[name], 4)
-    worker = LocalWorker(3, [2], accepted_changes=["state"])
+def test_changed_function_of_variable_inputs_keeps_the_saved_rate(name):
+    worker = LocalWorker(3, [2])
     expected = LocalWorker(3).run_job(list_rates, VARIABLE_SCHEDULES[name], 2)
     assert worker.run_job(list_rates, VARIABLE_SCHEDULES[name], 4) == expected
 
@@ -160,20 +157,70 @@ def test_extended_chained_schedule_applies_at_the_first_step():
     assert LocalWorker(3, [2]).run_job(train) == 0.25
 
 
-def test_rate_is_final_before_the_first_batch():
-    def train(worker, is_derived):
-        worker.program = str(worker.generation)
-        step_count, limit = 2 * worker.generation, 0
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
+def test_changed_schedule_replaces_a_positive_rate():
+    assert LocalWorker(2, [1]).run_job(list_rates, CONSTANT_SCHEDULES["partial"], 4) == [1, 0.75]
+
+
+SIDE_EFFECT_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="zero_rate_probe_has_side_effects"
+)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [pytest.param(n, marks=[SIDE_EFFECT_MARK] * (n == "generator")) for n in VARIABLE_SCHEDULES],
+)
+def test_unrelated_change_at_rate_zero_keeps_all_rates(name):
+    class ZeroAtSecondStep(CountingDecay):
+        def __call__(self, step):
+            return super().__call__(step) * (step != 2)
+
+    def create_function(arguments, state):
+        if name == "callable":
+            return ZeroAtSecondStep(copy.copy(arguments))
+        function = VARIABLE_SCHEDULES[name](arguments, state)
+        return lambda step: function(step) * (state["count"] != 1)
+
+    expected = LocalWorker(4).run_job(list_rates, create_function, 2)
+    assert expected[2] == 0
+    assert LocalWorker(4, [2]).run_job(list_rates, create_function, 2) == expected
+
+
+def test_extended_schedule_can_read_a_process_local_constant():
+    def train(worker):
+        worker.program, step_count = str(worker.generation), 2 * worker.generation
+        context = Namespace(size=1)
         optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
-        scheduler = schedulers.LambdaLR(optimizer, lambda step: 1 - step / (limit or step_count))
-        batches = worker.steps({"optimizer": optimizer, "scheduler": scheduler})
-        rate, limit = optimizer.param_groups[0]["lr"], 8 * is_derived
+        scheduler = schedulers.LambdaLR(optimizer, lambda s: 1 - s / (step_count * context.size))
+        state = {"optimizer": optimizer, "scheduler": scheduler}
+        batches = worker.steps(state, process_local=["context"])
+        first_rate = optimizer.param_groups[0]["lr"]
         for _ in batches:
             optimizer.step()
             scheduler.step()
-        return rate
+        return first_rate
 
-    for is_derived, expected in [(False, 0.5), (True, 0.75)]:
-        assert (
-            LocalWorker(3, [2], accepted_changes=["state"]).run_job(train, is_derived) == expected
-        )
+    assert LocalWorker(3, [2]).run_job(train) == 0.5
+
+
+@pytest.mark.parametrize(
+    "create_warmup",
+    [
+        lambda optimizer, length: schedulers.LambdaLR(optimizer, lambda s: min(1, s / length)),
+        lambda optimizer, length: schedulers.LinearLR(optimizer, 0.5, total_iters=length),
+        lambda optimizer, length: schedulers.ConstantLR(optimizer, 0.5, total_iters=length),
+    ],
+)
+def test_extension_keeps_the_rate_of_a_finished_warmup(create_warmup):
+    def train(worker):
+        worker.program, warmup_steps = str(worker.generation), 2 * worker.generation
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], 1.0)
+        warmup = create_warmup(optimizer, warmup_steps)
+        for step in worker.steps({"optimizer": optimizer, "warmup": warmup}):
+            optimizer.step()
+            if step < warmup_steps:
+                warmup.step()
+        return optimizer.param_groups[0]["lr"]
+
+    assert LocalWorker(6, [5]).run_job(train) == 1

@@ -155,8 +155,6 @@ class Structure(_CommonFields):
     trainable_nodes: list[Index] | None = None
     # By the node of an initial optimizer, the nodes in each of its groups at that time.
     parameter_groups: dict[Index, list[list[Index]]] = {}
-    # By the origin of a LambdaLR, a digest of the code and initial values that its functions read.
-    schedule_digests: dict[str, int] = {}
     # By the node of an optimizer, its containers by slot: "state", "param_groups" or a group's
     # index. An optimizer is omitted if it has its initial ones, and none of them is a node.
     optimizer_layouts: dict[Index, dict[str, OptimizerContainer]] = {}

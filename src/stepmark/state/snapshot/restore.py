@@ -75,7 +75,6 @@ class StateRestore:
     Attributes:
         lost_names: The undeclared attributes that steps had changed, and that lack their values.
         placeholders: By name, the values for the locals that shared memory with a table.
-        recomputed_ids: Of the schedulers whose rates follow a new initial rate.
         replaced_keys: The saved values that the initial ones of a changed program have replaced.
     """
 
@@ -117,7 +116,7 @@ class StateRestore:
                 self._build_nodes(state)
                 self._load_attributes(state, initial)
             saved_variables.apply_changes(builder.get_object)
-            self.recomputed_ids = resolve_conflicts(conflicts, origins.objects)
+            resolve_conflicts(conflicts, origins.objects)
             apply_schedule_lengths(self._saved_schedules, origins.objects)
             set_global_states(builder.get_object(structure.global_generators))
             self.cursor = builder.get_object(structure.cursor)

@@ -54,8 +54,11 @@ def apply_schedule_lengths(schedules: SavedSchedules, objects: dict[str, Any]) -
         if not (_has_closed_form(saved) and _has_closed_form(active) and _reproduces_rates(saved)):
             continue
         active.last_epoch = epoch
+        rates, saved_rates = active._get_closed_form_lr(), saved._get_closed_form_lr()
+        # The loop may stop stepping a warm-up at its end, so a lower rate would be permanent.
+        is_at_end = active is root and abs(epoch - getattr(saved, "total_iters", math.inf)) <= 1
         # The closed form rounds differently, so an unchanged rate keeps its saved bits.
-        if (rates := active._get_closed_form_lr()) != saved._get_closed_form_lr():
+        if rates != saved_rates and not (is_at_end and rates < saved_rates):
             assign_rates(active, rates)
             root._last_lr = rates
 

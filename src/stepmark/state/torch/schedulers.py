@@ -1,8 +1,10 @@
 """Applies a new base learning rate or schedule to the rates that a scheduler has set."""
 
 import bisect
+import copy
 import re
-from collections.abc import Container
+import sys
+from collections.abc import Iterable
 from typing import Any
 
 from stepmark.encoding import is_library_instance
@@ -10,10 +12,7 @@ from stepmark.errors import MismatchError
 from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.generators import get_global_states, set_global_states
 from stepmark.state.digests import compute_state_digests
-from stepmark.state.snapshot.fingerprints import JobContext
-from stepmark.state.snapshot.format import Structure
 from stepmark.state.snapshot.settings import Conflict
-from stepmark.state.torch.schedule_inputs import ScheduleInputs
 from stepmark.state.torch.sharding import is_zero_optimizer
 
 _RATE_PATH = re.compile(r"(.*?)(<attributes>)?/(param_groups\[\d+\]/lr|_last_lr\[\d+\])")
@@ -21,66 +20,45 @@ _LAMBDA_CLASS = "torch.optim.lr_scheduler:LambdaLR"
 
 
 class LambdaSchedules:
-    """Create it before any restore, with the state's initial `objects` by origin.
+    """Create it before any restore, with the state's initial `objects` by origin."""
 
-    Attributes:
-        digests: By the origin of each LambdaLR, that of the initial inputs of its functions.
-    """
-
-    def __init__(self, objects: dict[str, Any], job: JobContext) -> None:
-        self._job, lambda_class = job, find_class(_LAMBDA_CLASS)
-        schedulers = {o: value for o, value in objects.items() if type(value) is lambda_class}
-        self._base_rates = {o: list(map(float, value.base_lrs)) for o, value in schedulers.items()}
-        self.digests = {
-            origin: ScheduleInputs(value.lr_lambdas, (), job).digest
-            for origin, value in schedulers.items()
+    def __init__(self, objects: dict[str, Any]) -> None:
+        lambda_class = find_class(_LAMBDA_CLASS)
+        self._initial_calls = {
+            id(value): (max(value.last_epoch, 0), list(map(float, value._last_lr)))
+            for value in objects.values()
+            if type(value) is lambda_class
         }
 
-    def apply_changes(
-        self,
-        structure: Structure,
-        objects: dict[str, Any],
-        state_ids: Container[int],
-        recomputed_ids: Container[int],
-        is_confirmed: bool,
-    ) -> None:
-        """Recompute the rates after the restore for a changed program, unless that has done so.
+    def replace_zero_rates(self, objects: dict[str, Any]) -> None:
+        """Continue each schedule that ended at rate 0. Call it after a changed program's restore.
 
-        A function whose inputs the steps change cannot repeat its last call. A change of such a
-        function is refused, or leaves the saved rates with `is_confirmed`.
+        Any other saved rate stays, as in PyTorch: a function may have side effects, and the loop
+        may have stopped stepping its scheduler.
         """
-        # Until the first batch, the variables in derived_digests lack their values too.
-        names = [*self._job.declarations.names, *(structure.derived_digests or ())]
-        job = self._job._replace(declarations=self._job.declarations._replace(names=names))
-        for origin, digest in self.digests.items():
-            if id(scheduler := objects[origin]) in recomputed_ids:
+        for origin, scheduler in objects.items():
+            if id(scheduler) not in self._initial_calls or any(scheduler._last_lr):
                 continue
-            if (outer := _find_outer_scheduler(scheduler, objects)) is None:
+            initial_epoch, initial_rates = self._initial_calls.pop(id(scheduler))
+            outer = _find_outer_scheduler(scheduler, objects)
+            if outer is None or scheduler.last_epoch <= initial_epoch:
                 continue
-            inputs = ScheduleInputs(scheduler.lr_lambdas, state_ids, job)
-            is_changed = structure.schedule_digests.get(origin, digest) != digest
-            is_constant = (
-                not inputs.is_mutable
-                and list(map(float, scheduler.base_lrs)) == self._base_rates[origin]
-                and (outer is not scheduler or scheduler.last_epoch == scheduler._step_count - 1)
-            )
-            may_call = (is_changed or is_constant) and inputs.digest == digest
-            if may_call and not inputs.is_opaque and (rates := _compute_pure_rates(scheduler)):
-                if rates != scheduler._last_lr:
-                    assign_rates(scheduler, rates)
-                    outer._last_lr = rates
-            elif is_changed and not is_confirmed:
-                raise MismatchError(
-                    f"the changed arguments or code give the LambdaLR at state key {origin!r} "
-                    "another function. It reads values that steps change, so the resume cannot "
-                    f"recompute the saved rates {scheduler._last_lr}. To keep them until the next "
-                    "scheduler.step(), or to assign each group's lr inside the loop, pass "
-                    "--allow-change state"
+            # Another result for the initial epoch shows that steps change the function's inputs.
+            if list(map(float, _probe_rates(scheduler, initial_epoch))) != initial_rates:
+                continue
+            rates = _probe_rates(scheduler, scheduler.last_epoch)
+            if any(rate > 0 for rate in rates):
+                assign_rates(scheduler, rates)
+                outer._last_lr = rates
+                print(
+                    f"the changed arguments or code give the LambdaLR at state key {origin!r} the "
+                    f"rates {list(map(float, rates))} instead of the saved 0",
+                    file=sys.stderr,
                 )
 
 
-def resolve_conflicts(conflicts: list[Conflict], objects: dict[str, Any]) -> set[int]:
-    """Recompute each LambdaLR among `conflicts` and return their ids. Refuse any other conflict.
+def resolve_conflicts(conflicts: list[Conflict], objects: dict[str, Any]) -> None:
+    """Recompute the rates of each LambdaLR among `conflicts`, and refuse any other conflict.
 
     Call it after the restore, with the state's `objects` by key path. Other schedulers compute a
     rate from the previous one, or from metrics, so it does not follow from the step alone.
@@ -98,26 +76,26 @@ def resolve_conflicts(conflicts: list[Conflict], objects: dict[str, Any]) -> set
             )
         schedulers[id(scheduler)] = scheduler
     for scheduler in schedulers.values():
-        assign_rates(scheduler, _compute_rates(scheduler))
-    return set(schedulers)
+        rates = _compute_rates(scheduler.base_lrs, scheduler.lr_lambdas, scheduler.last_epoch)
+        assign_rates(scheduler, rates)
 
 
-def _compute_rates(scheduler: Any) -> list[Any]:
-    schedules = zip(scheduler.base_lrs, scheduler.lr_lambdas, strict=True)
-    return [base * schedule(scheduler.last_epoch) for base, schedule in schedules]
+def _compute_rates(base_rates: list[Any], functions: Iterable[Any], epoch: int) -> list[Any]:
+    return [base * function(epoch) for base, function in zip(base_rates, functions, strict=True)]
 
 
-def _compute_pure_rates(scheduler: Any) -> list[Any] | None:
-    """Return None if a function fails outside a step, or draws from a global generator."""
+def _probe_rates(scheduler: Any, epoch: int) -> list[Any]:
+    """Return no rates if a function fails outside a step, or draws from a global generator."""
     states = get_global_states()
     try:
-        rates = _compute_rates(scheduler)
+        # A callable object may count its calls in an attribute.
+        rates = _compute_rates(scheduler.base_lrs, map(copy.copy, scheduler.lr_lambdas), epoch)
     except Exception:
-        rates = None
+        rates = []
     if compute_state_digests(get_global_states()) == compute_state_digests(states):
         return rates
     set_global_states(states)
-    return None
+    return []
 
 
 def assign_rates(scheduler: Any, rates: list[Any]) -> None:

@@ -1,0 +1,14 @@
+Status: open
+
+# A changed program repeats the side effects of a schedule at rate 0
+
+**Found by** the fixer of [constant_schedule_refused](constant_schedule_refused.md), a model, in one process.
+
+**Cause.** To [continue a schedule that ended at 0](extended_schedule_keeps_zero_rate.md), a resume with changed arguments or code
+calls its function up to twice. It protects the global generators and a callable's own attributes, but no other object.
+The result also replaces the 0 if steps have changed an input that does not affect the initial epoch. The resume prints that rate.
+Earlier releases made no such call.
+
+**Attempt.** A search of the function's inputs avoided the calls, but refused correct jobs.
+
+**Test.** `test_unrelated_change_at_rate_zero_keeps_all_rates`, whose `generator` case is expected to fail.
