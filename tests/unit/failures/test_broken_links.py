@@ -1,6 +1,7 @@
 """The detector and the assignment together route a job around a broken link."""
 
 import itertools
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -88,3 +89,10 @@ def test_endpoint_of_a_broken_link_still_replaces_a_faulty_agent(evicted, displa
     agents, health = create_agents("dacb", 3), MachineHealth(displaced_ranks=displaced_ranks)
     order = assign_ranks(3, agents, None, evicted, {frozenset("ab")}, health=health)
     assert order == [100, 101, 103]
+
+
+def test_link_between_machines_does_not_keep_a_rank_on_the_machine_of_an_evicted_agent():
+    agents, health = create_agents("aacbbc", 3), MachineHealth(failure_counts=Counter("c"))
+    broken_links = {frozenset("ab"), frozenset((100, 103))}
+    order = assign_ranks(3, agents, None, {102}, broken_links, health=health)
+    assert not {102, 105}.intersection(order) and not {100, 103}.issubset(order)

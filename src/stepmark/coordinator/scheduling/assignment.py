@@ -104,6 +104,8 @@ def assign_ranks(
     order = [chosen[rank] for rank in range(world_size)] + spares
     machines = {report.info.process_id: report.info.machine for report in agents}
     agent_links = [link for link in broken_links if link <= machines.keys()]
+    if evicted:  # Avoiding a link of machines could select another agent of the evicted machine.
+        broken_links = agent_links
     connected = (
         _exclude_endpoints(order, world_size, machines, broken_links, evicted)
         or _exclude_endpoints(order, world_size, machines, agent_links, evicted)
