@@ -284,3 +284,4 @@ Each change was read by a model that did not write it.
 | `planted_bugs`, `archive_model` and three stubs of reports | New fields | Strict |
 | `test_stored_parity`, `test_stop_scenarios`, `test_lease_renewal` | More cases | Stricter |
 | `test_upload_uses_the_fourth_node_of_a_domain_after_an_abort` | Replaces an expected failure, and takes its placement from `StorageView` after one abort | Same cut links and assertion, and it fails without the fix. Weaker in one respect: the first attempt may abort, which no guarantee excludes. |
+| `test_rewritten_files_give_the_same_index_with_and_without_a_recovery` | Adds no shard under a glob pattern | It asserted that the shard was omitted, which is a wrong result. `test_rewritten_dataset_with_an_added_shard_is_refused` has that case. |

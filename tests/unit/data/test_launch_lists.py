@@ -240,11 +240,51 @@ def test_rewritten_files_give_the_same_index_with_and_without_a_recovery(
 ):
     monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
     launch = Launch(tmp_path)
-    for sizes in ([3], [4, 5], [2]):
+    for sizes in ([3], [4] if "*" in pattern else [4, 5], [2]):
         write_jsonl_shards(tmp_path / "data", sizes)
         actual = launch.open_dataset(*machines, pattern=pattern, is_new_process=False)
         assert actual == (["000.jsonl"], sizes[:1])
     assert launch.open_dataset("spare", pattern=pattern) == actual
+
+
+def write_and_read_shards(directory, file_lists, values):
+    """Write one shard for each of values, and return the records of a new dataset object."""
+    for index, value in enumerate(values):
+        (directory / f"{index}.jsonl").write_text(f"{value}\n")
+    dataset = JsonlDataset(directory / "*.jsonl")
+    dataset.open(replace(create_context(directory / "cache"), file_lists=file_lists))
+    return dataset.read_records(list(range(sum(dataset.get_shard_sizes()))))
+
+
+def test_rewritten_dataset_with_an_added_shard_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    file_lists = MemoryFileLists()
+    assert write_and_read_shards(tmp_path, file_lists, [1]) == [1]
+    with pytest.raises(DataError, match="its size changed"):
+        write_and_read_shards(tmp_path, file_lists, [20, 30])
+
+
+def test_rewritten_dataset_has_an_added_shard_outside_a_worker(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    for values in ([1], [20, 30]):
+        assert write_and_read_shards(tmp_path, None, values) == values
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewritten_dataset_omits_new_shards")
+def test_recovery_does_not_omit_a_shard_that_the_job_has_added(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    file_lists = MemoryFileLists()
+    write_and_read_shards(tmp_path, file_lists, [1])
+    simulate_process_restart()
+    assert write_and_read_shards(tmp_path, file_lists, [20, 30]) == [20, 30]
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="rewritten_dataset_fails_after_recovery")
+def test_job_may_rewrite_a_file_that_it_has_opened_since_a_resume(tmp_path, monkeypatch):
+    file_lists = MemoryFileLists()
+    assert write_and_read_shards(tmp_path, file_lists, [1]) == [1]  # Older than the process.
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    assert write_and_read_shards(tmp_path, file_lists, [20]) == [20]
 
 
 @pytest.mark.xfail(strict=True, raises=DataError, reason="rewritten_dataset_keeps_old_index")

@@ -39,7 +39,11 @@ from stepmark.data.index.shard_index import (
     save_index,
 )
 from stepmark.data.index.spare_copies import INITIAL_DIRECTORY, check_spare_copies
-from stepmark.data.index.written_files import has_rewritten_files, track_written_files
+from stepmark.data.index.written_files import (
+    has_added_files,
+    has_rewritten_files,
+    track_written_files,
+)
 from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.rules import apply_rule, get_rules_version
@@ -91,7 +95,7 @@ class Indexer(msgspec.Struct, frozen=True):
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
         cache_path = self._get_cache_path()
         known = active_indexes.get(cache_path) or load_index(cache_path)
-        is_active = cache_path in active_indexes and not has_rewritten_files(cache_path)
+        is_active = cache_path in active_indexes and not self._should_rescan(cache_path)
         index = self._obtain_launch_index(known, is_active)
         if index is not known:
             save_index(cache_path, index)
@@ -100,6 +104,12 @@ class Indexer(msgspec.Struct, frozen=True):
             track_written_files(cache_path, self.files, index)
         active_indexes[cache_path] = index
         return index
+
+    def _should_rescan(self, cache_path: Path) -> bool:
+        """The launch's list would omit added files, while the stale index raises DataError."""
+        return has_rewritten_files(cache_path) and (
+            self.context.file_lists is None or not has_added_files(cache_path, self.files)
+        )
 
     def _obtain_launch_index(self, known: ShardIndex | None, is_active: bool) -> ShardIndex:
         key = get_list_key(self.format_name, self.files)

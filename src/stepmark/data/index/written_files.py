@@ -6,6 +6,7 @@ from pathlib import Path
 from stepmark.data.files.shard_files import ShardFiles
 from stepmark.data.index.shard_index import ShardIndex
 from stepmark.data.index.spare_copies import is_new_file
+from stepmark.errors import DataError
 
 _Version = tuple[int, int] | None
 
@@ -24,6 +25,14 @@ def track_written_files(cache_path: Path, files: ShardFiles, index: ShardIndex) 
 def has_rewritten_files(cache_path: Path) -> bool:
     versions = _local_versions[cache_path]
     return any(_read_version(path) not in (None, version) for path, version in versions.items())
+
+
+def has_added_files(cache_path: Path, files: ShardFiles) -> bool:
+    try:
+        listed = files.list_files()
+    except (OSError, DataError):  # The scan lists the files again, and raises on every rank.
+        return False
+    return any(files.root + file.name not in _local_versions[cache_path] for file in listed)
 
 
 def _read_version(path: str) -> _Version:
