@@ -69,6 +69,23 @@ def test_wiped_disk_without_a_target_replaces_its_predecessor():
     assert host.name in list_voter_names(cluster)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="late_replacement_without_target_ignored"
+)
+def test_wiped_disk_without_a_target_joins_after_the_record_has_dropped_its_name():
+    cluster = start_cluster(storage_nodes=6, step_count=1000)
+    host = cluster.list_hosts("storage")[-1]
+    node_id = host.disk.state.node_id
+    cluster.run_until(lambda: node_id in cluster.checker.newest.node_names)
+    cluster.replace_disk(host)
+    cluster.run_until(lambda: node_id not in cluster.checker.newest.node_names)
+    cluster.run_for(1.0)
+    host.has_target = False
+    cluster.start(host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert host.disk.state.job_id != 0
+
+
 def test_coordinator_without_a_target_leads_the_running_job_to_its_last_archive_copy():
     cluster = start_cluster(options={"archive_destination": ARCHIVE_URL})
     leader = cluster.find_leader()
