@@ -285,3 +285,23 @@ Each change was read by a model that did not write it.
 | `test_stored_parity`, `test_stop_scenarios`, `test_lease_renewal` | More cases | Stricter |
 | `test_upload_uses_the_fourth_node_of_a_domain_after_an_abort` | Replaces an expected failure, and takes its placement from `StorageView` after one abort | Same cut links and assertion, and it fails without the fix. Weaker in one respect: the first attempt may abort, which no guarantee excludes. |
 | `test_rewritten_files_give_the_same_index_with_and_without_a_recovery` | Adds no shard under a glob pattern | It asserted that the shard was omitted, which is a wrong result. `test_rewritten_dataset_with_an_added_shard_is_refused` has that case. |
+
+## After `7c01453`
+
+Each change up to `976673b` was read by a model that did not write it. No test file was deleted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `check_failures_counted` | A machine's upper bound also counts its earlier `lost_with_leader` events | The old bound would reject [correct counts](bugs/machine_lost_with_leader_not_charged.md). Strict: each count still needs its own logged event, and the total and the lower bound are unchanged. As with `failure` events, it trusts the log, and it does not require the new counts. Only the simulator's tests detect a false, double or missing charge. |
+| `test_resume_after_stop` | An expected failure, which required the old commands to have exited when `stop` returns, now resumes at once | Another property: `stop` still returns first, and the [new command waits](bugs/stop_returns_before_nodes_exit.md). Strict for the reported bug: the resume must run, and the old commands must exit 75. |
+| `test_output_after_an_accepted_loss_is_readable` | No longer an expected failure. It reads with `--accept-lost-output`. | Same fault and workload. Stricter on the result: exact bytes, the gap's range and a resume. A read without the option must now fail. |
+| `upload_across_cut_links` | Takes its placement from `StorageView` | Strict for the tests that passed. The fourth node's test allows one abort, as the previous table says. |
+| `transfer_float8_tensors` | Shares a helper, adds `gather`, scatters a clone and compares as complex numbers | Stricter: the clone keeps the transposed strides |
+| `test_object_that_the_store_damages_fails_the_command` | Also with `--overwrite` | Stricter |
+| `test_stored_runs`, `test_stored_cluster` | Also the fixtures of `7c01453` | Stricter: every earlier case remains |
+| `create_launch_with_spare`, `Launch.open_dataset`, `answer_probes` | The real probe replaces a constant one. New parameters default to the old behaviour. | Strict: no assertion changed |
+| `test_constant_default_is_not_named_if_its_assignment_never_runs` | No longer an expected failure. It calls `run_job` directly. | The old test could not pass, because its helper requires a refusal. Strict: same steps and kill. |
+| `test_long_key_and_deep_value_are_saved` | The key's case moved to `test_long_keys.py`, and passes | Stricter. The deep value is still an expected failure, at the same depth. |
+| `test_nested_object_keeps_sharing_an_array_...` | Moved to `test_nested_aliases.py`, and passes | Stricter: a refusal no longer counts |
+| `test_constant_is_not_named` | Its check became a helper | Strict |
+| `test_failure_is_attributed_to_a_machine_...`, `test_extended_lambda_schedule_applies_at_once`, five in `test_optimizer_wrappers.py` | No longer expected failures | Stricter: their bodies are unchanged |
