@@ -304,4 +304,4 @@ Each change up to `976673b` was read by a model that did not write it. No test f
 | `test_long_key_and_deep_value_are_saved` | The key's case moved to `test_long_keys.py`, and passes | Stricter. The deep value is still an expected failure, at the same depth. |
 | `test_nested_object_keeps_sharing_an_array_...` | Moved to `test_nested_aliases.py`, and passes | Stricter: a refusal no longer counts |
 | `test_constant_is_not_named` | Its check became a helper | Strict |
-| `test_failure_is_attributed_to_a_machine_...`, `test_extended_lambda_schedule_applies_at_once`, five in `test_optimizer_wrappers.py` | No longer expected failures | Stricter: their bodies are unchanged |
+| `test_failure_is_attributed_to_a_machine_...`, `test_extended_lambda_schedule_applies_at_once`, `test_overwrite_keeps_an_archive_that_is_written_...`, five in `test_optimizer_wrappers.py` | No longer expected failures | Stricter: their bodies are unchanged |
