@@ -175,7 +175,11 @@ class AttributeTracker:
             if item[0] < start or flags[item[0]] & ~compared_flags:
                 return None
             indexes = list_reachable(nodes, [item], lambda index: index >= start, graph.tables)
-            ids = graph.references.keys() & {id(graph.objects[i]) for i in indexes if flags[i]}
+            objects = (graph.objects[index] for index in indexes if flags[index])
+            # The temporary containers of a state_dict have no origin, and their ids get reused.
+            ids = graph.references.keys() & {
+                id(v) for v in objects if id(v) in owners or self._find_path(v) is not None
+            }
             for identity in owners.keys() & ids:
                 ids.update(map(id, owners[identity].members.values()))
             return Baseline([reader.compute_fingerprint(graph.get_object(item))], ids)
