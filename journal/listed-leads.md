@@ -83,8 +83,9 @@ records are left to their own files in [bugs/](bugs/).
 | A rank whose uploads always fail is not moved. | Read: known limit | The cost in [restore_never_moves_to_spare](bugs/restore_never_moves_to_spare.md) |
 | `torch.compile` with variable shapes | Read: known limit | [compiled_kernels_depend_on_earlier_shapes](bugs/compiled_kernels_depend_on_earlier_shapes.md) |
 | A cut link that only a `torch.distributed` group uses | Run: reproduced | A livelock despite spares. Fixed: [torch_link_not_avoided](bugs/torch_link_not_avoided.md), [machine_link_tracked_per_agent](bugs/machine_link_tracked_per_agent.md) |
-| The wait for readers at a job's end stops at one unanswered poll. | Not tried | `_wait_for_readers` still has that condition. |
+| The wait for readers at a job's end stops at one unanswered poll. | Run: fixed | Reads outlast two killed leaders and a paused one. A paused reader [fails](bugs/paused_reader_loses_nodes.md). |
 | A `TorchLoader`'s variable changes and is reset before the snapshot. | Not tried |  |
 | Delayed packets | Not tried | The kernel had no netem. |
-| Faults of several minutes, and random schedules with clients in a partition | Not tried |  |
-| Records and payloads near their size limits, 512 ranks with large states, sampler version 1 | Not tried |  |
+| Faults of several minutes, and random schedules with clients in a partition | Run: not reproduced | 14 recorded schedules, with 23 faults of 70 to 400 s, broke no promise. |
+| Records and payloads near their size limits | Run: reproduced | Records and collectives work. Fixed: [packed_list_over_4_gib_fails_snapshot](bugs/packed_list_over_4_gib_fails_snapshot.md) |
+| 512 ranks with large states, sampler version 1 | Not tried |  |

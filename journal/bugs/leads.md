@@ -24,12 +24,20 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## Processes and stops
 
+- By reading: `_exit_if_wiped` takes a transient `stat` error for a wiped directory, and restarts the storage node.
+- Seen without a script: a command that starts during a disk error can print `Input/output error` without a path.
+- Seen once each: on overloaded cores, a `torch.distributed` job ran no step for 133 s after a cut link. A cut-off leader still ran 40 s after `stop`.
+- In a model of the assignment, 4 of 4,152 clusters with a cut link and a spare that always fails found no working one in 24 recoveries.
+  Before [the fix of such links](torch_link_not_avoided.md) they needed 9 or 10.
 - With `--keep-serving`, a job that SIGTERM to some of its machines has stopped stays stopped while the others serve it.
 - A failure that also restarts the launcher counts toward no limit. A standby that is killed during its import is not replaced.
 - A stop during a long reference step can commit an earlier snapshot as unverified.
 
 ## Archives and exports
 
+- Seen without a script: two concurrent `archive` commands without `--overwrite` can both fail, because they share temporary names.
+- By reading: with `--accept-lost-output`, a reader that is cut off from the leader may report retired objects as gaps. A repeated
+  `archive --overwrite` fails on a bucket that forbids deletion, after it has written its record.
 - The state export with `--overwrite` deletes its old manifest first, so that none names the files of two steps.
 - A killed `export` or `archive` command leaves an incomplete multipart upload.
 - A job of 0.2.0 whose archive lags may run without any copy. `--overwrite` may fail on SMB.
@@ -54,6 +62,9 @@ These orders of events are possible in the product. The tests [wait them out](ac
 
 ## PyTorch
 
+- Seen in one process only: the removal of a group from SAM or Lookahead raises `KeyError` at a restore. A wrapper that is no `Optimizer` is
+  refused if a step changes a group's size. SAM with a `LambdaLR` refuses a changed initial rate. Lookahead gets other bits after a step
+  has assigned its `param_groups`.
 - An unused prepared loader was once named as a changed variable.
 
 ## Tests
