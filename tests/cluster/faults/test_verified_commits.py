@@ -84,7 +84,8 @@ def test_output_after_an_accepted_loss_is_readable(scenario, tmp_path):
         assert (refusal.returncode, refusal.stdout) == (1, b"")
         result = run_command("output", "--rank", 1, *source, option)
         assert f"rank 1, bytes 0 to {segment.size}, is lost".encode() in result.stderr
-        run_command("export", export, "--overwrite", *source, option)
+        shutil.rmtree(export, ignore_errors=True)
+        run_command("export", export, *source, option)
         is_identical = result.stdout == (export / "rank-00001.output").read_bytes() == expected
         assert expected and is_identical  # A diff of megabytes would take minutes.
         entry = json.loads((export / "manifest.json").read_text())["ranks"][1]["output"]
