@@ -14,4 +14,4 @@ would bring back the earlier bug, which lost data.
 
 **Test.** `test_signaled_overwrite_leaves_no_objects`, whose SIGKILL case is expected to fail.
 
-**Cost.** After SIGTERM, the command first completes the ranks that it is copying.
+**Cost.** After SIGTERM, the command first completes the ranks that it is copying, [for at most 20 s](archive_ignores_sigterm_on_hung_store.md).

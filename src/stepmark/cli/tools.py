@@ -1,7 +1,9 @@
 """The commands that export, monitor and check a job. Each imports its own heavy modules."""
 
+import os
 import signal
 import sys
+import threading
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Annotated
@@ -32,6 +34,8 @@ from stepmark.reader.disk import find_highest_record
 from stepmark.reader.job import Job
 from stepmark.reader.retention import keep_readable
 from stepmark.transport.handshake import Credentials
+
+CLEANUP_TIMEOUT_SECONDS = 20.0
 
 Destination = Annotated[
     str, Argument(help="A directory or an fsspec URL, such as s3://bucket/run.")
@@ -86,13 +90,20 @@ def archive_checkpoint(
 
     _check_overwrite(overwrite, accept_lost_output)
     with keep_readable(job), ExitStack() as stack:
-        # SIGTERM must raise, so that the writer deletes its incomplete copy.
-        handler = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+        handler = signal.signal(signal.SIGTERM, _exit_after_cleanup)
         stack.callback(signal.signal, signal.SIGTERM, handler)
         reader = CheckpointReader(job, step, accept_lost_output)
         warn_of_lost_variables(reader.record.lost_variables)
         archive_writer.archive_checkpoint(reader, destination, overwrite)
     _print_copy(f"archived step {reader.checkpoint.step}", destination)
+
+
+def _exit_after_cleanup(signal_number: int, _frame: object) -> None:
+    """Raise, so that the writer deletes its incomplete copy. Its store calls may retry forever."""
+    timer = threading.Timer(CLEANUP_TIMEOUT_SECONDS, os._exit, [128 + signal_number])
+    timer.daemon = True
+    timer.start()
+    sys.exit(128 + signal_number)
 
 
 def _check_overwrite(overwrite: bool, accept_lost_output: bool) -> None:

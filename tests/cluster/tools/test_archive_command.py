@@ -388,3 +388,22 @@ def test_signaled_overwrite_leaves_no_objects(archive, finished_run_dir, tmp_pat
     result = subprocess.run([*command, *arguments], timeout=TIMEOUT_SECONDS, check=False)
     assert result.returncode in (-number, 128 + number)
     test_overwritten_archive_holds_only_the_new_objects(destination)
+
+
+HUNG_COMMAND = """
+import signal, threading
+from stepmark.cli import tools
+from stepmark.cli.main import main
+from stepmark.export import archive_writer
+
+tools.CLEANUP_TIMEOUT_SECONDS = 0.1
+archive_writer._create_record = lambda *_: signal.raise_signal(signal.SIGTERM)
+archive_writer._delete_own_files = lambda *_: threading.Event().wait()
+main()
+"""
+
+
+def test_sigterm_ends_the_command_while_the_store_hangs(finished_run_dir, tmp_path):
+    command = [sys.executable, "-c", HUNG_COMMAND, "archive", tmp_path, "--dir", finished_run_dir]
+    result = subprocess.run(command, timeout=TIMEOUT_SECONDS, check=False)
+    assert result.returncode == 128 + signal.SIGTERM
