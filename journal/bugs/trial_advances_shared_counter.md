@@ -1,3 +1,5 @@
+Status: open
+
 # A seek's trial advanced a counter in shared memory
 
 **Found by** the client tester, a model.
@@ -7,9 +9,8 @@
 **Cause.** A fork shares such memory, so the failed trial changed the worker's counter. The value's digest also covered the
 descriptor and offset of its memory, which differ between processes.
 
-**Fix.** The trial replaces its shared memory and semaphores with copies. A shared value has a second digest without its
-location. A cursor that lacks it is compared as before. [Large mappings](trial_writes_large_shared_memory.md) remain shared.
+**Attempt.** The trial copied up to 256 MiB of shared memory. That [gave wrong records](trial_splits_shared_cache.md), and was
+reverted. The digest is fixed: a shared value has a second one without its location. A cursor that lacks it is compared as before.
 
-**Test.** `test_trial_shares_memory_only_with_its_children` and `test_counter_in_shared_memory_is_reproduced`.
-
-**Cost.** Each trial copies up to 256 MiB, and a shared value is digested twice.
+**Test.** `test_trial_shares_memory_only_with_its_children` and `test_counter_in_shared_memory_is_reproduced`, which are expected
+to fail.

@@ -216,6 +216,7 @@ class SharedCounterCollator:
         return [*records, self.counter.value // 30]
 
 
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="trial_advances_shared_counter")
 def test_counter_in_shared_memory_is_reproduced():
     """Each counter has another offset, and no batch shows its value before the first resume."""
     counters = [multiprocessing.Value("i", 0) for _ in range(4)]

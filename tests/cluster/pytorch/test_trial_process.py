@@ -32,19 +32,13 @@ def test_trial_leaves_no_child_process():
     wait_until(lambda: has_exited(pid))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial_advances_shared_counter")
 @pytest.mark.parametrize(
     "create_counter",
     [
         pytest.param(lambda: multiprocessing.Array("i", 1), id="array"),
         pytest.param(lambda: torch.zeros(1).share_memory_(), id="tensor"),
         pytest.param(lambda: mmap.mmap(-1, 1), id="mapping"),
-        pytest.param(
-            lambda: mmap.mmap(-1, 2**29),
-            id="large mapping",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="trial_writes_large_shared_memory"
-            ),
-        ),
     ],
 )
 def test_trial_shares_memory_only_with_its_children(create_counter):
@@ -63,6 +57,18 @@ def test_trial_shares_memory_only_with_its_children(create_counter):
 
     assert trial_process.run_trial(run_child, lambda done, total: None) == 7
     assert counter[0] == 5
+
+
+def test_trial_keeps_a_shared_counter_consistent_with_its_file(tmp_path):
+    byte_count, cache_path = multiprocessing.Value("i", 0), tmp_path / "cache"
+
+    def append_record(report_progress):
+        with byte_count.get_lock():
+            byte_count.value += cache_path.write_bytes(b"record")
+        return True
+
+    assert trial_process.run_trial(append_record, lambda done, total: None) is True
+    assert byte_count.value == cache_path.stat().st_size
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])

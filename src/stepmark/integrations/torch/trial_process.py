@@ -29,11 +29,7 @@ Check = Callable[[ReportProgress], ResultT]
 # A library's thread pool may deadlock after a fork.
 _PROGRESS_TIMEOUT_SECONDS = 20.0
 _POLL_SECONDS = 0.5
-_MAX_COPIED_BYTES = 256 * 2**20
-_SHARED_MAPPING = re.compile(
-    rb"^(\w+)-(\w+) rw-s [^/\n]*/dev/(?:zero|shm/(?:psm_|torch_|.* \(deleted\)$))", re.MULTILINE
-)
-"""Anonymous memory, and the memory and semaphores of `multiprocessing` and PyTorch."""
+_SEMAPHORE_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-s [^/\n]*/dev/shm/sem\.", re.MULTILINE)
 
 
 def run_trial(check: Check[ResultT], report_progress: ReportProgress) -> ResultT | str | None:
@@ -64,7 +60,7 @@ def run_trial(check: Check[ResultT], report_progress: ReportProgress) -> ResultT
 def _run_check(check: Check[object], sender: Connection) -> None:
     torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
     _detach_descriptors(sender.fileno())
-    _detach_shared_memory()
+    _detach_semaphores()
     threading.excepthook = partial(_handle_thread_error, sender)
     try:
         result = check(lambda done, total: sender.send((done, total)))
@@ -91,17 +87,14 @@ def _send_result(sender: Connection, result: object) -> None:
     sender.send(result)
 
 
-def _detach_shared_memory() -> None:
-    """Copy the smallest shared mappings. This process shares the copies only with its children.
+def _detach_semaphores() -> None:
+    """Copy the semaphores, because this process or its child may be killed while it holds one.
 
-    A mapped file stays shared, so that it remains consistent with writes to other files.
+    Other memory stays shared, so that a cache's counter remains consistent with its file.
     """
-    bounds = _SHARED_MAPPING.findall(Path("/proc/self/maps").read_bytes())
-    mappings = sorted((int(end, 16) - int(start, 16), int(start, 16)) for start, end in bounds)
-    total_bytes = 0
-    for size, address in mappings:
-        if (total_bytes := total_bytes + size) <= _MAX_COPIED_BYTES:
-            replace_mapping(address, ctypes.string_at(address, size))
+    for start, end in _SEMAPHORE_MAPPING.findall(Path("/proc/self/maps").read_bytes()):
+        address = int(start, 16)
+        replace_mapping(address, ctypes.string_at(address, int(end, 16) - address))
 
 
 def _detach_descriptors(kept_descriptor: int) -> None:
