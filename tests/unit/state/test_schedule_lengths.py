@@ -71,3 +71,22 @@ def test_new_length_keeps_a_rate_that_the_loop_has_modified():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
 def test_extended_chained_cosine_schedule_has_a_positive_rate():
     assert LocalWorker(12, [10]).run_job(list_rates, create_chain, [10, 20])[-1] > 0
+
+
+@pytest.mark.parametrize("is_tensor", [False, True])
+@pytest.mark.parametrize("decay_fraction", [0.2, 0.8])
+@pytest.mark.parametrize("lambda_index", [0, 1])
+def test_extended_sequence_can_have_a_lambda_member(lambda_index, decay_fraction, is_tensor):
+    def create_scheduler(optimizer, length):
+        decay_length = int(length * decay_fraction)
+        if lambda_index == 0:
+            constant = schedulers.LambdaLR(optimizer, lambda step: 1.0)
+            decay = schedulers.LinearLR(optimizer, 1.0, 0.0, decay_length)
+        else:
+            constant = schedulers.ConstantLR(optimizer, 1.0, length)
+            decay = schedulers.LambdaLR(optimizer, lambda step: 1 - step / decay_length)
+        return schedulers.SequentialLR(optimizer, [constant, decay], [length - decay_length])
+
+    expected = LocalWorker(20).run_job(list_rates, create_scheduler, [20, 20], is_tensor)
+    rates = LocalWorker(20, [10, 13]).run_job(list_rates, create_scheduler, [10, 20], is_tensor)
+    assert rates[10:] == pytest.approx(expected[10:], rel=1e-5)

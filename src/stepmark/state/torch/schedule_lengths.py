@@ -51,10 +51,16 @@ def apply_schedule_lengths(schedules: SavedSchedules, objects: dict[str, Any]) -
             _find_active_scheduler(_copy_saved_scheduler(root, schedules))[0], schedules
         )
         active, epoch = _find_active_scheduler(root)
-        if not (_has_closed_form(saved) and _has_closed_form(active) and _reproduces_rates(saved)):
+        saved_rates = saved._last_lr if _is_lambda(saved) else _compute_closed_form(saved)
+        if not _reproduces_rates(saved, saved_rates):
+            continue
+        if _is_lambda(active):
+            # `LambdaSchedules` replaces these rates if they are 0.
+            active.last_epoch, active._last_lr = epoch, root._last_lr
+        if not _has_closed_form(active):
             continue
         active.last_epoch = epoch
-        rates, saved_rates = active._get_closed_form_lr(), saved._get_closed_form_lr()
+        rates = active._get_closed_form_lr()
         # The loop may stop stepping a warm-up at its end, so a lower rate would be permanent.
         is_at_end = active is root and abs(epoch - getattr(saved, "total_iters", math.inf)) <= 1
         # The closed form rounds differently, so an unchanged rate keeps its saved bits.
@@ -88,8 +94,12 @@ def _find_active_scheduler(root: Any) -> tuple[Any, int]:
     return root._schedulers[index], root.last_epoch - [0, *root._milestones][index]
 
 
-def _reproduces_rates(scheduler: Any) -> bool:
-    groups, rates = scheduler.optimizer.param_groups, scheduler._get_closed_form_lr()
+def _compute_closed_form(scheduler: Any) -> list[Any]:
+    return scheduler._get_closed_form_lr() if _has_closed_form(scheduler) else []
+
+
+def _reproduces_rates(scheduler: Any, rates: list[Any]) -> bool:
+    groups = scheduler.optimizer.param_groups
     return len(groups) == len(rates) and all(
         math.isclose(group["lr"], rate, rel_tol=1e-4, abs_tol=1e-9 * float(base_rate))
         for group, rate, base_rate in zip(groups, rates, scheduler.base_lrs, strict=True)
@@ -107,3 +117,7 @@ def _has_closed_form(scheduler: Any) -> bool:
 
 def _is_sequential(scheduler: Any) -> bool:
     return type(scheduler) is find_class(f"{_MODULE_NAME}:SequentialLR")
+
+
+def _is_lambda(scheduler: Any) -> bool:
+    return type(scheduler) is find_class(f"{_MODULE_NAME}:LambdaLR")
