@@ -1,5 +1,6 @@
 """A scheduler whose length has changed continues with the rates of the new schedule."""
 
+import numpy as np
 import pytest
 
 from tests.unit.state.helpers import LocalWorker
@@ -21,6 +22,12 @@ def create_chain(optimizer, length):
 
 SCHEDULES = {
     "cosine": schedulers.CosineAnnealingLR,
+    "numpy length": lambda optimizer, length: schedulers.CosineAnnealingLR(
+        optimizer, np.float64(length)
+    ),
+    "numpy milestones": lambda optimizer, length: schedulers.MultiStepLR(
+        optimizer, np.array([2, length - 2])
+    ),
     "linear": lambda optimizer, length: schedulers.LinearLR(optimizer, 1.0, 0.0, length),
     "polynomial": schedulers.PolynomialLR,
     "constant": lambda optimizer, length: schedulers.ConstantLR(optimizer, 0.5, length - 2),

@@ -52,6 +52,7 @@ class Outliner:
     ) -> None:
         self.indexes: dict[int, int] = {}
         """The node index of each Outline, by id."""
+        self.numpy_scalars: dict[Digest, Scalar] = {}
         self._nodes, self._read_bytes, self._start_index = nodes, read_bytes, start_index
         self._outlines: dict[int, Outline] = {}
 
@@ -65,6 +66,7 @@ class Outliner:
         if type(node := self._nodes[index]) is Scalar:
             if node.dtype:
                 node = Scalar(node.kind, node.data, normalize_dtype(node.dtype))
+                self.numpy_scalars[hash_scalar(node)] = node
             return NANS.get(node.kind) or hash_scalar(node)
         if type(node) is not Composite or node.kind not in PARENT_KINDS | _VALUE_KINDS:
             return _DATA

@@ -178,7 +178,8 @@ class StateRestore:
                 cast(Composite, structure.nodes[index]).detail = value.maxlen
         if not structure.outlines:
             return apply_new_settings(structure, target.graph, target.root)
-        merge = Merge(target.graph, Outliner(structure.nodes, self._read_bytes))
+        outliner = Outliner(structure.nodes, self._read_bytes)
+        merge = Merge(target.graph, outliner)
         merge.merge_root("", structure.outlines[""], target.root, structure.state, 0)
         new_values = dict(self._origins.list_attributes(target.graph))
         for table in structure.attributes:
@@ -198,7 +199,9 @@ class StateRestore:
             for index, path in merge.replaced_paths.items()
             if index in self._targets and is_subpath(structure.origins[index], path)
         }
-        self._saved_schedules = read_saved_schedules(merge.changed_dicts, self._origins.objects)
+        self._saved_schedules = read_saved_schedules(
+            merge.changed_dicts, outliner, self._origins.objects
+        )
         return merge.conflicts
 
     def _read_bytes(self, value: Value) -> bytes:

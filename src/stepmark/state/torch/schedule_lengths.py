@@ -4,10 +4,12 @@ import bisect
 import copy
 import math
 from collections import Counter
+from numbers import Real
 from typing import Any
 
 from stepmark.state.codec.containers import find_class
-from stepmark.state.snapshot.outlines import Outline, hash_scalar, index_entries
+from stepmark.state.codec.scalars import decode_scalar
+from stepmark.state.snapshot.outlines import Digest, Outline, Outliner, hash_scalar, index_entries
 from stepmark.state.torch.schedulers import assign_rates, list_schedulers
 
 SavedSchedules = dict[int, dict[str, Any]]
@@ -17,7 +19,7 @@ _LENGTH_NAMES = ("T_max", "total_iters", "milestones", "_milestones")
 
 
 def read_saved_schedules(
-    changed_dicts: list[tuple[dict[Any, Any], Outline]], objects: dict[str, Any]
+    changed_dicts: list[tuple[dict[Any, Any], Outline]], outliner: Outliner, objects: dict[str, Any]
 ) -> SavedSchedules:
     """Call it before the restore, while each state_dict shares its lists with its scheduler."""
     schedules: SavedSchedules = {}
@@ -28,7 +30,9 @@ def read_saved_schedules(
         for state_dict, outline in changed_dicts:
             if list_name in state_dict and state_dict[list_name] is vars(scheduler).get(list_name):
                 entries = {key: item for key, (_, item) in index_entries(outline).items()}
-                fields = {n: _read_numbers(entries.get(hash_scalar(n))) for n in state_dict}
+                fields = {
+                    n: _read_numbers(entries.get(hash_scalar(n)), outliner) for n in state_dict
+                }
                 schedules[id(scheduler)] = {n: v for n, v in fields.items() if v is not None}
     return schedules
 
@@ -69,15 +73,19 @@ def apply_schedule_lengths(schedules: SavedSchedules, objects: dict[str, Any]) -
             root._last_lr = rates
 
 
-def _read_numbers(value: Any) -> Any:
+def _read_numbers(value: Any, outliner: Outliner) -> Any:
     """Return the number, or the list or Counter of numbers, that `value` outlines, or None."""
+    if type(value) is Digest and value in outliner.numpy_scalars:
+        return decode_scalar(outliner.numpy_scalars[value])
     if type(value) is not Outline:
         return value if type(value) in (int, float) else None
-    if value.packed or not {*map(type, value.keys + value.items)} <= {int, float}:
+    keys = [_read_numbers(key, outliner) for key in value.keys]
+    items = [_read_numbers(item, outliner) for item in value.items]
+    if value.packed or not all(isinstance(item, Real) for item in keys + items):
         return None
     if value.kind == "Counter":
-        return Counter(dict(zip(value.keys, value.items, strict=True)))
-    return {"list": value.items, "tuple": tuple(value.items)}.get(value.kind)
+        return Counter(dict(zip(keys, items, strict=True)))
+    return {"list": items, "tuple": tuple(items)}.get(value.kind)
 
 
 def _copy_saved_scheduler(scheduler: Any, schedules: SavedSchedules) -> Any:
