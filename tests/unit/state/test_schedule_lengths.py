@@ -97,3 +97,35 @@ def test_extended_sequence_can_have_a_lambda_member(lambda_index, decay_fraction
     expected = LocalWorker(20).run_job(list_rates, create_scheduler, [20, 20], is_tensor)
     rates = LocalWorker(20, [10, 13]).run_job(list_rates, create_scheduler, [10, 20], is_tensor)
     assert rates[10:] == pytest.approx(expected[10:], rel=1e-5)
+
+
+def create_empty_constant_sequence(optimizer, length):
+    members = [schedulers.ConstantLR(optimizer, 1.0, 0), schedulers.PolynomialLR(optimizer, 2)]
+    return schedulers.SequentialLR(optimizer, members, [length - 2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new_schedule_length_ignored")
+@pytest.mark.parametrize(
+    ("create_scheduler", "adds_group"),
+    [
+        (schedulers.CosineAnnealingLR, True),
+        (schedulers.CosineAnnealingWarmRestarts, False),
+        (schedulers.StepLR, False),
+        (create_empty_constant_sequence, False),
+    ],
+)
+def test_new_length_applies_to_other_schedules(create_scheduler, adds_group):
+    def train(worker, first_length):
+        worker.program = str(worker.generation)
+        weights = [torch.nn.Parameter(torch.ones(1)) for _ in range(2)]
+        optimizer = torch.optim.SGD(weights[:1], 0.1)
+        scheduler = create_scheduler(optimizer, 20 if worker.generation > 1 else first_length)
+        for step in worker.steps({"weights": weights, "optimizer": optimizer, "lr": scheduler}):
+            if adds_group and step == 3:
+                optimizer.add_param_group({"params": weights[1:]})
+            optimizer.step()
+            scheduler.step()
+        return optimizer.param_groups[0]["lr"]
+
+    expected = LocalWorker(12).run_job(train, 20)
+    assert LocalWorker(12, [10]).run_job(train, 10) == pytest.approx(expected)
