@@ -11,4 +11,10 @@ Earlier releases made no such call.
 
 **Attempt.** A search of the function's inputs avoided the calls, but refused correct jobs.
 
-**Test.** `test_unrelated_change_at_rate_zero_keeps_all_rates`, whose `generator` case is expected to fail.
+**Partial fix.** The schedule tester, a model, reproduced both effects in a job. The resume no longer calls a function whose
+closure, globals or instance directly name an object of `state`.
+
+**Cost.** An extension keeps such a function's rate of 0 until the next `scheduler.step()`, as earlier releases did.
+
+**Test.** `test_unrelated_change_at_rate_zero_keeps_all_rates`, and
+`test_unrelated_change_at_rate_zero_keeps_the_generator_of_a_partial`, which is expected to fail.

@@ -51,7 +51,6 @@ CONSTANT_SCHEDULES = {
     "partial": lambda arguments, _: partial(compute_decay, step_count=arguments.step_count),
     "callable": lambda arguments, _: Decay(copy.copy(arguments)),
     "method": lambda arguments, state: Decay(arguments, state).__call__,
-    "state setting": read_state_setting,
     "array": read_array,
 }
 VARIABLE_SCHEDULES = {
@@ -167,10 +166,16 @@ SIDE_EFFECT_MARK = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize(
-    "name",
-    [pytest.param(n, marks=[SIDE_EFFECT_MARK] * (n == "generator")) for n in VARIABLE_SCHEDULES],
-)
+@SIDE_EFFECT_MARK
+def test_unrelated_change_at_rate_zero_keeps_the_generator_of_a_partial():
+    def create_function(_arguments, state):
+        return partial(lambda generator, step: (step != 2) * generator.random(), state["rng"])
+
+    expected = LocalWorker(4).run_job(list_rates, create_function, 2)
+    assert LocalWorker(4, [2]).run_job(list_rates, create_function, 2) == expected
+
+
+@pytest.mark.parametrize("name", VARIABLE_SCHEDULES)
 def test_unrelated_change_at_rate_zero_keeps_all_rates(name):
     class ZeroAtSecondStep(CountingDecay):
         def __call__(self, step):
@@ -224,3 +229,8 @@ def test_extension_keeps_the_rate_of_a_finished_warmup(create_warmup):
         return optimizer.param_groups[0]["lr"]
 
     assert LocalWorker(6, [5]).run_job(train) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chained_schedule_keeps_saved_rate")
+def test_extended_schedule_that_reads_state_applies_at_the_first_step():
+    assert LocalWorker(4, [2]).run_job(list_rates, read_state_setting, 4) == [1, 0.5, 0.5, 0.25]

@@ -2,6 +2,7 @@
 
 import bisect
 import copy
+import inspect
 import re
 import sys
 from collections.abc import Iterable
@@ -43,6 +44,9 @@ class LambdaSchedules:
             outer = _find_outer_scheduler(scheduler, objects)
             if outer is None or scheduler.last_epoch <= initial_epoch:
                 continue
+            input_ids = {id(v) for f in scheduler.lr_lambdas for v in _list_direct_inputs(f)}
+            if not input_ids.isdisjoint(map(id, objects.values())):
+                continue
             # Another result for the initial epoch shows that steps change the function's inputs.
             if list(map(float, _probe_rates(scheduler, initial_epoch))) != initial_rates:
                 continue
@@ -82,6 +86,16 @@ def resolve_conflicts(conflicts: list[Conflict], objects: dict[str, Any]) -> Non
 
 def _compute_rates(base_rates: list[Any], functions: Iterable[Any], epoch: int) -> list[Any]:
     return [base * function(epoch) for base, function in zip(base_rates, functions, strict=True)]
+
+
+def _list_direct_inputs(function: Any) -> list[Any]:
+    """Return the instance of a method, and the closure variables and globals that it names."""
+    try:
+        variables = inspect.getclosurevars(function)
+    except (TypeError, ValueError):  # `function` is another callable, or has an empty cell.
+        return []
+    instances = [function.__self__] if inspect.ismethod(function) else []
+    return [*instances, *variables.nonlocals.values(), *variables.globals.values()]
 
 
 def _probe_rates(scheduler: Any, epoch: int) -> list[Any]:
