@@ -8,8 +8,8 @@
 timeout of 20 s. The trial also shared the pool's locks with the worker, and could be killed while it held one.
 
 **Fix.** The death of that thread ends the trial, with the result of a timeout. The trial has
-its own semaphores. A pool whose thread ran before the fork still takes the timeout.
+its own queue semaphores. A pool whose thread ran before the fork still takes the timeout.
 
-**Test.** `test_trial_ends_when_an_inherited_process_pool_fails` and `test_trial_leaves_the_locks_of_its_parent_released`.
+**Test.** `test_trial_ends_when_an_inherited_process_pool_fails` and `test_trial_leaves_the_queue_locks_of_its_parent_released`.
 
 **Cost.** None.

@@ -2,9 +2,10 @@
 
 import ctypes
 import fcntl
+import gc
+import mmap
 import multiprocessing
 import os
-import re
 import signal
 import stat
 import threading
@@ -13,7 +14,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection
-from pathlib import Path
+from multiprocessing.queues import Queue, SimpleQueue
+from multiprocessing.synchronize import SemLock
 from typing import TypeVar
 
 import torch
@@ -29,7 +31,6 @@ Check = Callable[[ReportProgress], ResultT]
 # A library's thread pool may deadlock after a fork.
 _PROGRESS_TIMEOUT_SECONDS = 20.0
 _POLL_SECONDS = 0.5
-_SEMAPHORE_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-s [^/\n]*/dev/shm/sem\.", re.MULTILINE)
 
 
 def run_trial(check: Check[ResultT], report_progress: ReportProgress) -> ResultT | str | None:
@@ -60,7 +61,7 @@ def run_trial(check: Check[ResultT], report_progress: ReportProgress) -> ResultT
 def _run_check(check: Check[object], sender: Connection) -> None:
     torch.set_num_threads(1)  # OpenMP's threads do not survive a fork.
     _detach_descriptors(sender.fileno())
-    _detach_semaphores()
+    _detach_queue_semaphores()
     threading.excepthook = partial(_handle_thread_error, sender)
     try:
         result = check(lambda done, total: sender.send((done, total)))
@@ -87,14 +88,21 @@ def _send_result(sender: Connection, result: object) -> None:
     sender.send(result)
 
 
-def _detach_semaphores() -> None:
-    """Copy the semaphores, because this process or its child may be killed while it holds one.
+def _detach_queue_semaphores() -> None:
+    """Copy them, because a pool's process may be killed while it holds one.
 
-    Other memory stays shared, so that a cache's counter remains consistent with its file.
+    Other semaphores stay shared, like the memory and files that they protect.
     """
-    for start, end in _SEMAPHORE_MAPPING.findall(Path("/proc/self/maps").read_bytes()):
-        address = int(start, 16)
-        replace_mapping(address, ctypes.string_at(address, int(end, 16) - address))
+    classes = (Queue, SimpleQueue)
+    gc.unfreeze()  # `get_referrers` omits frozen objects.
+    referrers = gc.get_referrers(*classes, *Queue.__subclasses__(), *SimpleQueue.__subclasses__())
+    gc.freeze()
+    queues = [referrer for referrer in referrers if issubclass(type(referrer), classes)]
+    for queue in queues:
+        for value in vars(queue).values():
+            if issubclass(type(value), SemLock):
+                address = value._semlock.handle
+                replace_mapping(address, ctypes.string_at(address, mmap.PAGESIZE))
 
 
 def _detach_descriptors(kept_descriptor: int) -> None:
