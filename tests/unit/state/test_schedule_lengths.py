@@ -129,3 +129,21 @@ def test_new_length_applies_to_other_schedules(create_scheduler, adds_group):
 
     expected = LocalWorker(12).run_job(train, 20)
     assert LocalWorker(12, [10]).run_job(train, 10) == pytest.approx(expected)
+
+
+def create_fractional_milestone(optimizer, length):
+    return schedulers.MultiStepLR(optimizer, [30 if length == 10 else 8.5])
+
+
+def create_restart_sequence(optimizer, length):
+    constant = schedulers.LambdaLR(optimizer, lambda step: 1.0)
+    restarts = schedulers.CosineAnnealingWarmRestarts(optimizer, 7)
+    return schedulers.SequentialLR(optimizer, [constant, restarts], [length - 5])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new_milestones_give_other_rates")
+@pytest.mark.parametrize("create_scheduler", [create_fractional_milestone, create_restart_sequence])
+def test_new_milestones_give_the_rates_of_a_new_job(create_scheduler):
+    expected = LocalWorker(20).run_job(list_rates, create_scheduler, [20, 20])
+    rates = LocalWorker(20, [10]).run_job(list_rates, create_scheduler, [10, 20])
+    assert rates[10:] == pytest.approx(expected[10:], rel=1e-5)
