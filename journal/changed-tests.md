@@ -305,3 +305,5 @@ Each change up to `976673b` was read by a model that did not write it. No test f
 | `test_nested_object_keeps_sharing_an_array_...` | Moved to `test_nested_aliases.py`, and passes | Stricter: a refusal no longer counts |
 | `test_constant_is_not_named` | Its check became a helper | Strict |
 | `test_failure_is_attributed_to_a_machine_...`, `test_extended_lambda_schedule_applies_at_once`, `test_overwrite_keeps_an_archive_that_is_written_...`, five in `test_optimizer_wrappers.py` | No longer expected failures | Stricter: their bodies are unchanged |
+| `test_output_after_an_accepted_loss_is_readable`, again | It empties the export's directory, because `--overwrite` is now refused there | Strict: no assertion changed |
+| The trial's tests of shared counters and of a held lock; the `LambdaLR` that reads a setting in `state` | Expected failures, because their fixes were narrowed. All were new after `7c01453`. | Weaker behaviour, and known issues |

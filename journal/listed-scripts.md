@@ -3,9 +3,9 @@
 The testers wrote 207 reproduction scripts. A model that wrote neither the fixes nor their tests checked those that do not hold as
 written: 12 are replaced by a test, and 6 show a known issue. Each has a file of its name in [bugs/](bugs/).
 
-All 207 ran without their triggers on commit 7e9c810. On 1e9b3de, 94 ran unchanged with their triggers: those whose control did not
-hold, those whose journal file reports an open bug or a script that does not hold, and those whose control takes up to 8 s.
-Of these, 76 hold. **This record has no verdict on the other 113**, whose controls hold.
+All 207 ran with their triggers on commit 3663e2e: 189 hold, 14 fail and 4 are inconclusive. The tables cover all of those but
+`long_store_outage_evicts_ranks`, which needs 31 minutes and exceeds the runner's timeout; [its bug](bugs/long_store_outage_evicts_ranks.md) has a
+shorter test. `changed_failure_domains` held in that run. Without their triggers, on 7e9c810, 197 hold, 8 fail and 2 are inconclusive.
 
 ## Replaced by a test
 
