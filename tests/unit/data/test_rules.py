@@ -12,7 +12,7 @@ def isolate_rules(monkeypatch):
     monkeypatch.setenv(rules.RULES_VERSION_VARIABLE, str(rules.LATEST_RULES_VERSION))
 
 
-@pytest.mark.parametrize("saved", [{}, {"rules_version": "2"}])
+@pytest.mark.parametrize("saved", [{}, {"rules_version": "2"}, {"rules_version": "3"}])
 def test_resume_has_the_saved_fingerprint_entry(saved):
     rules.select_rules_version(saved)
     assert rules.describe_rules_version() == saved

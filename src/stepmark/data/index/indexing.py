@@ -361,8 +361,8 @@ def get_list_key(format_name: str, files: ShardFiles) -> str:
 
 
 def _list_versioned_keys(files: ShardFiles) -> list[object]:
-    version = get_rules_version()
-    return [version, files.describe_store()] if version > 1 else []
+    """Later versions of the input rules have the file lists and indexes of version 2."""
+    return [2, files.describe_store()] if get_rules_version() > 1 else []
 
 
 def _get_definition(format_name: str, files: ShardFiles) -> str:

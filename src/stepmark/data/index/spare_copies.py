@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stepmark.data.files.directories import match_parquet_directory, match_saved_directory
 from stepmark.data.files.file_systems import create_shard_files
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
-from stepmark.data.rules import LATEST_RULES_VERSION, get_rules_version
+from stepmark.data.rules import get_rules_version
 from stepmark.data.source import InputContext
 from stepmark.errors import DataError
 from stepmark.quorum.file_lists import ListingProbe, ListingTotals
@@ -25,9 +25,9 @@ def check_spare_copies(
 ) -> None:
     """Raise DataError if another machine has a file or bytes that this one lacks.
 
-    A spare does not know a stored job's earlier rules, and has no credentials for a URL.
+    A spare cannot list files by version 1 of the input rules, and has no credentials for a URL.
     """
-    if context.file_lists is None or files.is_remote or get_rules_version() < LATEST_RULES_VERSION:
+    if context.file_lists is None or files.is_remote or get_rules_version() == 1:
         return
     # The job writes the new files, and a spare may still have those of an earlier launch.
     if all(_is_new_entry(files, file) for file in listed):
