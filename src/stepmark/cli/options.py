@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import typer
 from typer import Option
 
-from stepmark.cli.help_panels import ARCHIVE, FAILURES, RESUME, SECURITY, TUNING
+from stepmark.cli.help_panels import ARCHIVE, CLUSTER, FAILURES, RESUME, SECURITY, TUNING
 from stepmark.errors import UsageError
 from stepmark.parts.archive import open_archive
 from stepmark.parts.external_directory import check_destination_url
@@ -143,6 +143,14 @@ def create_job_config(
             rich_help_panel=RESUME,
         ),
     ] = False,
+    accept_global_local_rank: Annotated[
+        bool,
+        Option(
+            "--accept-global-local-rank",
+            help="Let a job on many machines read LOCAL_RANK, which equals RANK.",
+            rich_help_panel=CLUSTER,
+        ),
+    ] = False,
     from_archive: Annotated[
         str | None,
         Option(
@@ -233,6 +241,7 @@ def create_job_config(
         allowed_changes=tuple(allow_change or ()),
         accept_bare_majority=accept_bare_majority,
         accept_lost_output=accept_lost_output,
+        accept_global_local_rank=accept_global_local_rank,
         replay_check=replay_check,
         trial_restore_seconds=trial_restore_seconds if trial_restore else None,
         continue_after=continue_after,

@@ -63,6 +63,10 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     """Commits checkpoints although earlier output cannot be read. It is off because the job would
     end with a gap in its output: turn it on to keep the state. See journal/verified-commits.md.
     """
+    accept_global_local_rank: bool = False
+    """Lets a job on many machines read LOCAL_RANK. It is off because the value is the global rank:
+    turn it on if no work for each machine depends on it. See journal/rank-variables.md.
+    """
     replay_check: bool = True
     trial_restore_seconds: float | None = 60.0
     continue_after: int | None = None

@@ -165,6 +165,8 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
     """If not empty, a final state applies only to these launchers: the others are a new launch."""
     confirmed_client_ids: tuple[int, ...] = ()
     """The leader proposed its committed outcome after it had received these clients' commands."""
+    finished_launch_ids: tuple[int, ...] = ()
+    """finished: the launchers that took part. The command of any other one has run no step."""
 
     def add_archive(self, record: ControlRecord, unix_time: float, error: str = "") -> "JobStatus":
         """error is that of a copy which the leader is still retrying."""

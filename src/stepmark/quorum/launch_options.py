@@ -22,3 +22,4 @@ class LaunchOptions(Struct, frozen=True, array_like=True):
     archive_timeout: float = 3600.0
     continue_after: int | None = None
     accept_lost_output: bool = False
+    accept_global_local_rank: bool = False

@@ -178,6 +178,17 @@ class Outcome(Struct, frozen=True):
     launch_ids: tuple[int, ...] = ()
     reached_step: int = 0
     """stopped: the completed steps, if a failure has prevented their commit."""
+    original_launch_ids: tuple[int, ...] | None = None
+    """Of the launch that reached this outcome, if a later one has ended without a step."""
+    refusal: str = ""
+    """Why that later launch was refused. The other fields still describe the job."""
+
+    def get_original_launch_ids(self) -> tuple[int, ...]:
+        return self.launch_ids if self.original_launch_ids is None else self.original_launch_ids
+
+    def get_launch_outcome(self) -> "Outcome":
+        """Return the result of the commands in launch_ids."""
+        return Outcome("failed", self.refusal, False, self.launch_ids) if self.refusal else self
 
 
 class LostVariable(Struct, frozen=True):
@@ -271,7 +282,7 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     """Every rank's function has returned after the newest checkpoint."""
     outcome: Outcome | None = None
     cleared_outcome: Outcome | None = None
-    """Of the previous launch, until the newest one has assigned its ranks."""
+    """Of the previous launch, until the ranks of the newest one have restored their states."""
     trial_step: int | None = None
     """The step from which the trial restore resumed, once there has been one."""
     running_generation: int = 0
@@ -312,6 +323,8 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     """For each member, the only process that may vote as a confirmed one."""
     leased_steps: tuple[int, ...] = ()
     """Of the checkpoints that commands are reading, for a coordinator that restarts."""
+    accepted_lost_keys: tuple[ObjectKey, ...] = ()
+    """Of the output segments whose loss --accept-lost-output has accepted."""
 
     def __post_init__(self) -> None:
         """Convert a record of a format before version 4."""
