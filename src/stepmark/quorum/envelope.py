@@ -9,7 +9,7 @@ import xxhash
 from stepmark.errors import CorruptionError, StepmarkError
 
 MAGIC = b"STEPMARK"
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """Each version only adds fields with defaults, so one decoder reads them all."""
 _PREFIX = struct.Struct("<8sII")
 _CHECKSUM_BYTES = 8
