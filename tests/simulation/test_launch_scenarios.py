@@ -1,5 +1,7 @@
 """What ends with a launch or its first commit, and what a recovery refuses."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +10,7 @@ from stepmark.protocol.control import Command
 from stepmark.protocol.lost_variables import REFUSAL_REASON
 from stepmark.protocol.worker import WorkerLoaded
 from stepmark.quorum.record import LostVariable
+from stepmark.worker.machine import WorkerPhase
 from tests.simulation import agent_node, worker_model
 from tests.simulation.cluster import Cluster, Settings
 from tests.simulation.scenario_steps import drop_writes_to, find_agent, heal_network, start_cluster
@@ -135,25 +138,20 @@ def test_request_ends_with_its_launch_in_a_paused_coordinator(action, delay):
     cluster.run_to_end()
 
 
-def test_new_launch_is_refused_and_records_nothing():
-    cluster = start_cluster(has_unsaved_variables=True)
+@pytest.mark.parametrize("options", [{"checkpoint_steps": 5}, LOCAL_SNAPSHOTS])
+def test_first_snapshot_with_an_unsaved_variable_commits_and_fails_the_job(options):
+    settings = Settings(workers=3, has_unsaved_variables=True, step_count=60, options=options)
+    cluster = Cluster(settings)
+    cluster.run_until(lambda: cluster.list_events("running"))
+    message = run_until_outcome(cluster).message
+    [checkpoint] = cluster.checker.newest.checkpoints
+    assert REFUSAL_REASON in message and json.dumps(checkpoint.unsaved_variables) in message
+    assert checkpoint.step < 15 and not cluster.list_events("failure")
     cluster.relaunch_job()
     assert REFUSAL_REASON in run_until_outcome(cluster).message
     cluster.launch_model.are_variables_declared = True
     cluster.relaunch_job()
     cluster.run_to_end()
-    assert list_lost_names(cluster) == []
-
-
-def test_trial_restore_is_refused_also_by_the_next_leader():
-    options = {"checkpoint_steps": 100, "trial_restore_seconds": 1.0}
-    cluster = Cluster(Settings(has_unsaved_variables=True, step_count=60, options=options))
-    cluster.run_until(cluster.find_leader)
-    leader = cluster.find_leader()
-    cluster.run_until(lambda: cluster.list_events("trial"))
-    cluster.crash_node(leader)
-    assert REFUSAL_REASON in run_until_outcome(cluster).message
-    assert list_lost_names(cluster) == []
 
 
 def test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader():
@@ -161,7 +159,12 @@ def test_recovery_from_a_local_snapshot_is_refused_also_by_the_next_leader():
         workers=3, has_unsaved_variables=True, step_seconds=0.05, options=LOCAL_SNAPSHOTS
     )
     cluster = Cluster(settings)
-    cluster.run_until(lambda: cluster.list_events("snapshot"))
+    cluster.run_until(lambda: cluster.list_events("running"))
+    cluster.run_until(
+        lambda: all(
+            s._machine.phase is WorkerPhase.COMMITTING for s in cluster.sessions[1].values()
+        )
+    )
     find_agent(cluster, 0).kill_worker()
     step = run_until_assignment(cluster).start_step
     drop_writes_to(cluster, cluster.hosts)
@@ -190,22 +193,6 @@ def test_status_names_recorded_variables_during_an_election(monkeypatch):
     find_agent(cluster, 0).kill_worker()
     cluster.run_until(lambda: leader.get_status().message == "electing a leader")
     assert leader.get_status().lost_variables == expected
-
-
-@pytest.mark.parametrize("has_unsaved_variables", [False, True])
-def test_slow_rank_stays_if_its_move_would_lose_a_variable(has_unsaved_variables):
-    cluster = start_cluster(
-        workers=4,
-        spares=1,
-        step_count=300,
-        step_seconds=0.04,
-        step_noise=0.03,
-        has_unsaved_variables=has_unsaved_variables,
-        options={"speed_sample_seconds": 0.05, "checkpoint_steps": 20},
-    )
-    find_agent(cluster, 1).host.slowness = 4.0
-    cluster.run_to_end()
-    assert bool(cluster.list_events("move")) != has_unsaved_variables
 
 
 @pytest.mark.parametrize("spare_count", [0, 2])

@@ -112,6 +112,20 @@ def test_long_job_repeats_about_thirty_steps_once_and_counts_no_failure(checkpoi
     assert not cluster.list_events("failure")
 
 
+def test_snapshot_with_a_new_omission_repeats_the_trial_once(monkeypatch):
+    def create_snapshot(generation, attempt, step, **fields):
+        needs_trial = cluster.checker.start_steps[generation] < 250 <= step
+        return Snapshot(generation, attempt, step, needs_trial=needs_trial, **fields)
+
+    monkeypatch.setattr(worker_model, "Snapshot", create_snapshot)
+    cluster = start_long_job(500, checkpoint_steps=10)
+    cluster.run_to_end(timeout=300.0)
+    first, second = cluster.list_events("trial")
+    assert first["restored_step"] < 250 <= second["restored_step"] < 270
+    assert cluster.checker.newest.trial_step == second["restored_step"]
+    assert not cluster.list_events("failure")
+
+
 def test_job_of_unknown_length_has_a_trial(monkeypatch):
     read_progress = WorkerProcess.read_progress
     monkeypatch.setattr(

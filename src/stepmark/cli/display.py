@@ -75,8 +75,7 @@ def format_unsaved_variables(status: JobStatus) -> str:
     names = status.unsaved_variables
     return escape_controls(
         f"warning: the loop changes variables that no checkpoint holds: {join_names(names)}. "
-        "The job cannot resume without them, so its first failure ends it. "
-        + describe_remedy(names, status.process_local)
+        f"The job cannot resume without them. {describe_remedy(names, status.process_local)}"
     )
 
 
@@ -217,7 +216,8 @@ class ProgressDisplay:
 
     def show_variables(self, status: JobStatus) -> None:
         """Warn once of each variable that no checkpoint holds, or that is recorded as lost."""
-        if not self._shown_variables.issuperset(status.unsaved_variables):
+        is_finished = status.state == "finished"  # Any other job fails, with the same advice.
+        if is_finished and not self._shown_variables.issuperset(status.unsaved_variables):
             self._shown_variables.update(status.unsaved_variables)
             self._status_lines.put(format_unsaved_variables(status))
         lost = [variable for variable in status.lost_variables if not variable.is_declared]

@@ -12,6 +12,7 @@ from stepmark.coordinator.scheduling.requirements import find_refusal
 from stepmark.coordinator.scheduling.trial import TrialPhase, TrialRestore
 from stepmark.protocol.agent import EXTERNAL_KILL, AgentReport, Assignment
 from stepmark.protocol.launch import LaunchRequirements
+from stepmark.protocol.lost_variables import REFUSAL_REASON, RESUME_ADVICE
 from stepmark.protocol.text import join_names
 from stepmark.quorum.record import ControlRecord
 
@@ -82,6 +83,20 @@ class RankGroup:
         rollback_time = max(self.checkpoints.boundary_time, self.checkpoints.local_time - latency)
         return self.detector.diagnose_failure(now, reports, now - rollback_time)
 
+    def describe_unsaved_variables(self, record: ControlRecord) -> str | None:
+        """Say why no resume would be accepted. A job whose loop has ended may still finish."""
+        committed, checkpoint = self.checkpoints.committed, record.get_newest_checkpoint()
+        if not (committed and checkpoint and checkpoint.unsaved_variables) or committed.final:
+            return None
+        from stepmark.state.variables.declarations import describe_remedy  # Slow to import.
+
+        names = checkpoint.unsaved_variables
+        return (
+            f"the job could not resume from step {checkpoint.step} after a failure: "
+            f"{REFUSAL_REASON} {join_names(names)}. "
+            f"{describe_remedy(names, checkpoint.process_local)}\n{RESUME_ADVICE}"
+        )
+
     def choose_awaited_agents(self, now: float) -> list[int]:
         """Return the silent agents that do not count as lost yet."""
         rollback_seconds = now - self.checkpoints.boundary_time + self._history.recovery_seconds
@@ -127,6 +142,10 @@ class RankGroup:
             trial.handle_milestone_wait(milestone, record.get_committed_step())
         if self.is_throttled():
             trial.handle_throttled_ranks()
+        snapshots = [u.snapshot for r in reports for u in (r.upload, r.next_upload) if u]
+        snapshots = [snapshot for snapshot in snapshots if snapshot.generation == self._generation]
+        trial.is_needed |= any(snapshot.needs_trial for snapshot in snapshots)
+        due |= any(snapshot.unsaved_variables for snapshot in snapshots)  # Its commit ends the job.
         is_length_unknown = self.is_running and self.step_count is None
         trial.update_schedule(
             now - self._start_time,

@@ -210,6 +210,8 @@ class Leader:
         is_held |= group.should_interrupt_finishing(now, self._must_stop or is_moving)
         if group.has_returned:
             self._end_job("finished")
+        elif refusal := group.describe_unsaved_variables(record):
+            self._end_job("failed", refusal)
         elif step := group.checkpoints.aborted_milestone:
             context.log_event("milestone_retry", step=group.step, milestone_step=step)
             return LeaderDecision.START_GENERATION

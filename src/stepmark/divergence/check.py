@@ -36,7 +36,7 @@ _REFUSED = "REFUSED: a resume would lose variables that are neither in `state` n
 
 
 def _find_refusal(status: JobStatus) -> str | None:
-    """A variable that first changes after the last fault shows only in the last manifest."""
+    """A job finishes if only its final snapshot finds a variable changed."""
     if status.state == "failed" and REFUSAL_REASON in status.message:
         return status.message
     if names := status.unsaved_variables:
@@ -74,6 +74,8 @@ class JobCheck:
         """The job runs twice, and a third time only to explain a difference."""
         self.observer.show_log_line(b"check: running the job without faults")
         reference = self._run_without_faults(self._reference_dir)
+        if refusal := _find_refusal(reference):
+            return CheckResult(False, [_REFUSED, refusal])
         step_count = min(count_steps(self._reference_dir), self.step_limit or reference.step)
         faults = choose_faults(step_count, self.job.workers, self.seed)
         self.observer.show_log_line(b"check: running the job with faults")
@@ -112,7 +114,7 @@ class JobCheck:
     def _run_without_faults(self, run_dir: Path) -> JobStatus:
         job = replace(self.job, restart_limit=1)
         status = CheckedRun(run_dir, job, self.step_limit, self.observer).run_job()
-        if status.state == "failed":
+        if status.state == "failed" and not _find_refusal(status):
             raise StepmarkError(f"the job fails without faults: {status.message}")
         for event in read_events([run_dir / EVENT_LOG_NAME])[0]:
             if event.event == "failure":

@@ -243,6 +243,8 @@ class Snapshot(Struct, frozen=True, tag=True):
     """Set only when a later generation uploads the snapshot."""
     unsaved_variables: tuple[str, ...] = ()
     process_local: tuple[str, ...] = ()
+    needs_trial: bool = False
+    """It omits a hook, attribute or local without which the job has never resumed."""
 
 
 class Seal(Struct, frozen=True, array_like=True):

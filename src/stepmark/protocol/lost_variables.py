@@ -7,6 +7,10 @@ from stepmark.quorum.record import LostVariable
 
 REFUSAL_REASON = "no checkpoint holds the value of"
 """Occurs in every refusal of a resume that would lose a variable, before the names."""
+RESUME_ADVICE = (
+    "Once they are listed, this job resumes with --allow-change code. Moving one into `state` "
+    "needs a new job."
+)
 
 
 def describe_lost_variables(variables: Iterable[LostVariable]) -> str:

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import re
 import sys
 import weakref
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -61,6 +62,7 @@ class LoopState:
         changed_names: The undeclared variables that had changed at the last `capture_snapshot`.
         lost_names: The undeclared variables that lack their values after the restore. It is
             complete once the loop has asked for its first batch.
+        needs_trial: Whether a snapshot has `omitted_names` that the restored one lacked.
     """
 
     @suspend_garbage_collection()
@@ -78,6 +80,8 @@ class LoopState:
         self.declarations = declarations
         self.changed_names: list[str] = []
         self.lost_names: list[str] = []
+        self.needs_trial = False
+        self._omitted_names: set[str] = set()
         self._state = state
         is_job_module = functools.cache(is_job_module)
         job = JobContext(is_job_module, declarations, list_verified_objects)
@@ -101,7 +105,7 @@ class LoopState:
         self._loaders: dict[str, Any] = {}
         self._started_loaders: list[str] = []
         self._reported_names: set[str] = set()
-        self._placeholder_count = 0
+        self._placeholder_indexes: set[int] = set()
         self._initial_callables: dict[str, str] | None = None
         """None until the loop has asked for its first batch."""
 
@@ -142,6 +146,7 @@ class LoopState:
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables, self._placeholders = structure.callables, restore.placeholders
         self._saved_settings = structure.library_settings
+        self._omitted_names = set(structure.omitted_names)
         self._check.mapped_files.writes = structure.mapped_writes
         self._started_loaders = structure.started_loaders
         if structure.program == self._origins.program:
@@ -203,7 +208,11 @@ class LoopState:
         for path, description in structure.callables.items():
             reason = describe_change(path, description, initial.get(path))
             self._print_warning(path, f"this checkpoint may not resume exactly: {reason}")
-        self._announce_placeholders(structure)
+        names = self._announce_placeholders(structure)
+        names.update(structure.callables, self._check.scopes.read_all_locals())
+        self.needs_trial |= not names <= self._omitted_names
+        self._omitted_names |= names
+        structure.omitted_names = sorted(self._omitted_names)
         for name, seconds in self._check.expensive_seconds.items():
             declaration = format_declaration([name], self.declarations.names)
             self._print_warning(
@@ -245,12 +254,12 @@ class LoopState:
         if not self._is_state_confirmed and structure.program != origins.program:
             check_positions(structure, self._variable_origins, origins)
 
-    def _announce_placeholders(self, structure: Structure) -> None:
-        """Whether a later step reads such a value before it assigns one is unknown."""
+    def _announce_placeholders(self, structure: Structure) -> set[str]:
+        """Return the attributes with new ones. Whether a later step reads those is unknown."""
         indexes = {index for index, node in enumerate(structure.nodes) if node.kind == "unsaved"}
-        if len(indexes) <= self._placeholder_count:
-            return
-        self._placeholder_count = len(indexes)
+        if indexes <= self._placeholder_indexes:
+            return set()
+        self._placeholder_indexes = indexes
         paths = index_paths(structure.nodes, structure.state, structure.attributes)
         names = [f"state/{path}" for path, index in paths.items() if index in indexes]
         names = list(itertools.filterfalse(self._reported_names.__contains__, names))
@@ -261,6 +270,7 @@ class LoopState:
                 "if it uses the value before it assigns a new one",
                 file=sys.stderr,
             )
+        return {re.sub(r"(<attributes>/\w+).*", r"\1", name) for name in names}
 
     def _print_warning(self, name: str, message: str) -> None:
         if name not in self._reported_names:

@@ -1,7 +1,7 @@
 """Refuses a resume that cannot give a variable its value."""
 
 from stepmark.errors import UsageError
-from stepmark.protocol.lost_variables import REFUSAL_REASON
+from stepmark.protocol.lost_variables import REFUSAL_REASON, RESUME_ADVICE
 from stepmark.protocol.text import join_names
 from stepmark.state.loop_state import LoopState
 from stepmark.state.variables.declarations import describe_remedy
@@ -18,6 +18,5 @@ def check_lost_variables(session: Session, state: LoopState) -> None:
     if names:
         raise UsageError(
             f"cannot resume from step {session.step}: {REFUSAL_REASON} {join_names(names)}. "
-            f"{describe_remedy(names, declarations.names)}\nOnce they are listed, this job "
-            "resumes with --allow-change code. Moving one into `state` needs a new job."
+            f"{describe_remedy(names, declarations.names)}\n{RESUME_ADVICE}"
         )

@@ -103,6 +103,7 @@ class Snapshots:
             has_reference_step=session.config.job.replay_check and not action.final,
             unsaved_variables=tuple(names := self._state.changed_names),
             process_local=tuple(self._state.declarations.names) if names else (),
+            needs_trial=self._state.needs_trial,
         )
         self.copier.call_when_copied(partial(self._report_snapshot, snapshot, time.perf_counter()))
 

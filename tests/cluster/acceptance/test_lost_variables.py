@@ -57,13 +57,13 @@ def imported_job(tmp_path):
     job.cluster.kill()
 
 
-def test_new_launch_is_refused_until_the_variables_are_declared(
+def test_first_checkpoint_and_new_launches_fail_until_the_variables_are_declared(
     job, imported_job, script, options, tmp_path
 ):
     job.hold_at("step-5")
-    job.start(8, 0, **options)
-    job.wait_at_gate(4)
-    job.kill_all()
+    log = job.start(8, 0, **options).wait(1).read_log()
+    assert f"step 4 after a failure: {REFUSAL}" in log and log.count(DECLARATION) == 1
+    assert job.cluster.read_output(1) == OUTPUT[:8] and not job.cluster.read_events("failure")
     executed = job.read_lines("executed")
     log = job.run(8, 0, exit_code=1, **options)
     assert REFUSAL in log and DECLARATION in log
@@ -79,33 +79,15 @@ def test_new_launch_is_refused_until_the_variables_are_declared(
     assert job.read_json("status")["lost_variables"] == []
 
 
-def test_job_without_failures_warns_once_and_finishes_but_cannot_run_again(job, options):
-    assert job.run(8, 0, **options).count(DECLARATION) == 1
+def test_change_in_the_final_snapshot_warns_once_and_finishes_but_cannot_run_again(job, options):
+    assert job.run(8, 4, **options).count(DECLARATION) == 1
     assert job.read_json("status")["unsaved_variables"] == NAMES
-    assert REFUSAL in job.run(8, 0, exit_code=1, **options)
-
-
-def test_recovery_runs_no_step_until_the_variables_are_declared(job, script, options):
-    job.hold_at("step-5")
-    job.start(8, 0, **options)
-    job.wait_at_gate(4)
-    job.cluster.kill_node(rank=1)
-    job.cluster.wait_for_status(lambda status: status.generation > 1)
-    job.hold_at(None)
-    log = job.cluster.wait(1).read_log()
-    assert f"cannot resume from step 4: {REFUSAL}" in log and DECLARATION in log
-    assert {generation for generation, _, _ in job.read_lines("executed")} == {1}
-    assert job.cluster.read_output(1) == OUTPUT[:8]
-
-    write_job(script, NAMES)
-    job.run(8, 0, allow_change="code", **options)
-    assert job.cluster.read_output(1) == OUTPUT
-    assert job.read_json("status")["lost_variables"] == []
+    assert REFUSAL in job.run(8, 4, exit_code=1, **options)
 
 
 def test_recovery_after_the_last_checkpoint_is_refused(job, options):
     job.hold_at("end")
-    job.start(8, 0, **options)
+    job.start(8, 4, **options)
     job.wait_at_gate(8)
     job.cluster.kill_node(rank=2)
     assert f"cannot resume from step 8: {REFUSAL}" in job.cluster.wait(1).read_log()
@@ -132,28 +114,41 @@ def test_loss_that_release_0_3_0_recorded_is_reported_and_must_be_declared(job, 
     assert job.read_json("status")["lost_variables"] == [recorded[0] | {"is_declared": True}]
 
 
-def test_trial_restore_is_refused_and_repeated_after_the_declaration(job, script, options):
-    job.set_flag("slow")
-    options |= {"workers": 2, "checkpoint_steps": 10**6, "trial_restore_seconds": 0.5}
-    assert REFUSAL in job.run(10**6, 0, exit_code=1, **options)
-    assert job.read_json("status")["lost_variables"] == []
-    write_job(script, NAMES)
-    job.start(10**6, 0, allow_change="code", **options)
+LATE_LOCAL_SOURCE = """
+import time
 
-    def has_passed_second_trial(status):
-        trials = job.cluster.read_events("trial")
-        return len(trials) == 2 and status.step > trials[1]["step"] + 1
+def train(worker):
+    state = {"total": 0}
+    for step in worker.steps(state, range(10**6)):
+        time.sleep(0.02)
+        if CONDITION:
+            threshold = 2
+        if step >= 150:
+            state["total"] += threshold
+"""
 
-    job.cluster.wait_for_status(has_passed_second_trial)
+
+def test_late_local_fails_a_further_trial_which_is_repeated_after_the_remedy(job, script, options):
+    options |= {"workers": 1, "checkpoint_steps": 10, "trial_restore_seconds": 0.5}
+    script.write_text(LATE_LOCAL_SOURCE.replace("CONDITION", "step == 150"))
+    assert "'threshold'" in job.run(exit_code=1, **options)
+    trials = job.cluster.read_events("trial")
+    assert trials[-1]["restored_step"] > 150
+    script.write_text(LATE_LOCAL_SOURCE.replace("CONDITION", "step >= 150"))
+    job.start(allow_change="code", **options)
+
+    def has_passed_next_trial(status):
+        new_trials = job.cluster.read_events("trial")[len(trials) :]
+        return new_trials and status.step > new_trials[0]["step"] + 1
+
+    job.cluster.wait_for_status(has_passed_next_trial)
 
 
-@pytest.mark.parametrize(("first_step", "fault_count"), [(0, 1), (39, 3)])
-def test_check_refuses_a_recovery_and_a_change_after_its_last_fault(
-    job, script, monkeypatch, first_step, fault_count
-):
+@pytest.mark.parametrize("first_step", [0, 39])
+def test_check_refuses_a_change_in_any_step(job, script, monkeypatch, first_step):
     monkeypatch.setenv("CONTROL_DIRECTORY", str(job.directory))
     command = ("check", f"{script}:train", "--workers", 2, "--", 40, first_step)
     result = run_command(*command, check=False)
     text = result.stdout.decode()
-    assert result.returncode == 1 and text.count("killed ") == fault_count
+    assert result.returncode == 1 and "killed " not in text
     assert all(expected in text for expected in ("REFUSED", REFUSAL, DECLARATION))

@@ -54,9 +54,6 @@ class Moves:
         if group.checkpoints.last_error:  # The ranks would wait for each attempt that fails.
             self.batch = []
             return
-        if (checkpoint := record.get_launch_checkpoint()) and checkpoint.unsaved_variables:
-            self.batch = []  # The restart would lose them.
-            return
         if self.batch or not group.is_running or now - self._check_time < sample_seconds:
             return
         self._check_time = now

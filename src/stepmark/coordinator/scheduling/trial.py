@@ -37,8 +37,9 @@ def withdraw_refused_trial(record: ControlRecord) -> ControlRecord:
 class TrialRestore:
     def __init__(self, config: JobConfig, record: ControlRecord) -> None:
         self.phase = TrialPhase.WAITING
-        is_needed = config.replay_check and record.trial_step is None
-        self._delay_seconds = config.trial_restore_seconds if is_needed else None
+        self.is_needed = record.trial_step is None
+        """If it is set after a trial, `update_record` withdraws that trial's note."""
+        self._delay_seconds = config.trial_restore_seconds if config.replay_check else None
         self._longest_step_count = min(TRIAL_STEPS, config.milestone_steps or TRIAL_STEPS)
         self._start_step = 0
         self._start_seconds = 0.0
@@ -47,7 +48,7 @@ class TrialRestore:
         self, seconds: float, seconds_left: float, step: int, committed_step: int, is_allowed: bool
     ) -> None:
         """seconds is how long the generation has been stepping. Without is_allowed, start over."""
-        if self._delay_seconds is None:
+        if self._delay_seconds is None or not self.is_needed:
             return
         match self.phase:
             case _ if not is_allowed:
@@ -84,6 +85,8 @@ class TrialRestore:
     def update_record(self, record: ControlRecord) -> ControlRecord:
         """Note a complete trial, and withdraw the note if an operator's request cancels it."""
         step = record.checkpoints[-1].step if self.phase is TrialPhase.COMPLETE else None
-        if self._delay_seconds is None or step == record.trial_step:
+        if self._delay_seconds is None or not self.is_needed or step == record.trial_step:
             return record
+        if step is None:
+            return replace(record, trial_step=None)
         return replace(record, trial_step=step, running_generation=0)

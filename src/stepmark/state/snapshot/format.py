@@ -158,6 +158,8 @@ class Structure(_CommonFields):
     # By the node of an optimizer, its containers by slot: "state", "param_groups" or a group's
     # index. An optimizer is omitted if it has its initial ones, and none of them is a node.
     optimizer_layouts: dict[Index, dict[str, OptimizerContainer]] = {}
+    # The changed hooks, the placeholders and the locals that this or an earlier snapshot omits.
+    omitted_names: list[str] = []
 
 
 class StructureV1(_CommonFields):
