@@ -118,12 +118,17 @@ class FragmentStore:
     def set_aside(self, fragment: FragmentId) -> None:
         """Keep a file that has failed its checksum: the read may have returned the wrong bytes."""
         path = get_fragment_path(self.data_dir, fragment)
-        path.rename(path.with_name(path.name + _DAMAGED_SUFFIX))
+        _rename_unless_exists(path, path.with_name(path.name + _DAMAGED_SUFFIX))
 
     def restore_damaged_files(self) -> list[FragmentId]:
-        """Undo each set_aside, and return those fragments for another check."""
+        """Undo each set_aside, and return those fragments for another check.
+
+        A file that has appeared under the fragment's name, as from a backup, is not replaced.
+        """
         paths = list(self._fragments_dir.glob(f"*{_DAMAGED_SUFFIX}"))
-        return _parse_names([path.rename(path.with_suffix("")).name for path in paths])
+        for path in paths:
+            _rename_unless_exists(path, path.with_suffix(""))
+        return _parse_names(path.stem for path in paths)
 
     def write(
         self,
@@ -254,6 +259,12 @@ class FragmentStore:
                     f"needs {size} plus a reserve of {RESERVED_BYTES} for the control record",
                 )
         return path
+
+
+def _rename_unless_exists(source: Path, destination: Path) -> None:
+    """An unverified file never replaces another, which may be the intact one."""
+    if not destination.exists():
+        source.rename(destination)
 
 
 def _parse_names(names: Iterable[str]) -> list[FragmentId]:

@@ -19,7 +19,7 @@ from stepmark.quorum.acceptor import AcceptorState
 from stepmark.quorum.messages import ConfirmFragments
 from stepmark.storage import startup
 from stepmark.storage.control_files import STATE_FILE, write_state
-from stepmark.storage.fragment_store import FragmentStore
+from stepmark.storage.fragment_store import FragmentStore, get_fragment_path
 from tests.unit.storage.fragment_cluster import GENERATION, JOB_ID, FragmentCluster
 
 DATA = b"confirmed"
@@ -80,6 +80,22 @@ def test_fragment_survives_a_read_that_returns_too_few_bytes(cluster, monkeypatc
             download_data(cluster, stored)
     for fragment, node_id in stored.list_fragments():
         assert cluster.servers[node_id].store.restore_damaged_files() == [fragment]
+    assert download_data(cluster, stored) == DATA
+
+
+@pytest.mark.parametrize("is_discarded_again", [False, True])
+def test_damaged_file_does_not_replace_a_fragment_from_a_backup(cluster, is_discarded_again):
+    stored = cluster.upload_object(DATA, cluster.holders, 1)
+    for fragment, node_id in stored.list_fragments():
+        store = cluster.servers[node_id].store
+        path = get_fragment_path(store.data_dir, fragment)
+        backup = path.read_bytes()
+        path.write_bytes(b"x" + backup[1:])
+        store.set_aside(fragment)
+        path.write_bytes(backup)
+        if is_discarded_again:
+            store.set_aside(fragment)
+        assert store.restore_damaged_files() == [fragment]
     assert download_data(cluster, stored) == DATA
 
 
