@@ -15,3 +15,7 @@ script holds.
 can be lost although the first returns, as in 0.3.0. `redundancy` is 0 during that time. No quorum rule covers both cases. Take racks A, B and C
 of 2, 2 and 1, with A away. To survive the loss of C's one disk, B alone must be a quorum. To survive the loss of B, A and C must be one. Those two
 do not intersect. second_rack_loss_loses_job.md has the tests.
+
+**Reversed** where the new set would give one domain half of the votes, because that cost is lost data. The restart now pauses the job,
+whose status advises `--accept-bare-majority`. `test_restart_after_the_loss_of_one_of_three_domains_resumes_with_the_advised_option`
+replaces the test.

@@ -1,9 +1,12 @@
 """Which nodes vote, and what the job then survives. The cluster checks every promise."""
 
+import random
+from collections import Counter
+
 import pytest
 
+from stepmark.coordinator.voters import VoterSelection
 from stepmark.protocol.control import Command
-from tests.simulation.checker import Violation
 from tests.simulation.cluster import FAILURE_TIMEOUT, Cluster, Settings
 from tests.simulation.domain_faults import (
     DOMAIN_SIZES,
@@ -13,6 +16,7 @@ from tests.simulation.domain_faults import (
 )
 from tests.simulation.scenario_steps import (
     LONG_WAIT_SECONDS,
+    assert_no_commit,
     list_voter_names,
     stop_and_shut_down,
 )
@@ -76,7 +80,9 @@ def test_absent_voters_lose_their_votes_if_that_is_safer(node_count, absent_coun
 @pytest.mark.parametrize(
     ("sizes", "lost"), [((2, 2, 1), "rack0"), ((2, 1, 1), "rack2"), ((3, 3, 1), "rack0")]
 )
-def test_storage_node_restarts_after_one_of_three_domains_is_lost(sizes, lost):
+def test_restart_after_the_loss_of_one_of_three_domains_resumes_with_the_advised_option(
+    sizes, lost
+):
     cluster = start_cluster_in_domains(sizes, has_witnesses=False)
     for host in wipe_domains(cluster, [lost]):
         cluster.destroy_host(host)
@@ -85,7 +91,38 @@ def test_storage_node_restarts_after_one_of_three_domains_is_lost(sizes, lost):
     node = next(node for node in cluster.list_nodes("storage") if node.host.name in voters)
     cluster.crash_node(node)
     cluster.start(node.host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    assert all("--accept-bare-majority" in status.message for status in cluster.list_statuses())
+    cluster.relaunch_job(accept_bare_majority=True)
     cluster.run_to_end()
+
+
+@pytest.mark.parametrize("sizes", [(2, 2, 1), (1, 2, 1), (3, 3, 1)])
+def test_restart_while_one_of_three_domains_is_cut_off_resumes_when_it_returns(sizes):
+    cluster = start_cluster_in_domains(sizes, has_witnesses=False)
+    cluster.partition_network(cluster.list_hosts("storage")[: sizes[0]])
+    cluster.run_for(LONG_WAIT_SECONDS)
+    node = cluster.list_nodes("storage")[-1]
+    cluster.crash_node(node)
+    cluster.start(node.host)
+    cluster.run_for(LONG_WAIT_SECONDS)
+    cluster.network.partitions.clear()
+    cluster.run_to_end()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_sequence_of_absences_gives_one_domain_a_majority(seed):
+    rng = random.Random(seed)
+    for _ in range(200):
+        sizes = [rng.randint(1, 5) for _ in range(rng.randint(3, 6))]
+        domains = dict(enumerate(f"rack{i}" for i, size in enumerate(sizes) for _ in range(size)))
+        voters = VoterSelection(set(domains), domains, set(domains)).choose_voters()
+        for _ in range(6):
+            absent_domain = f"rack{rng.randrange(len(sizes))}"
+            live = {n for n in domains if domains[n] != absent_domain and rng.random() < 0.9}
+            if 2 * len(voters & live) > len(voters):
+                voters = VoterSelection(voters, domains, live).choose_voters()
+            assert 2 * max(Counter(domains[node] for node in voters).values()) < len(voters)
 
 
 def test_redundancy_counts_the_voters_after_a_drain():
@@ -185,7 +222,7 @@ def test_job_commits_after_the_loss_of_the_rack_of_its_first_witnesses(spare_dom
 
 
 def start_cluster_without_first_rack():
-    """Return the cluster, and the hosts of that rack, which have lost their votes."""
+    """Return the cluster, and the hosts of that rack, which is cut off."""
     cluster = start_cluster_in_domains((2, 2, 1), has_witnesses=False)
     absent = cluster.list_hosts("storage")[:2]
     cluster.partition_network(absent)
@@ -194,16 +231,20 @@ def start_cluster_without_first_rack():
     return cluster, absent
 
 
-def test_job_survives_the_loss_of_the_small_rack_after_that_of_a_large_one():
-    """No quorum rule passes both this test and the next."""
+def test_job_waits_and_deletes_nothing_after_two_of_three_racks_are_destroyed():
+    """No quorum rule lets the job continue both in this test and in the next."""
     cluster, absent = start_cluster_without_first_rack()
     for host in absent:
         cluster.destroy_host(host)
     cluster.start(*wipe_domains(cluster, ["rack2"]))
-    cluster.run_to_end()
+    cluster.run_for(FAILURE_TIMEOUT)
+    disks = [host.disk for host in cluster.list_hosts("storage") if host.failure_domain == "rack1"]
+    fragments = [dict(disk.fragments) for disk in disks]
+    assert_no_commit(cluster)
+    assert all(fragments) and [disk.fragments for disk in disks] == fragments
+    assert all("waiting for a quorum" in status.message for status in cluster.list_statuses())
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a known issue")
 def test_job_survives_the_loss_of_a_large_rack_while_the_other_is_cut_off():
     cluster, _ = start_cluster_without_first_rack()
     cluster.start(*wipe_domains(cluster, ["rack1"]))
