@@ -1,4 +1,4 @@
-Status: open if the newest checkpoint of the copy looks readable
+Status: limit, if at most one original disk is present at the election
 
 # A disk from a copy of the job is adopted while too many of the job's own disks are missing
 
@@ -25,8 +25,20 @@ An object without holders causes no wait, because an import reads it from the ar
 
 **Cost.** In the second history, a `rollback` from the unreadable checkpoint first needs a start with `--accept-bare-majority`.
 
-**Open.** The copy is still adopted if its checkpoint is of a generation that the job's own disks know, or if enough of the copy's disks are present
-to read it. Then a job whose disks merely lag can resume, and must.
+**Second fix.** The argument above holds only for the bytes that 0.4.0 stored. The record names the process of each member, and a copy's
+record names processes that ran on the clones. Each node now syncs its process id with its first promise, and a leader records no id
+before that. A node that never ran its recorded process is an old image, or its clone has run. The model allows one old image, so two
+such nodes prove a copy. The coordinator then ignores every disk that knows the copy's last launch.
 
-**Test.** In `tests/simulation/test_copied_disk_scenarios.py`, `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing` fails without
-the fix. The test after it is an expected failure. Neither was run on real processes. There, restarts with 1 of 4, 2 of 5 and 3 of 6 lagging disks did not wait for this rule.
+| Trap | Rule |
+|---|---|
+| Ids from before the upgrade, and ids dropped from a bounded list, would accuse a lagging node's own history. | Ids are dropped only at a confirmation, and count only for records after that sequence. |
+| A disk that cannot be written runs processes that it never stores. | The leader records only a stored id. |
+| An operator who reads the refusal ends the machines one by one, and the last original adopts the copy. | The refusal lasts for the coordinator's life. |
+| Two old images of an earlier launch look the same. | They are outside the model. The message says to start them once the job runs. Old images of the record's own launch prove no copy. |
+
+**Limit.** One original disk beside the copy's equals one old image, which must catch up. So do originals that start after the copy's
+disks have elected a leader.
+
+**Tests.** In `tests/simulation/test_copied_disk_scenarios.py`: `test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing`
+and the four after it. The last is the limit's expected failure.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stepmark.coordinator.copied_disks import _may_hold_newest_checkpoint
+from stepmark.quorum.acceptor import RETAINED_PROCESS_COUNT
 from stepmark.quorum.envelope import decode_envelope, encode_envelope
 from stepmark.quorum.lineage import MAX_WRITERS
 from stepmark.quorum.messages import WriteRecord
@@ -310,8 +311,74 @@ def test_disk_of_a_copy_is_ignored_while_half_of_the_own_disks_are_missing():
     assert f"ignoring {host.name}-storage" in cluster.find_leader().get_status().message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_disks_of_a_copy_are_ignored_although_they_hold_its_whole_checkpoint():
+@pytest.mark.parametrize("node_count", [4, 5, 7])
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_two_own_disks_refuse_a_copy_that_holds_its_whole_checkpoint(node_count, has_crashed):
+    cluster = start_cluster(storage_nodes=node_count, has_witnesses=False, step_count=80)
+    if has_crashed:
+        cluster.cut_power(*cluster.hosts)
+    else:
+        stop_and_shut_down(cluster)
+    first, second, *hosts = cluster.list_hosts("storage")
+    images = {host: host.disk.create_image() for host in (first, second)}
+    originals, disks = {host: host.disk for host in hosts}, run_copy(cluster, 8.0)
+    for host in hosts:
+        host.disk = disks[host.name]
+        host.disk.is_copy = True
+    # Two disks cannot read the copy's checkpoint, and the message of that wait advises the option.
+    cluster.relaunch_job(accept_bare_majority=len(hosts) == 2)
+    assert_no_commit(cluster)
+    expected = f"ignoring {hosts[0].name}-storage, "
+    assert all(expected in status.message for status in cluster.list_statuses())
+    cluster.cut_power(first)
+    assert_no_commit(cluster)
+    for host, image in images.items():
+        assert host.disk.fragments == image.fragments
+        assert host.disk.state.encoded_record == image.state.encoded_record
+    cluster.cut_power(*cluster.hosts)
+    for host, disk in originals.items():
+        host.disk = disk
+    cluster.relaunch_job()
+    cluster.run_to_end()
+
+
+def test_two_old_images_of_an_earlier_launch_join_once_the_job_runs():
+    cluster = start_stopped_cluster(7)
+    images = {host: host.disk.create_image() for host in cluster.list_hosts("storage")[:2]}
+    cluster.relaunch_job()
+    cluster.run_until_step(20)
+    stop_and_shut_down(cluster)
+    for host, image in images.items():
+        cluster.replace_disk(host, image)
+    cluster.relaunch_job()
+    assert_no_commit(cluster)
+    advice = "if instead host0-storage, host1-storage have old disk images"
+    assert all(advice in status.message for status in cluster.list_statuses())
+    cluster.relaunch_job()
+    cluster.cut_power(*images)
+    cluster.run_until_step(30)
+    cluster.start(*images)
+    wait_until_repaired(cluster)
+    cluster.run_to_end()
+
+
+def test_many_restarts_of_two_lagging_nodes_prove_no_copy():
+    cluster = start_stopped_cluster(7)
+    lagging = cluster.list_hosts("storage")[:2]
+    drop_writes_to(cluster, lagging)
+    cluster.relaunch_job()
+    for _ in range(2 * RETAINED_PROCESS_COUNT):
+        for host in lagging:
+            cluster.crash_node(host.find_acceptor())
+        cluster.start(*lagging)
+        cluster.run_for(FAILURE_TIMEOUT / 10)
+    heal_network(cluster)
+    cluster.relaunch_job()
+    cluster.run_to_end()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one disk may be an old image")
+def test_one_own_disk_refuses_a_copy_that_holds_its_whole_checkpoint():
     cluster = start_stopped_cluster(3)
     own, *hosts = cluster.list_hosts("storage")
     image, disks = own.disk.create_image(), run_copy(cluster, 8.0)

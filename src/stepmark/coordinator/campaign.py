@@ -92,10 +92,16 @@ class Campaign:
         reports = self._registry.excluded.values()
         names = [r.info.name for r in reports if r.node_id in self._copied_disks.proven]
         if names:
-            return (
+            message = (
                 f"ignoring {join_names(names)}, whose --dir is from another copy of this job; "
                 "keep that directory, and restart with the right one or a new one"
             )
+            if originals := self._copied_disks.original_names:
+                message += (
+                    f"; if instead {join_names(originals)} have old disk images, "
+                    "restart the job without them, and start them once it runs"
+                )
+            return message
         duplicates = self._registry.list_proven_duplicates()
         if names := [report.info.name for report in duplicates if report.confirmed]:
             return (

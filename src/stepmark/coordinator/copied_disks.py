@@ -10,7 +10,8 @@ from statistics import median_low
 
 from stepmark.protocol.config import ABSENCE_TIMEOUTS
 from stepmark.quorum.lineage import Lineage, create_lineage
-from stepmark.quorum.proposer import LiveNodes, Proposer
+from stepmark.quorum.messages import StorageReport
+from stepmark.quorum.proposer import LiveNodes, Proposer, ProposerPhase
 from stepmark.quorum.record import NO_VERSION, ControlRecord, Version
 from stepmark.quorum.shutdown import find_wiped_members
 
@@ -21,6 +22,10 @@ class CopiedDisks:
         """The nodes that cannot belong to the history of the others."""
         self.lacks_fragments = False
         """The nodes that are ahead stay excluded, because their newest checkpoint is unreadable."""
+        self.original_names: set[str] = set()
+        """The nodes that never ran the processes which a copy's record names for them."""
+        self._copy_launch_ids: set[int] = set()
+        """Kept while those nodes exit one by one: the last would otherwise adopt the copy."""
         self._proposer = proposer
         self._timeout = ABSENCE_TIMEOUTS * failure_timeout
         self._seen: set[int] = set()
@@ -31,6 +36,12 @@ class CopiedDisks:
         """reports has the job's storage nodes and witnesses, also those that are excluded."""
         nodes = {node: r for node, r in reports.items() if r.accepted != NO_VERSION}
         self.proven, self.lacks_fragments = _find_diverged_nodes(nodes, self._proposer), False
+        self._check_process_ids({n: report for n, report in nodes.items() if n not in self.proven})
+        self.proven |= {
+            node
+            for node, report in nodes.items()
+            if any(map(report.lineage.has_writer, self._copy_launch_ids))
+        }
         nodes = {node: report for node, report in nodes.items() if node not in self.proven}
         ahead = _find_nodes_ahead(nodes)
         if not ahead or not self._seen >= nodes.keys():
@@ -56,6 +67,26 @@ class CopiedDisks:
             )
             self.lacks_fragments = not self._is_admitted
         return self.proven if self._is_admitted else self.proven | ahead
+
+    def _check_process_ids(self, nodes: LiveNodes) -> None:
+        """One disk that never ran its recorded process may be an old image. Two prove a copy."""
+        record = self._proposer.known
+        if confirmed := [report for report in nodes.values() if report.confirmed]:
+            # Another coordinator may have elected that history before it heard from those disks.
+            self._copy_launch_ids = {
+                launch_id
+                for launch_id in self._copy_launch_ids
+                if not any(report.lineage.has_writer(launch_id) for report in confirmed)
+            }
+            self.original_names = set()
+        elif record and self._proposer.phase in (ProposerPhase.STANDBY, ProposerPhase.ELECTING):
+            originals = [report for report in nodes.values() if _lacks_process(report, record)]
+            if len(originals) < 2:
+                return
+            for launch_id, _ in create_lineage(record).writers[:1]:
+                if not any(report.lineage.has_writer(launch_id) for report in originals):
+                    self._copy_launch_ids.add(launch_id)
+                    self.original_names.update(report.info.name for report in originals)
 
     def _get_pending_version(self) -> tuple[int, int] | None:
         return self._proposer.pending.version if self._proposer.pending else None
@@ -83,6 +114,16 @@ class CopiedDisks:
             and (not electorate.witnesses or not nodes.keys().isdisjoint(electorate.witnesses))
             for electorate in record.list_electorates()
         )
+
+
+def _lacks_process(report: StorageReport, record: ControlRecord) -> bool:
+    """Whether record names a process for the storage node that never ran on its disk."""
+    return (
+        not report.is_witness
+        and report.confirmed_sequence is not None
+        and report.confirmed_sequence < record.version.sequence
+        and record.member_process_ids.get(report.node_id) not in (None, *report.process_ids)
+    )
 
 
 def _may_hold_newest_checkpoint(nodes: LiveNodes) -> bool:

@@ -10,6 +10,9 @@ from msgspec.structs import replace
 from stepmark.quorum.messages import StorageDirective, WriteRecord
 from stepmark.quorum.record import NO_VERSION, Version
 
+RETAINED_PROCESS_COUNT = 8
+"""Of the ids up to a confirmed process. A late report can make a leader record an ended one."""
+
 
 class AcceptorState(Struct, frozen=True):
     node_id: int
@@ -20,6 +23,10 @@ class AcceptorState(Struct, frozen=True):
     encoded_record: bytes = b""
     shutdown_version: Version = NO_VERSION
     """What a confirmed process had accepted when it ended. It acknowledged nothing later."""
+    process_ids: tuple[int, ...] = ()
+    """The recent processes that have followed a coordinator on this disk, oldest first."""
+    confirmed_sequence: int | None = None
+    """Each later record of this disk's history names one of process_ids for the node, if any."""
 
 
 class Acceptor:
@@ -43,8 +50,15 @@ class Acceptor:
         self.probe = max(self.probe, directive.probe)
         if directive.founder_process_id == self._process_id:
             self.founded_job_id = directive.job_id
-        if directive.confirmed_process_id == self._process_id:
+        if self._process_id not in (process_ids := self.state.process_ids):
+            self.state = replace(self.state, process_ids=(*process_ids, self._process_id))
+        if directive.confirmed_process_id == self._process_id and not self.confirmed:
             self.confirmed = True
+            self.state = replace(
+                self.state,
+                process_ids=self.state.process_ids[-RETAINED_PROCESS_COUNT:],
+                confirmed_sequence=self.state.accepted.sequence,
+            )
         return True
 
     def handle_write(self, write: WriteRecord) -> None:

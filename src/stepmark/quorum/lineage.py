@@ -20,6 +20,9 @@ class Lineage(NamedTuple):
     launch_generation: int = 0
     is_truncated: bool = False
 
+    def has_writer(self, launch_id: int) -> bool:
+        return launch_id in dict(self.writers)
+
     def get_committed_writer(self) -> int:
         """Return the launch id that wrote the previous sequence, or 0 without any writer."""
         for launch_id, sequence in self.writers[1:2]:

@@ -68,6 +68,14 @@ class StorageReport(Struct, frozen=True, tag=True):
     """Of the newest checkpoint in the record that the node started with, until the next commit."""
     can_read_disk: bool = True
     """It stays true while only writes fail."""
+    process_ids: tuple[int, ...] = ()
+    confirmed_sequence: int | None = None
+    """Both are those of AcceptorState until the process is confirmed."""
+
+    @property
+    def has_stored_process_id(self) -> bool:
+        """Until it has, no record may name the process."""
+        return self.confirmed or self.info.process_id in self.process_ids
 
     @property
     def disk_is_healthy(self) -> bool:

@@ -279,7 +279,7 @@ class Proposer:
         recorded = {
             node: report
             for node, report in named.items()
-            if report.promised_generation == self.generation
+            if self._is_follower(report)
             or (report.confirmed and node not in record.member_process_ids)
         }
         record = update_process_ids(record, recorded)
@@ -296,8 +296,11 @@ class Proposer:
         return {
             report.info.process_id
             for report in nodes.values()
-            if not report.confirmed and report.promised_generation == self.generation
+            if not report.confirmed and self._is_follower(report)
         }
+
+    def _is_follower(self, report: StorageReport) -> bool:
+        return report.promised_generation == self.generation and report.has_stored_process_id
 
     def _send_directives(
         self, now: float, nodes: LiveNodes, record: ControlRecord, committed: Version

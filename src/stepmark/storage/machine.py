@@ -329,5 +329,7 @@ class StorageMachine:
                 newest_object=self._newest_object,
                 has_committed_outcome=durable.accepted == self._outcome_version != NO_VERSION,
                 can_read_disk=not self.health.get_timeout_error("read"),
+                process_ids=() if acceptor.confirmed else durable.process_ids,
+                confirmed_sequence=None if acceptor.confirmed else durable.confirmed_sequence,
             )
         )
