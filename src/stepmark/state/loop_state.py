@@ -23,17 +23,30 @@ from stepmark.state.snapshot.origins import Origins, Target, name_code
 from stepmark.state.snapshot.paths import index_paths
 from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
 from stepmark.state.snapshot.saved_variables import SavedVariables
-from stepmark.state.torch.callables import check_callables, describe_callables, describe_change
+from stepmark.state.torch.callables import (
+    check_callables,
+    describe_callables,
+    describe_change,
+    list_callables,
+    list_unverified_paths,
+)
 from stepmark.state.torch.data_loaders import find_loaders, list_started_loaders, start_loaders
 from stepmark.state.torch.gradient_flags import GradientFlags
 from stepmark.state.torch.optimizer_layouts import OptimizerLayouts
 from stepmark.state.torch.schedulers import LambdaSchedules
 from stepmark.state.torch.training_state import TrainingState
+from stepmark.state.variables.attribute_resets import AttributeResets
 from stepmark.state.variables.block_users import BlockUsers
 from stepmark.state.variables.check import VariableCheck
 from stepmark.state.variables.code_names import import_submodules
-from stepmark.state.variables.declarations import Declarations, format_declaration
+from stepmark.state.variables.declarations import (
+    CONTAINERS_SUFFIX,
+    HOOKS_SUFFIX,
+    Declarations,
+    format_declaration,
+)
 from stepmark.state.variables.positions import check_positions, find_variable_origins
+from stepmark.state.variables.shared_memory import list_separated_names
 from stepmark.state.variables.state_objects import StateObjects
 
 BatchT = TypeVar("BatchT")
@@ -96,6 +109,7 @@ class LoopState:
         self._check.record_digests(origins.target.graph)
         self._variable_origins = find_variable_origins(self._check.scopes.list_variables(), origins)
         origins.add_code(self._check.job_code.values())
+        self._resets = AttributeResets(origins.attributes, origins.target.graph)
         self._saved_settings: Settings = {}
         self._training_state: TrainingState | None = None
         self._saved_digests: dict[str, int | None] | None = None
@@ -143,6 +157,7 @@ class LoopState:
             )
         graph = self._read_state().graph
         self._check.record_digests(graph)
+        self._resets = AttributeResets(origins.attributes, graph)
         saved_variables.check_aliases(functools.partial(self._check.list_referring_names, graph))
         self._saved_callables, self._placeholders = structure.callables, restore.placeholders
         self._saved_settings = structure.library_settings
@@ -172,7 +187,7 @@ class LoopState:
             if self._saved_callables:  # The first step may install them again.
                 yield from itertools.islice(batches, 1)
                 owners = self._origins.list_owners(self._read_state().graph)
-                check_callables(self._saved_callables, describe_callables(owners))
+                check_callables(self._saved_callables, describe_callables(list_callables(owners)))
             yield from batches
 
         iterator = iterate_batches()
@@ -193,23 +208,30 @@ class LoopState:
         if (initial := self._initial_callables) is None:
             return Capture(graph, structure)
         self._check.compare_variables(graph)
-        structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         structure.derived_digests = self._check.derived_digests
         structure.block_users = self._block_users.find_users(graph)
         structure.mapped_writes = dict(self._check.mapped_files.writes)
         structure.library_settings = self._settings.list_changes()
         structure.started_loaders = list_started_loaders(self._loaders)
         owners = self._origins.list_owners(graph)
+        callables = list_callables(owners)
+        paths = list_unverified_paths(callables, self._known_callables)
+        self._check.report_names(f"state/{path}{HOOKS_SUFFIX}" for path in paths)
+        paths = self._optimizer_layouts.list_detached_wrappers(graph, structure)
+        self._check.report_names(f"state/{path}{CONTAINERS_SUFFIX}" for path in paths)
+        self._check.report_names(self._resets.list_changed_names(graph))
+        self._check.report_names(list_separated_names(graph, structure))
+        structure.changed_names = self.changed_names = sorted(self._check.changed_names)
         self._origins.forget_unreachable(graph)
         # A tensor whose last hook was removed has no description.
         current = {path: "" for path in (*structure.origins.values(), *owners) if path in initial}
-        current |= describe_callables(owners)
+        current |= describe_callables(callables)
         structure.callables = {path: d for path, d in current.items() if d != initial.get(path)}
         for path, description in structure.callables.items():
             reason = describe_change(path, description, initial.get(path))
             self._print_warning(path, f"this checkpoint may not resume exactly: {reason}")
         names = self._announce_placeholders(structure)
-        names.update(structure.callables, self._check.scopes.read_all_locals())
+        names.update(structure.callables, self._block_users.read_new_locals())
         self.needs_trial |= not names <= self._omitted_names
         self._omitted_names |= names
         structure.omitted_names = sorted(self._omitted_names)
@@ -297,7 +319,10 @@ class LoopState:
         if self._saved_digests is not None and self._saved_check is not self._check:
             self._saved_check.start_loop(graph, iterator)
         self.lost_names += self._check.start_loop(graph, iterator)
-        self._initial_callables = describe_callables(self._origins.list_owners(graph))
+        reset_names = self._resets.start_loop(graph)
+        self.lost_names += itertools.filterfalse(self.declarations.covers_name, reset_names)
+        self._known_callables = list_callables(self._origins.list_owners(graph))
+        self._initial_callables = describe_callables(self._known_callables)
         if self._saved_digests is not None:
             differing_names = self._saved_check.list_differing_names(self._saved_digests)
             self.lost_names = sorted({*self.lost_names, *differing_names})

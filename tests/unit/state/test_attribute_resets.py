@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from tests.unit.state.helpers import LocalWorker, check_job
+from tests.unit.state.helpers import LocalWorker, check_job, list_lost_names
 
 
 class Tracker:
@@ -18,8 +18,11 @@ class Tracker:
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_reset_before_first_batch")
-def test_number_that_a_step_has_changed_is_kept():
+def list_reset_names(*attributes):
+    return [f"state/tracker<attributes>/{name}<reset>" for name in attributes]
+
+
+def test_number_that_a_step_has_changed_is_named():
     def train(worker):
         steps = worker.steps({"tracker": (tracker := Tracker())})
         tracker.best, tracker.size = 0.0, 1
@@ -29,11 +32,10 @@ def test_number_that_a_step_has_changed_is_kept():
                 tracker.size = 0  # A snapshot omits this initial value.
         return tracker.best, tracker.size
 
-    check_job(train)
+    assert list_lost_names(train) == list_reset_names("best", "size")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_reset_before_first_batch")
-def test_number_that_an_override_of_train_assigns_is_kept():
+def test_number_that_an_override_of_train_assigns_is_named():
     torch = pytest.importorskip("torch")
 
     class NoisyLinear(torch.nn.Linear):
@@ -49,19 +51,20 @@ def test_number_that_an_override_of_train_assigns_is_kept():
                 model.eval()
         return model.training, model[0].noise_scale
 
-    check_job(train, step_count=3)
+    assert list_lost_names(train) == ["state/model<attributes>/0.noise_scale<reset>"]
 
 
 def test_values_of_the_new_process_are_kept():
     def train(worker):
-        steps = worker.steps({"tracker": (tracker := Tracker())})
-        tracker.last_time = start_time = time.monotonic_ns()
+        tracker = Tracker()
+        steps = worker.steps({"tracker": tracker}, process_local=list_reset_names("port"))
+        tracker.last_time = start_time = time.monotonic()
         tracker.port = worker.generation
         for _ in steps:
             assert tracker.port == worker.generation
             assert tracker.last_time >= start_time
             tracker.best += 1
-            tracker.last_time = time.monotonic_ns()
+            tracker.last_time = time.monotonic()
         return tracker.best
 
     check_job(train, step_count=3)
@@ -69,7 +72,8 @@ def test_values_of_the_new_process_are_kept():
 
 def test_changed_program_may_assign_another_number():
     def train(worker, size):
-        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker = Tracker()
+        steps = worker.steps({"tracker": tracker}, process_local=list_reset_names("size"))
         tracker.size = size
         for _ in steps:
             tracker.size += 1
@@ -84,7 +88,7 @@ def test_changed_program_may_assign_another_number():
 def test_reset_size_of_a_process_local_table_is_not_restored():
     def train(worker):
         table, state = [], {"tracker": (tracker := Tracker()), "total": 0}
-        steps = worker.steps(state, process_local=["table"])
+        steps = worker.steps(state, process_local=["table", *list_reset_names("size")])
         tracker.size = 0
         for step in steps:
             table += range(tracker.size, step + 1)
@@ -95,7 +99,13 @@ def test_reset_size_of_a_process_local_table_is_not_restored():
     check_job(train, step_count=3)
 
 
-@pytest.mark.parametrize("process_local", [[], ["state/tracker<attributes>/cache"]])
+@pytest.mark.parametrize(
+    "process_local",
+    [
+        list_reset_names("cache", "size"),
+        ["state/tracker<attributes>/cache", *list_reset_names("size")],
+    ],
+)
 def test_size_of_a_cleared_cache_is_not_restored(process_local):
     def train(worker):
         tracker = Tracker()
@@ -111,13 +121,25 @@ def test_size_of_a_cleared_cache_is_not_restored(process_local):
     check_job(train, step_count=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attribute_reset_before_first_batch")
-def test_list_that_a_step_has_changed_is_kept():
-    def train(worker):
+def test_list_that_a_step_has_changed_is_named_at_the_first_snapshot():
+    def train(worker, is_reset_late):
         steps = worker.steps({"tracker": (tracker := Tracker())})
-        tracker.cache = []
+        if is_reset_late:
+            tracker.cache = []
         for step in steps:
             tracker.cache.append(step)
         return tracker.cache
 
-    check_job(train, step_count=2)
+    (worker := LocalWorker(1, [-1])).run_job(train, True)
+    assert worker.loop_state.changed_names == list_reset_names("cache")
+    check_job(train, False, step_count=2)
+
+
+def test_reset_to_the_initial_number_is_named_at_the_resume():
+    def train(worker):
+        steps = worker.steps({"tracker": (tracker := Tracker())})
+        tracker.size = 0
+        for _ in steps:
+            tracker.size += 1
+
+    assert list_lost_names(train) == list_reset_names("size")

@@ -93,17 +93,16 @@ def test_usual_logging_needs_no_declaration(tmp_path):
         ):
             writer = csv.writer(file)
             bar = tqdm(worker.steps(state := [0]), file=io.StringIO())
-            wall_time, counter, nanoseconds = time.time(), time.perf_counter(), time.monotonic_ns()
+            wall_time, counter = time.time(), time.perf_counter()
             for step in bar:
                 with lock:
                     state[0] += executor.submit(abs, step).result()
-                writer.writerow([wall_time, counter, nanoseconds])
+                writer.writerow([wall_time, counter])
                 for output in (text, compressed, temporary):
                     print(directory, file=output)
                 logger.debug("step %d", step)
                 bar.set_postfix(step=step)
                 wall_time, counter = time.time(), time.perf_counter()
-                nanoseconds = time.monotonic_ns()
         return state
 
     check_job(train, step_count=3)

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job
+from tests.unit.state.helpers import LocalWorker, LostVariablesError, check_job, list_lost_names
 
 torch = pytest.importorskip("torch")
 Optimizer = torch.optim.Optimizer
@@ -346,11 +346,13 @@ def test_load_state_dict_can_add_the_saved_groups():
     check_job(train, ExtendingWrapper, False, add_group)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="detached_wrapper_state_not_saved")
-def test_optimizer_subclass_keeps_the_state_that_its_inner_optimizer_has_dropped():
-    check_job(
-        train, RebindingWrapper, False, lambda o: setattr(o.inner, "state", defaultdict(dict))
-    )
+def test_optimizer_subclass_is_named_if_its_inner_optimizer_has_dropped_their_state():
+    def replace_inner_state(optimizer):
+        optimizer.inner.state = defaultdict(dict)
+
+    names = list_lost_names(train, RebindingWrapper, False, replace_inner_state)
+    assert names == ["state/optimizer<containers>"]
+    check_job(train, RebindingWrapper, False, lambda optimizer: optimizer.inner.state.clear())
 
 
 @pytest.mark.xfail(strict=True, raises=LostVariablesError, reason="wrapper_step_named_as_lost")

@@ -191,7 +191,7 @@ def test_write_does_not_reach_an_array_while_a_constant_shares_the_table():
     def run_job(worker):
         constant = pd.DataFrame({"weight": np.zeros(3)})
         state = {"table": constant.reset_index(drop=True)}
-        for step in worker.steps(state, process_local=["constant"]):
+        for step in worker.steps(state, process_local=["constant", "state/table<layout>"]):
             if step == 0:
                 state["first"] = state["table"]["weight"].to_numpy()
             if step == 4:

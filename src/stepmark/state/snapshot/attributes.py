@@ -5,7 +5,7 @@ The same holds for the fields of the instances inside an attribute. See journal/
 """
 
 import enum
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
 from stepmark.state.codec import instances
@@ -37,6 +37,7 @@ class AttributeTracker:
         unchanged_seconds: By name, the CPU time that the last snapshot took to compare an
             attribute which it then omitted.
         credential_names: The undeclared attributes that a snapshot has omitted as credentials.
+        restored_names: The attributes that the restored snapshot had as changed.
     """
 
     def __init__(self, graph: Graph, find_path: FindPath, job: JobContext) -> None:
@@ -47,6 +48,7 @@ class AttributeTracker:
         self._find_path = find_path
         self.unchanged_seconds: dict[str, float] = {}
         self.credential_names: set[str] = set()
+        self.restored_names: set[str] = set()
         self.opaque_objects = {i: graph.objects[n] for i, (n,) in graph.opaque_references.items()}
         object_indexes = list_reachable(
             graph.nodes,
@@ -82,6 +84,20 @@ class AttributeTracker:
         for function in self._functions:
             graph.add_reference(function)
 
+    def read_ids_and_digests(
+        self, graph: Graph, names: Container[str] | None = None
+    ) -> dict[str, tuple[int, int | None]]:
+        """Read the undeclared attributes, or those in `names`. Clock readings have no digest."""
+        reader = self._create_reader(graph)
+        return {
+            name: (id(value), None if is_clock_reading(value) else reader.compute_digest(value))
+            for owner in graph.owners
+            if not (owner.is_object and reader.is_exempt(owner.root))
+            for key, value in owner.read_attributes().items()
+            for name in [_get_variable_name(self._find_path(owner.root), key)]
+            if (name not in self._job.declarations.names if names is None else name in names)
+        }
+
     def list_deleted_names(self, holder: object, values: dict[str, Any]) -> list[str]:
         return sorted(self._baselines.get(self._find_path(holder), {}).keys() - values.keys())
 
@@ -107,6 +123,7 @@ class AttributeTracker:
         values = {name: v for name, v in values.items() if not self._is_declared(origin, name)}
         changed_names = {*values, *table.deleted_names, *(table.digests or ())}
         self.mark_changed(owner.root, changed_names)
+        self.restored_names.update(_get_variable_name(origin, name) for name in changed_names)
         assigned_names = {
             name
             for name in (*initial, *loaded)

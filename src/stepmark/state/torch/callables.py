@@ -38,9 +38,9 @@ def is_on_demand_hook(hook: Any) -> bool:
     return getattr(hook, "__name__", None) == _ON_DEMAND_HOOK_NAME
 
 
-def describe_callables(owners: dict[str, Any]) -> dict[str, str]:
-    """Describe the code of each object, by key path. A tensor without hooks has no entry."""
-    descriptions = {}
+def list_callables(owners: dict[str, Any]) -> dict[str, list[Any]]:
+    """Return the code of each object, by key path. A tensor without hooks has no entry."""
+    found = {}
     for path, owner in owners.items():
         cls, callables = type(owner), list_hooks(owner)
         if hasattr(cls, "state_dict"):
@@ -51,8 +51,36 @@ def describe_callables(owners: dict[str, Any]) -> dict[str, str]:
                     items = field if type(field) in (list, tuple) else [field]
                     callables += [item for item in items if type(item) in _FUNCTION_TYPES]
         if callables:
-            descriptions[path] = ", ".join(map(_describe_callable, callables))
-    return descriptions
+            found[path] = callables
+    return found
+
+
+def describe_callables(callables: dict[str, list[Any]]) -> dict[str, str]:
+    return {path: ", ".join(map(_describe_callable, items)) for path, items in callables.items()}
+
+
+def list_unverified_paths(
+    current: dict[str, list[Any]], initial: dict[str, list[Any]]
+) -> list[str]:
+    """Return the key paths with a new callable that holds more than its description covers."""
+    initial_ids = {id(item) for items in initial.values() for item in items}
+    return [
+        path
+        for path, items in current.items()
+        if not all(id(item) in initial_ids or _is_described(item) for item in items)
+    ]
+
+
+def _is_described(value: Any) -> bool:
+    if type(value) is functools.partial:
+        held = [*value.args, *value.keywords.values()]
+        return _is_described(value.func) and len(_select_scalars(held)) == len(held)
+    if type(value) is types.BuiltinFunctionType:
+        return type(value.__self__) in (types.ModuleType, type(None))
+    if type(value) is not types.FunctionType:
+        return issubclass(type(value), type)
+    held = [*gc.get_referents(*value.__closure__ or ()), *(value.__defaults__ or ())]
+    return not value.__kwdefaults__ and len(_select_scalars(held)) == len(held)
 
 
 def check_callables(saved: dict[str, str], current: dict[str, str]) -> None:

@@ -4,7 +4,7 @@ A restore binds them before any `load_state_dict`, and `OptimizerContainers` the
 """
 
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import Any
 
 from stepmark.encoding import is_library_instance
@@ -31,6 +31,21 @@ class OptimizerLayouts:
             origin: _describe_layout(optimizer, names, {})
             for origin, optimizer in _select_optimizers(objects).items()
         }
+        self._shared_slots = _list_shared_slots(self._containers)
+
+    def list_detached_wrappers(self, graph: Graph, structure: Structure) -> list[str]:
+        """An own `state_dict` may rely on another optimizer, which has dropped a container."""
+        if not self._shared_slots:
+            return []
+        optimizers = _select_optimizers({o: graph.objects[i] for i, o in structure.origins.items()})
+        detached = self._shared_slots - _list_shared_slots(_name_containers(optimizers))
+        return [
+            origin
+            for origin, optimizer in optimizers.items()
+            if type(optimizer).state_dict is not sys.modules["torch.optim"].Optimizer.state_dict
+            for slot in _list_slots(vars(optimizer)).keys() - {"param_groups"}
+            if f"{origin}<{slot}>" in detached
+        ]
 
     def describe_layouts(self, graph: Graph, structure: Structure) -> None:
         optimizers = {
@@ -170,6 +185,11 @@ def _name_containers(objects: dict[str, Any]) -> dict[str, Any]:
         for origin, optimizer in _select_optimizers(objects).items()
         for slot, container in _list_slots(vars(optimizer)).items()
     }
+
+
+def _list_shared_slots(containers: dict[str, Any]) -> set[str]:
+    counts = Counter(map(id, containers.values()))
+    return {name for name, container in containers.items() if counts[id(container)] > 1}
 
 
 def _index_names(containers: dict[str, Any]) -> dict[int, str]:

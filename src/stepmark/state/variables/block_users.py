@@ -34,11 +34,16 @@ class BlockUsers:
         for name in placeholders.keys() - self._initial_names:
             scopes.bind_local(name, placeholders[name])
 
+    def read_new_locals(self) -> dict[str, Any]:
+        """Return those that only the steps have bound."""
+        items = self._scopes.read_all_locals().items()
+        return {name: value for name, value in items if name not in self._initial_names}
+
     def find_users(self, graph: Graph) -> dict[str, list[int]]:
         """Return the shared nodes by local. The graph's groups no longer count them as unknown."""
         groups, users, user_blocks = graph.copy_on_write_groups, {}, list[Any]()
-        for name, value in self._scopes.read_all_locals().items() if groups else ():
-            if name in self._initial_names or id(value) in graph.references:
+        for name, value in self.read_new_locals().items() if groups else ():
+            if id(value) in graph.references:
                 continue
             is_placeholder = type(value) is UnsavedValue
             blocks = vars(value).get("blocks", []) if is_placeholder else list_blocks(value)

@@ -103,8 +103,7 @@ class VariableCheck:
         wrappers = [] if self._declarations.covers_all else find_wrappers(batches)
         self._wrapper_ids = set(map(id, wrappers))
         self._environment = EnvironmentCheck()
-        names = [*list_names(wrappers), *self._list_loader_names(graph)]
-        self.changed_names.update(filterfalse(self._declarations.covers_name, names))
+        self.report_names([*list_names(wrappers), *self._list_loader_names(graph)])
         if not self._is_released:
             self.scopes.add_loop_frames()
         variables = () if self._declarations.covers_all else self.scopes.list_variables()
@@ -159,14 +158,17 @@ class VariableCheck:
         job_code, variables = self.job_code.values(), self.scopes.list_variables()
         names = self._environment.list_new_changes(job_code, variables)
         shared_names = self._shared_instances.list_new_names(self.scopes.list_variables(), graph)
-        names += (name + IDENTITY_SUFFIX for name in shared_names)
-        self.changed_names.update(filterfalse(self._declarations.covers_name, names))
+        self.report_names([*names, *(name + IDENTITY_SUFFIX for name in shared_names)])
         costs = self._origins.attributes.unchanged_seconds | self.mapped_files.compare_files()
         self.expensive_seconds |= {n: cost for n, cost in costs.items() if cost > EXPENSIVE_SECONDS}
         deleted_names = (
             baseline.name for key, baseline in unvisited.items() if type(key[0]) is int
         )
         self.changed_names.update(deleted_names)
+
+    def report_names(self, names: Iterable[str]) -> None:
+        """Add the undeclared ones to `changed_names`."""
+        self.changed_names.update(filterfalse(self._declarations.covers_name, names))
 
     def list_referring_names(self, graph: Graph, objects: list[Any]) -> list[str]:
         """Return the undeclared variables that reach one of `objects`."""

@@ -8,6 +8,27 @@ LOADER_SUFFIX = "<position>"
 """Ends the name for what the state_dict of a library's data loader in the state may omit."""
 IDENTITY_SUFFIX = "<identity>"
 """Ends the name for the identity of a variable's instances that the state refers to."""
+RESET_SUFFIX, HOOKS_SUFFIX, CONTAINERS_SUFFIX = "<reset>", "<hooks>", "<containers>"
+LAYOUT_SUFFIX, VIEWS_SUFFIX = "<layout>", "<views>"
+_SUFFIX_ADVICE = {
+    LOADER_SUFFIX: "The state_dict of a data loader in `state` may omit a shuffle buffer or a "
+    "generator. Only that of a TorchLoader which is passed to worker.steps is verified. List "
+    "another loader if its state_dict is complete.",
+    IDENTITY_SUFFIX: "`state` holds instances of the variable before <identity>, and a restore "
+    "gives it copies. List that name only if the job never compares them with the originals, as "
+    "`in`, `==`, `is` and a lookup in a dict do.",
+    RESET_SUFFIX: "Code between worker.steps and the first batch changes the attribute before "
+    "<reset>, and so overwrites its restored value. Move that code before worker.steps.",
+    HOOKS_SUFFIX: "A step gives the object before <hooks> a hook or function whose data is not "
+    "saved. Add it before the loop, or list that name if each step adds it anew.",
+    CONTAINERS_SUFFIX: "The optimizer before <containers> no longer shares its `state` or groups "
+    "with another. List that name only if its own state_dict holds them.",
+    LAYOUT_SUFFIX: "The entry before <layout> shares memory with an unsaved pandas value, so a "
+    "write after a restore can change the order of its sums. Copy one of them with .copy(), or "
+    "list that name if the job writes to neither.",
+    VIEWS_SUFFIX: "A restore separates the overlapping StringDType slices of the entry before "
+    "<views>. Put their whole array into `state`, or list that name if the job only reads them.",
+}
 
 
 class Declarations(NamedTuple):
@@ -16,7 +37,9 @@ class Declarations(NamedTuple):
 
     def covers_name(self, name: str) -> bool:
         """Whether a new process may start the variable afresh. "self" covers "self.total"."""
-        return self.covers_all or any(f"{name}.".startswith(f"{own}.") for own in self.names)
+        if self.covers_all or name in self.names:
+            return True
+        return not name.endswith(">") and any(name.startswith(f"{own}.") for own in self.names)
 
 
 def format_declaration(names: Iterable[str], declared: Iterable[str] = ()) -> str:
@@ -28,20 +51,11 @@ def describe_remedy(names: Iterable[str], declared: Iterable[str] = ()) -> str:
     """`declared` has the names that the job lists already, which the new list must keep."""
     names = list(names)
     advice = "Use batch.step in place of enumerate. " if "enumerate" in names else ""
-    if any("<attributes>" in name for name in names):
+    if any("<attributes>" in name and not name.endswith(">") for name in names):
         advice += "Restore a named attribute in its object's load_state_dict or set_extra_state. "
-    if any(name.endswith(LOADER_SUFFIX) for name in names):
-        advice += (
-            "The state_dict of a data loader in `state` may omit a shuffle buffer or a generator. "
-            "Only that of a TorchLoader which is passed to worker.steps is verified. List another "
-            "loader if its state_dict is complete. "
-        )
-    if any(name.endswith(IDENTITY_SUFFIX) for name in names):
-        advice += (
-            f"`state` holds instances of the variable before {IDENTITY_SUFFIX}, and a restore "
-            "gives it copies. List that name only if the job never compares them with the "
-            "originals, as `in`, `==`, `is` and a lookup in a dict do. "
-        )
+    for suffix, text in _SUFFIX_ADVICE.items():
+        if any(name.endswith(suffix) for name in names):
+            advice += f"{text} "
     return (
         f"{advice}Move each variable into `state`, or list it if a new process may start it "
         f"afresh: {format_declaration(names, declared)}"

@@ -22,15 +22,14 @@ _EXEMPT_NAMES = {
         *("threading.Thread", "multiprocessing.process.BaseProcess"),
         "asyncio.events.AbstractEventLoop",
     ),
-    "Accelerate's process-wide singletons": ("accelerate.state",),
+    "Accelerate's singletons, except in variables": ("accelerate.state",),
     "progress bars": ("tqdm", "rich"),
 }
 """Packages, modules and classes. Subclasses are exempt too."""
 _EXEMPT_PREFIXES = tuple(f"{name}." for names in _EXEMPT_NAMES.values() for name in names)
 _FILE_CLASSES = (io.IOBase, codecs.StreamReaderWriter, tempfile._TemporaryFileWrapper)
-_CLOCKS = {float: (time.time, time.monotonic), int: (time.time_ns, time.monotonic_ns)}
+_FIRST_READINGS = {clock: clock() for clock in (time.time, time.monotonic)}
 """On Linux, perf_counter reads the same clock as monotonic."""
-_FIRST_READINGS = {clock: clock() for clocks in _CLOCKS.values() for clock in clocks}
 
 
 def is_exempt_module(name: str) -> bool:
@@ -51,12 +50,12 @@ def is_output_file(value: Any) -> bool:
 
 
 def is_clock_reading(value: Any) -> bool:
-    """Whether a clock has shown `value` since this process started."""
+    """Whether a clock has shown `value` since this process started. An integer may be a counter."""
     if type(value) is datetime.datetime:
         value = time.time() + (value - datetime.datetime.now(value.tzinfo)).total_seconds()
-    return any(
+    return type(value) is float and any(
         # Shortly after a boot, the monotonic clock passes ordinary settings such as 300.0.
-        _FIRST_READINGS[clock] <= value <= clock()
+        first_reading <= value <= clock()
         and (clock is not time.monotonic or value != round(value, 1))
-        for clock in _CLOCKS.get(type(value), ())
+        for clock, first_reading in _FIRST_READINGS.items()
     )

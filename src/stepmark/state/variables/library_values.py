@@ -6,7 +6,6 @@ import functools
 import sys
 import threading
 import traceback
-import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -23,8 +22,8 @@ _DUCKDB_TABLES = """
     FROM duckdb_tables() JOIN duckdb_databases() AS d USING (database_name)
     WHERE d.path IS NULL AND d.type = 'duckdb' ORDER BY 1
 """
-_duckdb_readings: weakref.WeakKeyDictionary[Any, list[object]] = weakref.WeakKeyDictionary()
-"""By connection, the first and the latest reading through that connection."""
+UNREADABLE = object()
+"""The contents of an object that cannot be read now."""
 
 
 def is_tokenizer_backend(value: object) -> bool:
@@ -75,15 +74,14 @@ def _read_sqlite_connection(connection: Any) -> object:
 def _read_duckdb_connection(is_job_module: Callable[[str], bool], connection: Any) -> object:
     """Only the connection itself sees its temporary tables and its open transaction.
 
-    If it is busy, its last reading counts. Before DuckDB 2, a query would end a pending result.
+    Before DuckDB 2, a query would end a pending result. Stored digests cover the empty list.
     """
-    with connection.cursor() as cursor:
-        tables = _read_duckdb_tables(cursor)
-    duckdb, readings = sys.modules["duckdb"], _duckdb_readings.setdefault(connection, [])
+    connection.cursor().close()  # It raises if the connection is closed.
+    duckdb = sys.modules["duckdb"]
     if int(duckdb.__version__.partition(".")[0]) >= 2 and not _has_job_thread(is_job_module):
         with contextlib.suppress(duckdb.Error):
-            readings[1:] = [_read_duckdb_tables(connection)]
-    return tables, readings[1:] if readings[1:] != readings[:1] else []
+            return _read_duckdb_tables(connection), []
+    return UNREADABLE
 
 
 def _read_duckdb_tables(connection: Any) -> object:

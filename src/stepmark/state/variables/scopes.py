@@ -57,9 +57,10 @@ def _may_hold_loop(module_name: str) -> bool:
     return not (is_standard or is_exempt_module(module_name))
 
 
-def _read_private_names(namespace: Mapping[str, Any]) -> dict[str, Any]:
+def _read_private_names(namespace: Mapping[str, Any], prefix: str = "__") -> dict[str, Any]:
     """Return the variables such as `__count`, which release 0.3.0 did not check."""
-    return {n: v for n, v in list(namespace.items()) if n[:2] == "__" and n[-2:] != "__"}
+    items = list(namespace.items())
+    return {name: v for name, v in items if name.startswith(prefix) and not name.endswith(prefix)}
 
 
 @functools.cache
@@ -200,7 +201,8 @@ class Scopes:
         return values | {n: v for n, v in private_values.items() if _is_in_source(n, file)}
 
     def _read_class(self, cls: type) -> dict[str, Any]:
-        private_values = _read_private_names({} if self._is_released else vars(cls))
+        prefix = "_" if issubclass(type(cls), enum.EnumType) else "__"  # `enum` reserves `_name_`.
+        private_values = _read_private_names({} if self._is_released else vars(cls), prefix)
         return read_class_attributes(cls) | private_values
 
     def _list_scopes(self, excluded_ids: set[int]) -> Iterator[Variable]:

@@ -17,6 +17,7 @@ from stepmark.state.torch.callables import is_on_demand_hook
 from stepmark.state.variables.digest import Digester, Parts
 from stepmark.state.variables.exemptions import is_exempt_class
 from stepmark.state.variables.library_values import (
+    UNREADABLE,
     find_content_reader,
     is_tokenizer_backend,
 )
@@ -62,10 +63,10 @@ class VariableDigester(Digester):
         if cls in (zipfile.ZipFile, np.lib.npyio.NpzFile):
             return functools.partial(self._split_zip_file, split)
         if read_contents := find_content_reader(cls, self._is_job_module):
-            return functools.partial(_split_contents, read_contents)
+            return functools.partial(self._split_contents, read_contents)
         library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
-        if is_exempt_class(cls) and cls not in library_bases:
-            return functools.partial(_split_own_fields, _list_used_names(library_bases))
+        if is_exempt_class(cls) and (cls not in library_bases or get_package(cls) == "accelerate"):
+            return lambda value: (None, [get_fields(value)])
         cache_names = _list_cache_names(library_bases)
         if not self.includes_scipy_caches and (names := list_scipy_cache_names(library_bases)):
             self.has_scipy_cache = True
@@ -79,6 +80,12 @@ class VariableDigester(Digester):
         if (digest := super()._hash_memory(address, size, is_allocated)) is None:
             self.mapped_addresses.append(address)
         return digest
+
+    def _split_contents(self, read_contents: Callable[[Any], object], value: Any) -> Parts:
+        with contextlib.suppress(Exception):
+            self.has_unreadable_iterator |= (contents := read_contents(value)) is UNREADABLE
+            return None, [contents]
+        return "closed", ()
 
     def _split_zip_file(self, split: Callable[[Any], Parts], value: Any) -> Parts:
         """Each read of a member seeks first, so the offset of the archive's file is no progress."""
@@ -103,17 +110,6 @@ def _split_jax_array(array: Any) -> Parts:
         _jax_tokens[id(array)] = str(array.dtype), array.shape, array.weak_type, checksum
         weakref.finalize(array, _jax_tokens.pop, id(array))
     return _jax_tokens.get(id(array)), ()
-
-
-def _split_contents(read_contents: Callable[[Any], object], value: Any) -> Parts:
-    with contextlib.suppress(Exception):
-        return None, [read_contents(value)]
-    return "closed", ()
-
-
-def _split_own_fields(inherited_names: frozenset[str], value: Any) -> Parts:
-    """Read what the job's subclass of an exempt class adds to it."""
-    return None, [{n: v for n, v in get_fields(value).items() if n not in inherited_names}]
 
 
 def _split_with_lazy_properties(split: Callable[[Any], Parts], value: Any) -> Parts:
@@ -156,21 +152,3 @@ def _list_cache_names(library_bases: tuple[type, ...]) -> frozenset[str]:
         for name, member in vars(base).items()
         if type(member).__name__.strip("_") == "cached_property"
     )
-
-
-@functools.lru_cache(maxsize=4096)
-def _list_used_names(classes: tuple[type, ...]) -> frozenset[str]:
-    """Return the attribute names that occur in the methods of `classes`."""
-    names: set[str] = set()
-    pending = [member for cls in classes for member in vars(cls).values()]
-    for member in pending:
-        if type(member) is types.CodeType:
-            names.update(member.co_names)
-            pending += member.co_consts
-        elif type(member) is types.FunctionType:
-            pending += member.__code__, vars(member).get("__wrapped__")
-        elif type(member) is property:
-            pending += member.fget, member.fset
-        elif type(member) in (classmethod, staticmethod):
-            pending.append(member.__func__)
-    return frozenset(names)
