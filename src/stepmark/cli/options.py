@@ -163,6 +163,14 @@ def create_job_config(
             min=0, help="The step in that archive. Default: the newest.", rich_help_panel=RESUME
         ),
     ] = None,
+    trust_archive: Annotated[
+        bool,
+        Option(
+            "--trust-archive",
+            help="Let that archive's checkpoint name classes and functions, which then run.",
+            rich_help_panel=RESUME,
+        ),
+    ] = False,
     archive: Annotated[
         str | None,
         Option(
@@ -224,6 +232,7 @@ def create_job_config(
     return JobConfig(
         archive_url=from_archive,
         archive_step=from_step,
+        trust_archive=trust_archive,
         archive_destination=None if archive is None else parse_archive_url(archive),
         archive_seconds=archive_seconds,
         archive_timeout=archive_timeout,

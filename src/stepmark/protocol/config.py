@@ -35,6 +35,10 @@ class JobConfig(Struct, frozen=True, kw_only=True):
     archive_url: str | None = None
     archive_step: int | None = None
     """With archive_url, the checkpoint that the job is created from."""
+    trust_archive: bool = False
+    """Lets an imported checkpoint name any class or function. It is off because the resume would
+    run them: turn it on if nobody else can write to the archive. See journal/archive-trust.md.
+    """
     archive_destination: str | None = None
     archive_seconds: float = 3600.0
     archive_timeout: float = 3600.0

@@ -100,6 +100,8 @@ class ArchiveStatus(Struct, frozen=True):
     """The job has ended without a complete archive."""
     is_active: bool = True
     """False if the newest launch has no --archive."""
+    named_code: tuple[str, ...] = ()
+    """That of the newest checkpoint."""
 
     def describe_abandonment(self) -> str:
         is_conflict = self.error.endswith(OTHER_ARCHIVE_ADVICE)
@@ -176,7 +178,10 @@ class JobStatus(Struct, frozen=True, tag=True, tag_field="kind", kw_only=True):
         error = state.final_error if is_abandoned else error
         options = record.launch_options  # Those from an archive have no workers and no URL.
         is_active = not (options and options.workers) or bool(options.archive_destination)
-        archive = ArchiveStatus(state.url, state.step, age_seconds, error, is_abandoned, is_active)
+        named_code = newest.named_code if (newest := record.get_newest_checkpoint()) else ()
+        archive = ArchiveStatus(
+            state.url, state.step, age_seconds, error, is_abandoned, is_active, named_code
+        )
         return replace(
             self,
             archive=archive if state.url else None,

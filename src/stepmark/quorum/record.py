@@ -154,6 +154,8 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True):
     """The fingerprints of the program that wrote it."""
     input_fingerprint: dict[str, str] = field(default_factory=dict)
     """Empty if a format before version 4 did not keep it."""
+    named_code: tuple[str, ...] = ()
+    """The classes and functions for which a resume from its archive needs --trust-archive."""
 
     @property
     def is_verified(self) -> bool:
