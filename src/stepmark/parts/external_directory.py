@@ -5,8 +5,8 @@ import math
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -170,15 +170,22 @@ class _RemoteDirectory:
             self._filesystem = self._filesystem.fs
 
     def list_sizes(self, subdirectory: str = "") -> dict[str, int]:
-        """`ls` is the only listing call of fsspec that reports every error."""
+        """`ls` is the only listing call of fsspec that reports errors. That of s3fs misses some."""
+        from stepmark.data.files import s3_listing  # Its package is slow to import.
+
         prefix = f"{self._root}/{subdirectory}".rstrip("/") + "/"
         try:
-            listing = self._call_store(
-                "list", subdirectory, lambda: self._filesystem.ls(prefix, True)
-            )
+            if s3 := s3_listing.find_s3_filesystem(self._filesystem):
+                with self._describe_errors("list", subdirectory) as description:
+                    entries = s3_listing.list_prefix(s3, prefix, description, self._max_retries)
+                    sizes = {entry["name"]: entry["size"] for entry in entries}
+            else:
+                entries = self._call_store(
+                    "list", subdirectory, lambda: self._filesystem.ls(prefix, True)
+                )
+                sizes = {e["name"].removeprefix(prefix).rstrip("/"): e["size"] for e in entries}
         except FileNotFoundError:
             return {}
-        sizes = {e["name"].removeprefix(prefix).rstrip("/"): e["size"] for e in listing}
         sizes.pop("", None)  # The placeholder object of the directory itself.
         return sizes
 
@@ -275,9 +282,15 @@ class _RemoteDirectory:
             self._filesystem.mv(source, target)
 
     def _call_store(self, verb: str, name: str, function: Callable[[], ResultT]) -> ResultT:
+        with self._describe_errors(verb, name) as description:
+            return call_with_retries(function, description, max_retries=self._max_retries)
+
+    @contextmanager
+    def _describe_errors(self, verb: str, name: str) -> Iterator[str]:
+        """Yield a description of the operation, and add it to a permanent error."""
         description = f"cannot {verb} {self.url}/{name}"
         try:
-            return call_with_retries(function, description, max_retries=self._max_retries)
+            yield description
         except OSError as error:
             if is_permanent(error):
                 raise type(error)(f"{description}: {error}") from error

@@ -5,6 +5,7 @@ the prefix "a//" from "a/".
 """
 
 import functools
+import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -20,13 +21,16 @@ def find_s3_filesystem(filesystem: Any) -> Any:
     return filesystem if hasattr(filesystem, "call_s3") else None
 
 
-def list_prefix(filesystem: Any, path: str, description: str) -> Iterator[dict[str, Any]]:
+def list_prefix(
+    filesystem: Any, path: str, description: str, max_retries: float = math.inf
+) -> Iterator[dict[str, Any]]:
     """Yield entries like those of `ls`, with names relative to `path`, which ends with a slash."""
     bucket, prefix, _ = filesystem.split_path(path.rstrip("/"))
     prefix += path[len(path.rstrip("/")) + (not prefix) :]
     request = {"Bucket": bucket, "Prefix": prefix, "Delimiter": "/", **filesystem.req_kw}
+    fetch_page = functools.partial(_fetch_page, filesystem, request)
     while True:
-        page = call_with_retries(functools.partial(_fetch_page, filesystem, request), description)
+        page = call_with_retries(fetch_page, description, max_retries=max_retries)
         for item in page.get("Contents", []):
             yield item | {"name": item["Key"][len(prefix) :], "size": item["Size"], "type": "file"}
         for item in page.get("CommonPrefixes", []):
