@@ -41,7 +41,7 @@ class TensorCollectives:
         """
         if operation == ReduceOp.AVG:
             self.all_reduce(tensor, ReduceOp.SUM)
-            tensor /= self._group.world_size
+            self._divide_sum(tensor)
         elif operation not in _COMBINERS or (tensor.is_sparse and operation != ReduceOp.SUM):
             raise ValueError(f"{operation} of a {tensor.layout} tensor is not supported")
         elif tensor.is_sparse:
@@ -71,7 +71,7 @@ class TensorCollectives:
         _check_match(output, inputs[self._group.rank])
         if operation == ReduceOp.AVG:
             self.reduce_scatter(output, inputs, ReduceOp.SUM)
-            output /= self._group.world_size
+            self._divide_sum(output)
         elif operation not in _COMBINERS:
             raise ValueError(f"{operation} is not supported")
         elif operation == ReduceOp.SUM and output.dtype != torch.bool:
@@ -125,6 +125,11 @@ class TensorCollectives:
 
     def barrier(self) -> None:
         self._group.barrier(self._step, 0)
+
+    def _divide_sum(self, total: torch.Tensor) -> None:
+        """An average of integers is rounded toward zero, as by NCCL. Gloo refuses it."""
+        is_integer = not (total.is_floating_point() or total.is_complex())
+        total.div_(self._group.world_size, rounding_mode="trunc" if is_integer else None)
 
     def _gather_values(self, value: Any) -> list[Any]:
         return self._group.all_gather(value, self._step, 0)[0]
