@@ -63,7 +63,7 @@ class Collective:
     ) -> None:
         self.control = control
         self._links = links
-        self._rank = rank
+        self.rank = rank
         self.call = call
         self._is_folded = rank >= get_cube_size(world_size)
         self._fold_peer = get_fold_peer(rank, world_size)
@@ -91,9 +91,9 @@ class Collective:
                 return list(decode_value(self._swap_payload(peer_rank, None)))
             messages = messages + decode_value(self._swap_payload(peer_rank, None))
         for peer_rank in (*self._cube_peers, *fold_peers):
-            bit = peer_rank ^ self._rank
-            outgoing = [message for message in messages if (message[1] ^ self._rank) & bit]
-            messages = [message for message in messages if not (message[1] ^ self._rank) & bit]
+            bit = peer_rank ^ self.rank
+            outgoing = [message for message in messages if (message[1] ^ self.rank) & bit]
+            messages = [message for message in messages if not (message[1] ^ self.rank) & bit]
             payload = memoryview(encode_value(outgoing))
             if peer_rank == self._fold_peer:
                 self._transfer_payloads(peer_rank, payload, None)
@@ -133,7 +133,7 @@ class Collective:
         for peer_rank in self._cube_peers[:halving_count]:
             middle = (segment.start + segment.stop) // 2
             lower, upper = slice(segment.start, middle), slice(middle, segment.stop)
-            segment, peer_segment = (lower, upper) if self._rank < peer_rank else (upper, lower)
+            segment, peer_segment = (lower, upper) if self.rank < peer_rank else (upper, lower)
             add_from_peer(peer_rank, partial_sum[peer_segment], segment)
             splits.append((peer_rank, segment, peer_segment))
         for peer_rank in self._cube_peers[halving_count:]:

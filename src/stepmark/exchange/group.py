@@ -14,6 +14,7 @@ from stepmark.exchange.connector import Connector
 from stepmark.exchange.errors import ExchangeError
 from stepmark.exchange.link import CollectiveCall, Link
 from stepmark.exchange.listener import ExchangeListener
+from stepmark.exchange.scalars import sum_scalars
 from stepmark.exchange.topology import get_peer_ranks
 from stepmark.exchange.values import check_payload_size, decode_value, encode_value
 from stepmark.exchange.waiting import Waiter
@@ -97,14 +98,13 @@ class ExchangeGroup:
         """Return the sum as a new value of the same kind, with the same bits on every rank.
 
         Python ints are summed exactly. Arrays are summed in their own dtype, so fixed-width
-        integers wrap around as in NumPy. Every NaN in the sum is the default quiet NaN. With
-        may_overwrite, the sum of a contiguous value is computed in that value's memory.
+        integers wrap around as in NumPy. Every NaN in the sum is the default quiet NaN. Beside
+        other scalars, the Python int 0 is a zero of their type. With may_overwrite, the sum of a
+        contiguous value with at least one dimension is computed in that value's memory.
         """
         if type(value) is int:
-            payload = memoryview(encode_value(value))
-            with self._run_collective("all_reduce", step, control, dtype="int") as collective:
-                payload = collective.merge_payloads(payload, _add_integers)
-            return decode_value(payload), collective.control
+            with self._run_collective("all_reduce", step, control, shape=()) as collective:
+                return sum_scalars(collective, None, value), collective.control
 
         array_type, array = view_as_array(value) or (None, None)
         if array_type is None or array is None or array.dtype == np.bool_:
@@ -115,6 +115,9 @@ class ExchangeGroup:
             )
         check_payload_size(array.nbytes)
         source = flatten_array(array_type, array)
+        if not array.shape:
+            with self._run_collective("all_reduce", step, control, shape=()) as collective:
+                return sum_scalars(collective, array_type, source), collective.control
         with self._run_collective(
             "all_reduce", step, control, dtype=array_type.get_dtype_name(), shape=array.shape
         ) as collective:
@@ -201,10 +204,6 @@ class ExchangeGroup:
 def _check_index(name: str, value: object, limit: int) -> None:
     if not isinstance(value, int | np.integer) or not 0 <= value < limit:
         raise UsageError(f"{name} must be an integer from 0 to {limit - 1}, got {value!r}")
-
-
-def _add_integers(left: memoryview, right: memoryview) -> memoryview:
-    return memoryview(encode_value(decode_value(left) + decode_value(right)))
 
 
 def _concatenate_payloads(left: bytes | memoryview, right: bytes | memoryview) -> memoryview:

@@ -48,6 +48,17 @@ class CollectiveCall(msgspec.Struct, frozen=True, array_like=True):
         )
 
 
+def create_mismatch_error(
+    rank: int, call: CollectiveCall, peer_rank: int, peer_call: CollectiveCall
+) -> UsageError:
+    has_barrier = "barrier" in (call.kind, peer_call.kind)
+    return UsageError(
+        f"ranks must make the same collective calls: rank {rank} called {call}, "
+        f"but rank {peer_rank} called {peer_call}"
+        + ("; barrier() is worker.finish() or the end of a step" if has_barrier else "")
+    )
+
+
 class MessageHeader(msgspec.Struct, array_like=True):
     call: CollectiveCall
     control: int
@@ -138,12 +149,7 @@ class Link:
         yield from self._receive_into(memoryview(body))
         header = decode_body(bytes(body), checksum, _HEADER_DECODER)
         if header.call != call:
-            has_barrier = "barrier" in (call.kind, header.call.kind)
-            raise UsageError(
-                f"ranks must make the same collective calls: rank {self._rank} called {call}, "
-                f"but rank {self._peer_rank} called {header.call}"
-                + ("; barrier() is worker.finish() or the end of a step" if has_barrier else "")
-            )
+            raise create_mismatch_error(self._rank, call, self._peer_rank, header.call)
         if not 0 <= header.payload_bytes <= MAX_PAYLOAD_BYTES:
             raise ProtocolError(
                 f"payload of {header.payload_bytes} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}"

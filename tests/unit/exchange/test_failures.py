@@ -30,7 +30,8 @@ MISMATCHES = {
         ("all_reduce", (SMALL, 0), "float32"),
         ("all_reduce", (SMALL.view("i4"), 0), "int32"),
     ],
-    "scalar": [("all_reduce", (0, 0), "dtype=int"), ("all_reduce", (0.0, 0), "dtype=float64")],
+    "scalar": [("all_reduce", (1, 0), "dtype=int"), ("all_reduce", (0.0, 0), "dtype=float64")],
+    "zero": [("all_reduce", (0, 0), "shape=()"), ("all_reduce", (SMALL, 0), "(2, 3)")],
 }
 
 

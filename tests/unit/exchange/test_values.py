@@ -179,7 +179,6 @@ def test_returned_tensors_have_the_alignment_of_new_tensors(ranks):
     assert ranks.run_all(run_rank) == [{0}] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="all_reduce_refuses_empty_sum")
 def test_all_reduce_accepts_an_empty_sum_beside_floats():
     with LocalRanks(2) as pair:
         results = pair.connect_all().run_all(lambda g: g.all_reduce(sum([0.5] * g.rank), 0, 0))
