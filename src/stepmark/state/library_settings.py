@@ -35,6 +35,32 @@ def _create_error_setting(name: str, default: str) -> _Setting:
     )
 
 
+_PRECISION_KEYS = (
+    ("generic", "all"),
+    *(("mkldnn", operation) for operation in ("all", "matmul", "conv", "rnn")),
+    ("cuda", "matmul"),
+)
+"""Each key follows those from which it inherits its float32 precision."""
+
+
+def _get_precisions(torch: Any) -> str:
+    try:
+        matmul_precision = torch.get_float32_matmul_precision()
+    except RuntimeError:  # The job has set an fp32_precision that contradicts it.
+        matmul_precision = "mixed"
+    precisions = (torch._C._get_fp32_precision_getter(*key) for key in _PRECISION_KEYS)
+    return " ".join([matmul_precision, *precisions])
+
+
+def _set_precisions(torch: Any, value: str) -> None:
+    matmul_precision, *precisions = value.split()
+    if matmul_precision not in ("mixed", _get_precisions(torch).split()[0]):
+        torch.set_float32_matmul_precision(matmul_precision)
+    for key, precision in zip(_PRECISION_KEYS, precisions, strict=True):
+        if torch._C._get_fp32_precision_getter(*key) != precision:
+            torch._C._set_fp32_precision_setter(*key, precision)
+
+
 _SETTINGS = {
     "decimal.prec": _create_decimal_setting("prec", 28),
     "decimal.rounding": _create_decimal_setting("rounding", "ROUND_HALF_EVEN"),
@@ -47,6 +73,9 @@ _SETTINGS = {
         "float32",
         lambda torch: str(torch.get_default_dtype()).removeprefix("torch."),
         lambda torch, value: torch.set_default_dtype(vars(torch)[value]),
+    ),
+    "torch.float32_precision": _Setting(
+        "torch", "highest" + " none" * len(_PRECISION_KEYS), _get_precisions, _set_precisions
     ),
     "torch.grad_enabled": _Setting(
         "torch",
