@@ -24,6 +24,7 @@ from stepmark.worker.torch_settings import (
     copy_with_strides,
     disable_script_optimizer,
     get_dense_strides,
+    require_static_shapes,
 )
 from stepmark.worker.user_code import is_job_module
 
@@ -118,6 +119,7 @@ class Worker:
         if session.assignment.start_step is not None:
             prefault_state(state)  # Before the wait for the other ranks.
         disable_script_optimizer()
+        require_static_shapes(process_local)
         reshard_modules()
         program = "{args} {code}".format_map(session.assignment.environment)
         declarations = Declarations(tuple(process_local), covers_all=not save_variables)
