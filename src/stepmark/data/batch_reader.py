@@ -4,7 +4,6 @@ import threading
 from collections.abc import Callable, Iterator, Set
 from concurrent.futures import CancelledError
 from functools import partial
-from typing import Any
 
 import msgspec
 
@@ -12,7 +11,6 @@ from stepmark.data.batch import Batch
 from stepmark.data.cursor import Cursor
 from stepmark.data.generator_setters import observe_torch_setters
 from stepmark.data.global_draws import GENERATOR_NAMES, DrawMonitor, record_draws
-from stepmark.data.layout import IntArray
 from stepmark.data.order.streams import (
     Chunk,
     ReadSettings,
@@ -20,7 +18,9 @@ from stepmark.data.order.streams import (
     RecordStream,
     remove_skipped,
 )
-from stepmark.data.prefetch import Prefetcher
+from stepmark.data.prefetch import DEFAULT_DEPTH, Prefetcher
+from stepmark.data.record_copies import call_with_copy
+from stepmark.data.rules import get_rules_version
 from stepmark.data.source import UNKNOWN_STEP_COUNT
 from stepmark.data.tokenizer_lock import synchronize_tokenizers
 from stepmark.data.transforms import Transform, transform_chunk
@@ -35,9 +35,15 @@ class Schedule(msgspec.Struct, frozen=True):
     source: RecordSource
     settings: ReadSettings
     max_steps: int | None
-    prefetch: int
     transform: Transform | None
     transform_seed: int
+
+    def transform_chunk(self, chunk: Chunk, cancelled: threading.Event) -> Chunk:
+        if (transform := self.transform) is None:
+            return chunk
+        if self.source.has_user_code and get_rules_version() >= 3:
+            transform = partial(call_with_copy, transform)
+        return transform_chunk(transform, chunk, self.transform_seed, cancelled)
 
     def count_steps(self, cursor: Cursor) -> int:
         """Return the job's total number of steps if it continues at `cursor`, or an upper bound."""
@@ -51,8 +57,7 @@ class _Item(msgspec.Struct):
     """A prefetched batch, the stream's state after it, and the generators that changed."""
 
     epoch: int
-    ids: IntArray
-    records: Any
+    chunk: Chunk
     next_epoch: int
     stream_cursor: object
     is_last: bool
@@ -70,7 +75,11 @@ class BatchReader:
         self._next_epoch = start.epoch
         self._stream_cursor = start.stream
         self._is_synchronous = start.is_synchronous
-        has_user_code = schedule.transform is not None or schedule.source.has_user_code
+        prefetch, source = schedule.settings.prefetch, schedule.source
+        self._depth = (DEFAULT_DEPTH if source.is_pure else 0) if prefetch is None else prefetch
+        self._items_are_transformed = schedule.transform is not None and prefetch is not None
+        """Otherwise fetch_batch calls the transform, which then needs no check for draws."""
+        has_user_code = self._items_are_transformed or source.has_user_code
         self._watched_names = GENERATOR_NAMES if has_user_code else _NO_NAMES
         self._changed_names = GENERATOR_NAMES if start.is_synchronous else _NO_NAMES
         """Generators that are checked for each call of user code, instead of once per batch."""
@@ -89,7 +98,7 @@ class BatchReader:
             self._request_event.set()
         item = self._fetch_item()
         epoch = self._agree_on_progress(item.epoch, item.is_last)
-        return Batch(self.next_step - 1, epoch, item.ids, item.records)
+        return Batch(self.next_step - 1, epoch, item.chunk[0], item.chunk[2])
 
     def get_cursor(self) -> Cursor:
         schedule, start = self._schedule, self._start
@@ -135,19 +144,30 @@ class BatchReader:
         return stream, cancelled
 
     def _start_prefetcher(self, stream: RecordStream, cancelled: threading.Event) -> None:
-        depth = 0 if self._is_synchronous else self._schedule.prefetch
+        depth = 0 if self._is_synchronous else self._depth
+        needs_thread, sources = depth > 0, self._schedule.source.list_epoch_sources()
+        if get_rules_version() < 3 and not all(source.is_pure for source in sources):
+            depth = 0  # The job's loaders may share a dataset, which must not be read concurrently.
         items = self._generate_items(stream, self.next_step, cancelled)
-        self.prefetcher, self._cancelled = Prefetcher(items, depth, cancelled), cancelled
+        self.prefetcher = Prefetcher(items, depth, cancelled, needs_thread)
+        self._cancelled = cancelled
 
     def _fetch_item(self) -> _Item:
         """If a generator changed during a batch, compute it again to find out who drew."""
         while (item := self.prefetcher.fetch_item()).drawn_names:
             self.prefetcher.close()
-            if self.next_step == 0 or not self._schedule.prefetch:  # No step ran at the same time.
+            may_draw = self._items_are_transformed or self._schedule.source.may_draw
+            if self.next_step == 0 or (may_draw and not self._depth):  # No step ran meanwhile.
                 self._is_synchronous, self._changed_names = True, GENERATOR_NAMES
                 break
             self._changed_names |= item.drawn_names
             self._start_prefetcher(*self._create_stream())
+        if not self._items_are_transformed:
+            try:
+                item.chunk = self._schedule.transform_chunk(item.chunk, threading.Event())
+            except BaseException as error:
+                self.prefetcher.error = error  # The next call must not skip this batch.
+                raise
         self._advance_cursor(item)
         if item.drawn_names:
             self._start_prefetcher(*self._create_stream())
@@ -169,9 +189,8 @@ class BatchReader:
             chunk, drawn_names = self._read_monitored_chunk(stream, step, cancelled)
         else:
             chunk, drawn_names = self._read_chunk(stream, cancelled), _NO_NAMES
-        ids, _, records = chunk
         next_epoch, cursor = stream.get_epoch(), stream.get_cursor()
-        return _Item(epoch, ids, records, next_epoch, cursor, stream.is_exhausted(), drawn_names)
+        return _Item(epoch, chunk, next_epoch, cursor, stream.is_exhausted(), drawn_names)
 
     def _read_monitored_chunk(
         self, stream: RecordStream, step: int, cancelled: threading.Event
@@ -195,18 +214,16 @@ class BatchReader:
         chunk = stream.read_chunk(schedule.settings.batch_size)
         if schedule.settings.skip_malformed:
             chunk = remove_skipped(chunk)
-        if (transform := schedule.transform) is not None:
-            chunk = transform_chunk(transform, chunk, schedule.transform_seed, cancelled)
-        return chunk
+        return schedule.transform_chunk(chunk, cancelled) if self._items_are_transformed else chunk
 
     def _create_monitor(
         self, names: Set[str], step: int, wait_for_request: Callable[[float], bool]
     ) -> DrawMonitor:
         if self._watched_names:
             observe_torch_setters()
-            synchronize_tokenizers()
-        is_prefetched = self._schedule.prefetch > 0
-        return DrawMonitor(names, step, wait_for_request, self._is_synchronous, is_prefetched)
+            if self._depth:
+                synchronize_tokenizers()
+        return DrawMonitor(names, step, wait_for_request, self._is_synchronous, self._depth > 0)
 
     def _wait_for_request(self, step: int, cancelled: threading.Event, timeout: float) -> bool:
         if timeout:

@@ -5,7 +5,7 @@ journal/changed-input.md.
 """
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
@@ -29,7 +29,6 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
         skip_steps: The Loader's argument. `position` includes these steps.
         stream: The result of RecordStream.get_cursor.
         is_synchronous: User code draws from a global generator, so it must run between steps.
-        function_digest: Of the functions of generated datasets, if there are any.
         window_blocks: The window size of each dataset, which changed records may no longer imply.
     """
 
@@ -40,7 +39,6 @@ class Cursor(msgspec.Struct, frozen=True, omit_defaults=True):
     skip_steps: int = 0
     stream: Any = None
     is_synchronous: bool = False
-    function_digest: int | None = None
     window_blocks: list[int] = []
 
 
@@ -72,20 +70,6 @@ def decode_cursor(
     if cursor.step != step:
         raise MismatchError(f"the saved input cursor {cursor.step!r} does not match step {step}")
     return cursor
-
-
-def check_function_digest(cursor: Cursor, digests: list[int], accepted: Collection[str]) -> None:
-    """Compare only after a change of the program, because the digest may depend on the process.
-
-    Another version of Python has other bytecode.
-    """
-    is_compared = {"code", "args"} & {*accepted} and not {"dataset", "python"} & {*accepted}
-    if is_compared and cursor.function_digest not in (None, *digests):
-        raise MismatchError(
-            "the change of code or arguments has reached the function of a GeneratedDataset, so "
-            "its records may differ from the checkpoint's. With --allow-change dataset, the job "
-            "continues with the ids that remain in its epoch."
-        )
 
 
 def restore_windows(cursor: Cursor, source: RecordSource, settings: ReadSettings) -> Cursor:

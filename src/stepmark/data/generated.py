@@ -1,10 +1,7 @@
 """Datasets whose records come from a function of their ids."""
 
-import logging
-import os
-import threading
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
@@ -16,20 +13,17 @@ from stepmark.data.layout import (
     MAX_BLOCK_COUNT,
     DatasetLayout,
     IntArray,
-    RecordReader,
     compute_starts,
     divide_up,
 )
-from stepmark.errors import UsageError
+from stepmark.data.rules import get_rules_version
+from stepmark.errors import MismatchError, UsageError
 
 MAX_RECORD_COUNT = 2**40
 MAX_SHARD_COUNT = 2**22
 _MIN_BLOCK_RECORDS = 1024
-_LOCK_TIMEOUT_SECONDS = 10.0
-_LOCK_ATTEMPT_COUNT = 10
-"""The timeout is divided into attempts, so that a pause of the process uses up only one."""
 
-logger = logging.getLogger(__name__)
+_generated_datasets = weakref.WeakValueDictionary[int, "GeneratedDataset"]()
 
 
 @runtime_checkable
@@ -45,7 +39,7 @@ class Dataset(Protocol):
     def read_records(self, ids: IntArray) -> Any:
         """Return the records with these ids, in order. `ids` may be empty.
 
-        It runs in the prefetch thread, and its result must depend only on `ids`.
+        Its result must depend only on `ids`.
         """
 
 
@@ -53,7 +47,8 @@ class GeneratedDataset:
     """Records computed by `generate(ids)`, a pure vectorised function of an int64 array.
 
     Pass either `shard_sizes`, or `record_count` and optionally `shard_count`. `version` enters the
-    fingerprint, so it should name what the records depend on besides the job's code and arguments.
+    fingerprint: change it whenever the records change. Without one, a resume with other code or
+    arguments needs `--allow-change dataset`.
     """
 
     def __init__(
@@ -77,6 +72,7 @@ class GeneratedDataset:
         self._shard_sizes = _check_shard_sizes(shard_sizes)
         self._generate = generate
         self._version = version
+        _generated_datasets[id(self)] = self
 
     def get_shard_sizes(self) -> IntArray:
         return self._shard_sizes
@@ -88,8 +84,25 @@ class GeneratedDataset:
         return self._generate(ids)
 
 
-def list_functions(datasets: Iterable[Dataset]) -> list[object]:
-    return [dataset._generate for dataset in datasets if isinstance(dataset, GeneratedDataset)]
+def check_versions(datasets: Iterable[Dataset], accepted_changes: Collection[str]) -> None:
+    """Refuse a changed program unless a `version` states that the generated records are the same.
+
+    Each of `datasets` that is no GeneratedDataset may wrap any that this process has. Before
+    version 3 of the input rules, a `version` did not have to cover the code and arguments.
+    """
+    if "dataset" in accepted_changes or {"code", "args"}.isdisjoint(accepted_changes):
+        return
+    is_version_used = get_rules_version() >= 3
+    for dataset in datasets:
+        candidates = [dataset] if isinstance(dataset, GeneratedDataset) else None
+        for generated in candidates or _generated_datasets.values():
+            if not (generated._version and is_version_used):
+                advice = ' Later changes do not need it with GeneratedDataset(..., version="1").'
+                raise MismatchError(
+                    "a change of code or arguments may change the records of a GeneratedDataset. "
+                    "With --allow-change dataset, the job continues with the ids that remain in "
+                    f"its epoch.{advice if is_version_used else ''}"
+                )
 
 
 def _check_shard_sizes(shard_sizes: Sequence[int] | IntArray) -> IntArray:
@@ -115,6 +128,10 @@ def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS
     block_starts = np.arange(first_blocks[-1] + 1) * block_records
     block_starts[:-1] += np.repeat((shard_starts - first_blocks * block_records)[:-1], block_counts)
     block_starts[-1] = record_count
+
+    def read_records(ids: IntArray, segments: object) -> Any:
+        return call_user_code(dataset.read_records, ids.copy())
+
     return DatasetLayout(
         fingerprint=(
             f"{dataset.get_fingerprint()}: {record_count} records in {len(sizes)} shards, "
@@ -122,48 +139,5 @@ def compute_layout(dataset: Dataset, min_block_records: int = _MIN_BLOCK_RECORDS
         ),
         block_starts=block_starts,
         block_bytes=0,
-        create_reader=lambda cancelled: _create_reader(dataset),
+        create_reader=lambda cancelled: read_records,
     )
-
-
-class _SharedReader:
-    """Serializes the reads of a dataset, because two loaders would race on its file offset."""
-
-    def __init__(self, dataset: Dataset) -> None:
-        self._dataset = dataset
-        self._lock = threading.RLock()
-        self._process_id = os.getpid()
-        self._has_timed_out = False
-
-    def read_records(self, ids: IntArray) -> Any:
-        is_locked = self._acquire_lock()
-        try:
-            return self._dataset.read_records(ids)
-        finally:
-            if is_locked:
-                self._lock.release()
-
-    def _acquire_lock(self) -> bool:
-        """The owner thread may be absent after a fork, or blocked on a lock of the caller."""
-        if self._has_timed_out or os.getpid() != self._process_id:
-            return False
-        timeout = _LOCK_TIMEOUT_SECONDS / _LOCK_ATTEMPT_COUNT
-        if any(self._lock.acquire(timeout=timeout) for _ in range(_LOCK_ATTEMPT_COUNT)):
-            return True
-        self._has_timed_out = True
-        logger.warning(
-            "a loader has waited %g s for another loader's call of %s.read_records, so their calls "
-            "now run concurrently. Unless it is thread-safe, create a dataset for each loader.",
-            _LOCK_TIMEOUT_SECONDS,
-            type(self._dataset).__name__,
-        )
-        return False
-
-
-_shared_readers = weakref.WeakValueDictionary[tuple[int, int], _SharedReader]()
-"""By process id and dataset id."""
-
-
-def _create_reader(dataset: Dataset) -> RecordReader:
-    reader = _shared_readers.setdefault((os.getpid(), id(dataset)), _SharedReader(dataset))
-    return lambda ids, segments: call_user_code(reader.read_records, ids.copy())

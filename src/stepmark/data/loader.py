@@ -17,17 +17,12 @@ from stepmark.data.compositions import (
     check_dataset,
     list_inner_datasets,
 )
-from stepmark.data.cursor import (
-    Cursor,
-    adapt_cursor,
-    check_function_digest,
-    decode_cursor,
-    restore_windows,
-)
-from stepmark.data.function_digest import compute_function_digests
-from stepmark.data.generated import list_functions
-from stepmark.data.opening import check_packing_options, open_source
+from stepmark.data.cursor import Cursor, adapt_cursor, decode_cursor, restore_windows
+from stepmark.data.generated import check_versions
+from stepmark.data.opening import check_packing_options, has_user_code, open_source
 from stepmark.data.order.streams import Position, ReadSettings, RecordSource
+from stepmark.data.prefetch import DEFAULT_DEPTH
+from stepmark.data.rules import get_rules_version
 from stepmark.data.shares import compare_listings, compare_shares
 from stepmark.data.source import InputContext
 from stepmark.data.transforms import Transform
@@ -50,12 +45,15 @@ class Loader:
         batch_size: Records per rank and step.
         seed: Keys the shuffle and the transform's generator.
         epochs: Passes over the dataset. None repeats it until `max_steps` or worker.finish().
-        prefetch: Batches that a background thread keeps ready; 0 reads in the calling thread.
+        prefetch: Batches that a background thread keeps ready; 0 reads in the calling thread. By
+            default, only the built-in datasets are read ahead. A positive number also moves
+            `transform`, `tokenize` and your own dataset to that thread, so they must share no
+            mutable object with the steps or with another loader.
         shuffle: If False, each rank reads one consecutive range of ids.
-        transform: Called in prefetch as transform(record, rng), where `rng` is keyed by (seed,
-            epoch, record id). `Batch.records` is then the list of its results. If it draws from a
-            global generator for the first batch, nothing is prefetched.
+        transform: Called as transform(record, rng), where `rng` is keyed by (seed, epoch, record
+            id). `Batch.records` is then the list of its results.
         skip_steps: Steps of the data order to omit at the start. `Batch.step` still starts at 0.
+            These are another job's first steps only if it had the same number of workers.
         max_steps: An upper limit on the step count.
         shuffle_blocks: Blocks whose records are mixed in memory. The default is 4 to 64, chosen
             to fit in 32 MiB.
@@ -69,7 +67,7 @@ class Loader:
         batch_size: int,
         seed: int = 0,
         epochs: int | None = 1,
-        prefetch: int = 8,
+        prefetch: int | None = None,
         shuffle: bool = True,
         transform: Transform | None = None,
         skip_steps: int = 0,
@@ -85,7 +83,9 @@ class Loader:
         self._batch_size = check_integer("batch_size", batch_size, 1)
         self._seed = check_integer("seed", seed, -(2**63), 2**128 - 1)
         self._epochs = None if epochs is None else check_integer("epochs", epochs, 1)
-        self._prefetch = check_integer("prefetch", prefetch, 0, MAX_PREFETCH)
+        self._prefetch = (
+            None if prefetch is None else check_integer("prefetch", prefetch, 0, MAX_PREFETCH)
+        )
         self._shuffle = bool(shuffle)
         self._transform = transform
         self._skip_steps = check_integer("skip_steps", skip_steps, 0)
@@ -96,7 +96,6 @@ class Loader:
         self._skip_malformed = bool(skip_malformed)
         check_packing_options(dataset, epochs, skip_steps)
         self._schedule: Schedule | None = None
-        self._function_digests: list[int] = []
         self._reader: BatchReader | None = None
         self._is_started = False
         self._batch: Batch | None = None
@@ -147,8 +146,6 @@ class Loader:
         return self._reader.prefetcher.ready_count if self._reader and self._is_started else 0
 
     def open(self, context: InputContext) -> None:
-        if functions := list_functions(list_inner_datasets(self._dataset)):
-            self._function_digests = compute_function_digests(functions, context.is_job_module)
         self._schedule = self._create_schedule(context)
 
     def get_fingerprint(self) -> dict[str, str]:
@@ -174,10 +171,10 @@ class Loader:
             )
         self.close()
         saved = decode_cursor(cursor, step, source, settings, self.get_fingerprint())
-        check_function_digest(saved, self._function_digests, settings.context.accepted_changes)
+        if cursor is not None:
+            datasets = filter(has_user_code, list_inner_datasets(self._dataset))
+            check_versions(datasets, settings.context.accepted_changes)
         saved = restore_windows(saved, source, settings)
-        function_digest = next(iter(self._function_digests), None)
-        saved = msgspec.structs.replace(saved, function_digest=function_digest)
         self._reader = BatchReader(
             schedule, adapt_cursor(saved, source, settings, self._skip_steps)
         )
@@ -220,14 +217,13 @@ class Loader:
             self._epochs,
             self._skip_malformed,
             self._transform is not None or isinstance(self._dataset, MixedDataset | PackedDataset),
+            DEFAULT_DEPTH if self._prefetch is None and get_rules_version() < 3 else self._prefetch,
         )
         source = open_source(self._dataset, settings)
         # A cursor includes the skipped steps, in the batches and epochs of their time.
         if context.saved_fingerprint.get("skip_steps") != str(self._skip_steps):
             self._check_skip_steps(source)
-        return Schedule(
-            source, settings, self._max_steps, self._prefetch, self._transform, self._seed
-        )
+        return Schedule(source, settings, self._max_steps, self._transform, self._seed)
 
     def _check_skip_steps(self, source: RecordSource) -> None:
         total = self._epochs and source.count_steps(Position(), self._epochs)

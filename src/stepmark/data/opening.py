@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from stepmark.data.compositions import AnyDataset, MixedDataset, PackedDataset
 from stepmark.data.formats.file_dataset import FileDataset, omitted_details
+from stepmark.data.generated import Dataset, GeneratedDataset
 from stepmark.data.order.mixing import MixedSource
 from stepmark.data.order.packing import PackedSource
 from stepmark.data.order.permutation import derive_key
@@ -37,8 +38,8 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
         return PackedSource(dataset, _open_mix(dataset.documents, settings))
     if isinstance(dataset, MixedDataset):
         return _open_mix(dataset, settings)
-    has_user_code = not isinstance(dataset, FileDataset) or _has_overrides(dataset)
-    if isinstance(dataset, FileDataset) and not has_user_code:
+    is_user_code = has_user_code(dataset)
+    if isinstance(dataset, FileDataset) and not is_user_code:
         layout = dataset.open(settings.context)
     else:
         layout = open_user_dataset(dataset, settings.context)
@@ -49,11 +50,14 @@ def open_source(dataset: AnyDataset, settings: ReadSettings) -> RecordSource:
         used_versions.add(settings.context.sampler_version)
     if layout.record_count == 0:
         raise DataError(f"the dataset has no records ({layout.fingerprint})")
-    return EpochSource(layout, settings, has_user_code)
+    is_pure = not is_user_code or type(dataset) is GeneratedDataset
+    return EpochSource(layout, settings, is_user_code, is_pure)
 
 
-def _has_overrides(dataset: FileDataset[object]) -> bool:
-    """A subclass that overrides a method of the Dataset protocol is read like a wrapper."""
+def has_user_code(dataset: Dataset) -> bool:
+    """A file dataset that overrides a method of the Dataset protocol is read like a wrapper."""
+    if not isinstance(dataset, FileDataset):
+        return True
     names = [
         name
         for name in ("get_shard_sizes", "get_fingerprint", "read_records")

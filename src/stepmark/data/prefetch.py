@@ -7,6 +7,7 @@ from typing import Generic, TypeVar
 
 ItemT = TypeVar("ItemT")
 
+DEFAULT_DEPTH = 8
 # A thread that is blocked in I/O or user code for longer is left to exit by itself.
 _JOIN_TIMEOUT_SECONDS = 0.1
 
@@ -14,19 +15,26 @@ _JOIN_TIMEOUT_SECONDS = 0.1
 class Prefetcher(Generic[ItemT]):
     """Keeps up to `depth` items ready. With a depth of 0, fetch_item computes each item itself.
 
+    With `needs_thread`, it waits for a thread to do that instead.
     An exception from the iterator is raised at its position in the sequence, and by every later
     fetch_item call.
     """
 
-    def __init__(self, items: Iterator[ItemT], depth: int, cancelled: threading.Event) -> None:
+    def __init__(
+        self,
+        items: Iterator[ItemT],
+        depth: int,
+        cancelled: threading.Event,
+        needs_thread: bool = False,
+    ) -> None:
         self._items = items
         self._cancelled = cancelled
-        self._error: BaseException | None = None
+        self.error: BaseException | None = None
         # SimpleQueue is implemented in C, so the consumer never waits for a Python-level lock.
         self._results: SimpleQueue[ItemT | BaseException] = SimpleQueue()
         self._requests: SimpleQueue[None] = SimpleQueue()
         self._thread: threading.Thread | None = None
-        if depth:
+        if depth or needs_thread:
             for _ in range(depth):
                 self._requests.put(None)
             self._thread = threading.Thread(
@@ -40,23 +48,24 @@ class Prefetcher(Generic[ItemT]):
 
     def fetch_item(self) -> ItemT:
         """Return the next item. The caller must not read past the end of the iterator."""
-        if self._error is not None:
-            raise self._error
+        if self.error is not None:
+            raise self.error
         if self._thread is None:
             self._produce_item()
+        else:
+            self._requests.put(None)
         result = self._results.get()
         if isinstance(result, BaseException):
-            self._error = result
+            self.error = result
             raise result
-        if self._thread is not None:
-            self._requests.put(None)
         return result
 
     def close(self) -> None:
         self._cancelled.set()
         if self._thread is not None:
             self._requests.put(None)
-            self._thread.join(_JOIN_TIMEOUT_SECONDS)
+            if self._thread is not threading.current_thread():  # It may run the garbage collector.
+                self._thread.join(_JOIN_TIMEOUT_SECONDS)
 
     def _run_thread(self) -> None:
         while True:

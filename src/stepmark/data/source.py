@@ -7,7 +7,6 @@ from typing import Protocol, TypeVar
 
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.quorum.file_lists import FileList, ListingProbe, ListingTotals
-from stepmark.state.sources import is_installed_module
 
 BatchT = TypeVar("BatchT", covariant=True)
 
@@ -49,7 +48,6 @@ class InputContext:
         create_origin_finder: Its result is valid until the state changes.
         job_ranks: The job's rank for each `rank`, if only some of its ranks take part.
         file_lists: None outside a worker.
-        is_job_module: Tells the job's modules from libraries, by their names.
         is_own_checkpoint: This launch has committed the checkpoint.
     """
 
@@ -69,7 +67,6 @@ class InputContext:
     create_origin_finder: Callable[[], FindOrigin] | None = None
     job_ranks: tuple[int, ...] = ()
     file_lists: FileListStore | None = None
-    is_job_module: Callable[[str], bool] = lambda name: not is_installed_module(name)
     is_own_checkpoint: bool = False
 
 

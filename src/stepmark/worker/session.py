@@ -33,7 +33,6 @@ from stepmark.worker.hashers import StepHashers
 from stepmark.worker.machine import WorkerMachine
 from stepmark.worker.program import Program
 from stepmark.worker.step_timer import StepTimer
-from stepmark.worker.user_code import is_job_module
 from stepmark.worker.waits import GatingWaiter, close_gate
 
 ResultT = TypeVar("ResultT")
@@ -110,7 +109,6 @@ class Session:
             saved_dataset=assignment.input_fingerprint.get("dataset", ""),
             is_recovery=assignment.has_file_lists,
             file_lists=self._file_lists,
-            is_job_module=is_job_module,
             is_own_checkpoint=assignment.is_recovery,
         )
 

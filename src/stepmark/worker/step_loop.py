@@ -11,6 +11,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from stepmark.data.batch import Batch
+from stepmark.data.index.written_files import record_loop_boundary
 from stepmark.data.loader import Loader
 from stepmark.data.rules import describe_rules_version
 from stepmark.data.source import BatchSource, InputContext
@@ -111,6 +112,7 @@ class StepLoop(Generic[BatchT]):
         check_lost_variables(session, self._state)
         self._replay.check_restored_state()
         session.cleanup.enter_context(disable_persistent_workers())
+        record_loop_boundary()
         machine.start_stepping(len(self._replay.reference_steps))
         start_time, overlaps_checkpoint = time.perf_counter(), False
         is_first_step = True
@@ -146,6 +148,7 @@ class StepLoop(Generic[BatchT]):
             start_time, overlaps_checkpoint = end_time, machine.is_uploading()
         self._execute_actions(machine.commit_final_checkpoint())
         self._source.close()
+        record_loop_boundary()
         session.set_activity("finishing")
 
     def _execute_actions(self, actions: Iterator[WorkerAction]) -> None:

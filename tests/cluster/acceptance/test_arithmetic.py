@@ -12,7 +12,7 @@ if os.environ.get("OTHER_KERNEL"):
 
 
 def train(worker):
-    dataset = stepmark.GeneratedDataset(lambda ids: ids, record_count=2, shard_count=1)
+    dataset = stepmark.GeneratedDataset(lambda ids: ids, record_count=2, version="1")
     for _ in worker.steps({}, stepmark.Loader(dataset, batch_size=1)):
         pass
 """

@@ -19,7 +19,7 @@ def depend_on_process(worker):
     state = {"model": {"weights": np.zeros(4), "bias": 0}, "count": 0}
     # The function names no value that differs, so only the replay check can notice its records.
     dataset = stepmark.GeneratedDataset(
-        lambda ids: ids + os.getpid() * (worker.args == ["batch"]), record_count=24
+        lambda ids: ids + os.getpid() * (worker.args == ["batch"]), version="1", record_count=24
     )
     keys = ["model/bias"] if defect == "excluded" else []
     for batch in worker.steps(state, stepmark.Loader(dataset, 1), unverified_keys=keys):

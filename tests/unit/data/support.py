@@ -115,6 +115,7 @@ def record_read_sizes():
 
 def simulate_process_restart():
     indexing.active_indexes.clear()
+    indexing.used_credentials.clear()
 
 
 def read_batches(loader, first_step=0):

@@ -1,10 +1,10 @@
 """A resume with other input applies each remaining record once, or is refused."""
 
 import json
-import sys
 from collections import Counter
 from dataclasses import dataclass, replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -17,7 +17,6 @@ from tests.unit.data.support import ThreadGroup, simulate_process_restart
 from tests.unit.data.test_compositions import create_documents, create_numbers, property_settings
 
 REFUSAL = "would skip some records and repeat others.*--allow-change order: it starts epoch"
-STORED_DIGESTS = Path(__file__).parents[2] / "fixtures/function_digests_7c01453.json"
 
 
 @dataclass
@@ -223,159 +222,47 @@ def test_longer_records_in_the_same_blocks_continue_the_epoch(tmp_path, is_mixed
     assert counts == count_range(400)
 
 
-GENERATOR_SOURCE = """
-import argparse, functools
-import numpy as np
-
-args = argparse.Namespace(seed=1, epochs=2)
-config = {"scale": 3, "max_steps": 4}
-TABLE = np.full(100, 5)
-T = 6  # It is also an attribute of arrays.
+def wrap_dataset(inner):
+    """The result calls `inner` only to read, and its fingerprint omits that of `inner`."""
+    return SimpleNamespace(
+        get_shard_sizes=lambda: [100], get_fingerprint=str, read_records=inner.read_records
+    )
 
 
-class Labels:
-    def __init__(self):
-        self.offset = 7
-
-    def add_offset(self, ids, options):
-        return ids + self.offset + options.seed + 8
-
-
-def generate(labels, factor, ids):
-    'Version 1'
-    values = [labels.add_offset(id, args) * config["scale"] for id in ids]
-    return np.array(values).T * factor + TABLE[ids]
-
-
-function = functools.partial(generate, Labels(), 9)
-"""
-
-
-def create_generated_mix(source):
-    namespace = {"__name__": "generator_job"}
-    exec(source, namespace)
-    return MixedDataset([GeneratedDataset(namespace["function"], record_count=100)], [1])
-
-
+@pytest.mark.parametrize("change", ["code", "args"])
 @pytest.mark.parametrize(
-    "old", ["seed=1", 'scale": 3', "100, 5", "offset = 7", "seed + 8", "Labels(), 9"]
+    "compose", [lambda inner: inner, lambda inner: MixedDataset([inner], [1]), wrap_dataset]
 )
-def test_edit_that_reaches_the_function_of_a_generated_dataset_is_refused(old):
+def test_changed_program_must_confirm_a_generated_dataset(change, compose):
+    job, table = Job(world_size=1), np.arange(-1_234_500, 3_000_000)
+    dataset = compose(GeneratedDataset(lambda ids: table[ids + 1_234_500], record_count=100))
+    counts = job.run_steps(dataset, 5, [change], max_steps=2, shuffle=False)
+    table[1_234_599] = 500
+    with pytest.raises(MismatchError, match=r'--allow-change dataset.*version="1"'):
+        job.run_steps(dataset, 5, [change], shuffle=False)
+    counts += job.run_steps(dataset, 5, [change, "dataset"], max_steps=4, shuffle=False)
+    counts += job.run_steps(dataset, 5, shuffle=False)
+    assert counts == Counter([*range(99), 500])
+
+
+@pytest.mark.parametrize("kind", ["scratch tensor", "paths"])
+def test_version_confirms_a_generated_dataset(kind):
+    def create_dataset(launch):
+        value = np.array([f"launch{launch}/7"], object)
+        if kind == "scratch tensor":
+            value = pytest.importorskip("torch").full([1, 2**19], launch)
+        return GeneratedDataset(lambda ids: ids * len(value), record_count=100, version="1")
+
     job = Job(world_size=1)
-    job.run_steps(create_generated_mix(GENERATOR_SOURCE), 5, max_steps=2)
-    dataset = create_generated_mix(GENERATOR_SOURCE.replace(old, f"{old}0"))
+    counts = job.run_steps(create_dataset(1), 5, max_steps=2)
+    assert counts + job.run_steps(create_dataset(2), 5, ["code", "args"]) == count_range(100)
+
+
+def test_version_does_not_cover_the_code_of_a_stored_job(monkeypatch):
+    monkeypatch.setenv("STEPMARK_RULES_VERSION", "2")
+    job, dataset = Job(world_size=1), GeneratedDataset(np.copy, record_count=100, version="1")
+    counts = job.run_steps(dataset, 5, max_steps=2)
+    job.cursors[0]["function_digest"] = 1
     with pytest.raises(MismatchError, match="--allow-change dataset"):
         job.run_steps(dataset, 5, ["code"])
-    job.run_steps(dataset, 5, ["code", "dataset"], max_steps=4)
-    job.run_steps(dataset, 5, ["args"])
-    assert job.step == 20
-
-
-def test_edit_that_does_not_reach_the_function_of_a_generated_dataset_is_accepted():
-    job, source = Job(world_size=1), f"\n\n{GENERATOR_SOURCE}"
-    job.run_steps(create_generated_mix(GENERATOR_SOURCE), 5, max_steps=2)
-    for old in ("epochs=2", 'max_steps": 4', "T = 6", "Version 1"):
-        source = source.replace(old, f"{old}0")
-    job.run_steps(create_generated_mix(source), 5, ["code", "args"])
-    assert job.step == 20
-
-
-@pytest.mark.parametrize("row_count", [100, 200_000])
-@pytest.mark.parametrize(
-    "expression",
-    [
-        "pandas.DataFrame({'key': keys, 'name': keys.astype(str)})",
-        "pandas.Series(keys, index=keys / 2)",
-        "pandas.array(keys, 'Int64')",
-        "numpy.array(keys.astype(str), object).reshape(100, -1).T",
-        "numpy.array([keys[:10], keys[10:]], object)",
-        "datasets.Dataset.from_dict({'key': keys}).with_transform(lambda _: 1 / 0)",
-        "datasets.Dataset.from_dict({'key': numpy.sort(keys)}).select(keys)",
-        "pyarrow.table({'key': keys})",
-        "pyarrow.chunked_array([keys[:50], keys[50:]])",
-        "torch.from_numpy(keys).reshape(100, -1).T",
-        "torch.from_numpy(keys.repeat(4).astype('uint16'))",
-        "torch.from_numpy(keys).bfloat16().expand(2**20, -1)",
-    ],
-)
-def test_generated_dataset_is_refused_only_if_its_table_has_changed(expression, row_count):
-    def create_dataset(seed):
-        return create_generated_mix(
-            f"import numpy, {expression.partition('.')[0]}\n"
-            f"keys = numpy.random.default_rng({seed}).permutation({row_count})\n"
-            f"table = {expression}\n"
-            "function = lambda ids: ids % len(table)"
-        )
-
-    job = Job(world_size=1)
-    job.run_steps(create_dataset(0), 5, max_steps=2)
-    with pytest.raises(MismatchError, match="--allow-change dataset"):
-        job.run_steps(create_dataset(1), 5, ["args"])
-    job.run_steps(create_dataset(0), 5, ["args"])
-    assert job.step == 20
-
-
-def test_large_object_array_does_not_hide_a_changed_setting():
-    source = (
-        "import numpy, types\nargs = types.SimpleNamespace(seed={})\n"
-        "table = numpy.array([[0] * (100 + i % 7) for i in range(1000)], object)\n"
-        "get_seed = lambda: args.seed\n"
-        "function = lambda ids: ids % len(table) + get_seed()"
-    )
-    job = Job(world_size=1)
-    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
-    with pytest.raises(MismatchError, match="--allow-change dataset"):
-        job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
-    job.run_steps(create_generated_mix(source.format(1)), 5, ["args"])
-    assert job.step == 20
-
-
-def test_changed_table_is_refused_if_the_function_modifies_it_in_place():
-    source = (
-        "import numpy\ntable = numpy.arange(1000) + {}\n"
-        "function = lambda ids: table.clip(0, 50, out=table)[ids]"
-    )
-    job = Job(world_size=1)
-    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
-    with pytest.raises(MismatchError, match="--allow-change dataset"):
-        job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
-    job.run_steps(create_generated_mix(source.format(1)), 5, ["args"])
-    assert job.step == 20
-
-
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="scratch_tensor_refuses_extension")
-def test_contents_of_a_scratch_tensor_may_change():
-    source = (
-        "import torch\nbuffer = torch.full([2**19], {})\n"
-        "function = lambda ids: buffer.zero_()[ids].tolist()"
-    )
-    job = Job(world_size=1)
-    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
-    job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
-    assert job.step == 20
-
-
-@pytest.mark.xfail(
-    strict=True, raises=MismatchError, reason="object_array_of_paths_refuses_extension"
-)
-def test_directory_in_an_object_array_of_paths_may_change():
-    source = (
-        "import numpy\npaths = numpy.array(['launch{}/7'], object)\n"
-        "function = lambda ids: ids + int(paths[0][-1])"
-    )
-    job = Job(world_size=1)
-    job.run_steps(create_generated_mix(source.format(1)), 5, max_steps=2)
-    job.run_steps(create_generated_mix(source.format(2)), 5, ["args"])
-    assert job.step == 20
-
-
-@pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the digests cover 3.11's bytecode")
-@pytest.mark.parametrize(("source", "digest"), json.loads(STORED_DIGESTS.read_text()).items())
-def test_stored_function_digest_is_accepted_only_for_its_function(source, digest):
-    job = Job(world_size=1)
-    job.run_steps(create_generated_mix(source), 5, max_steps=2)
-    job.cursors[0]["function_digest"] = digest
-    with pytest.raises(MismatchError, match="--allow-change dataset"):
-        job.run_steps(create_generated_mix(f"{source} + 1"), 5, ["code"])
-    job.run_steps(create_generated_mix(source), 5, ["args"])
-    assert job.step == 20
+    assert counts + job.run_steps(dataset, 5, ["code", "dataset"]) == count_range(100)

@@ -3,6 +3,7 @@
 import pickle
 import random
 import threading
+import time
 from collections import Counter
 from contextlib import suppress
 
@@ -11,6 +12,7 @@ import pytest
 
 from stepmark.data import GeneratedDataset, JsonlDataset, Loader, PackedDataset
 from stepmark.data.generator_setters import observe_setters
+from stepmark.data.global_draws import GENERATOR_NAMES, record_draws
 from stepmark.errors import UsageError
 from tests.unit.data.support import create_context, write_jsonl_shards
 from tests.unit.state.helpers import restore_state, take_snapshot
@@ -34,9 +36,13 @@ def draw_number(request):
     return request.param
 
 
-def open_loader(directory, generate=np.ndarray.tolist, **options):
+def open_loader(directory, generate=np.ndarray.tolist, prefetch=8, **options):
     loader = Loader(
-        GeneratedDataset(generate, record_count=STEP_COUNT), 1, shuffle=False, **options
+        GeneratedDataset(generate, record_count=STEP_COUNT),
+        1,
+        shuffle=False,
+        prefetch=prefetch,
+        **options,
     )
     loader.open(create_context(directory))
     return loader
@@ -163,7 +169,7 @@ def test_late_draw_is_refused_although_the_steps_use_that_generator(
         run_steps(open_loader(tmp_path, **options), 0, None, steps.run_step)
 
 
-@pytest.mark.parametrize("prefetch", [0, 8])
+@pytest.mark.parametrize("prefetch", [None, 0, 8])
 def test_late_draw_of_a_tokenizer_is_refused(tmp_path, draw_number, prefetch):
     def crop_long_document(record):
         return [int(10 * draw_number())] if record["id"] == 90 else [1]
@@ -238,11 +244,13 @@ def test_tokenizer_that_seeds_a_global_generator_is_refused(tmp_path, seed_gener
         return [1]
 
     seed_generator(0)
-    expected = take_snapshot({})
     packed = PackedDataset(JsonlDataset(write_jsonl_shards(tmp_path, [99])), 4, augment_document)
-    with pytest.raises(UsageError, match="tokenize seeded, restored or drew from the global"):
+    with (
+        record_draws(GENERATOR_NAMES) as changed_names,
+        pytest.raises(UsageError, match="tokenize seeded, restored or drew from the global"),
+    ):
         list(Loader(packed, 10, epochs=None, max_steps=5, shuffle=False))
-    assert take_snapshot({}) == expected
+    assert not changed_names
 
 
 def draw_and_restore_random():
@@ -303,6 +311,18 @@ def test_transform_that_restores_a_generator_runs_between_steps(tmp_path, draw_a
     assert all(records == [next_number] for records, next_number in results)
 
 
+def test_late_restore_runs_between_steps_by_default(draw_and_restore):
+    def add_noise(record, _rng):
+        return draw_and_restore() if record >= 2 else None
+
+    seed_torch(0)
+    dataset = GeneratedDataset(list, record_count=STEP_COUNT)
+    for batch in Loader(dataset, 1, shuffle=False, transform=add_noise):
+        assert batch.records == [draw_and_restore() if batch.step >= 2 else None]
+        time.sleep(0.01)  # Another thread would transform the later records.
+        random.random(), np.random.rand(), draw_from_torch()
+
+
 def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_restore, request):
     if draw_and_restore is draw_and_restore_torch_generator:
         # After a seed that an earlier test has set through a method, every method call is traced.
@@ -318,7 +338,7 @@ def test_first_restore_in_a_later_batch_needs_prefetch_0(tmp_path, draw_and_rest
     assert results[4][0] == [draw_and_restore()]
 
 
-@pytest.mark.parametrize("prefetch", [0, 8])
+@pytest.mark.parametrize("prefetch", [None, 0, 8])
 @pytest.mark.parametrize("first_id", [0, 70])
 def test_draw_of_a_packed_dataset_is_refused(draw_number, prefetch, first_id):
     def create_documents(ids):

@@ -11,8 +11,8 @@ import msgspec
 import pytest
 
 from stepmark.data import JsonlDataset
-from stepmark.data.index import indexing, spare_copies
-from stepmark.errors import DataError
+from stepmark.data.index import indexing, spare_copies, written_files
+from stepmark.errors import DataError, UsageError
 from stepmark.quorum.file_lists import ListingTotals
 from tests.unit.data.support import (
     MemoryFileLists,
@@ -270,13 +270,47 @@ def test_rewritten_dataset_has_an_added_shard_outside_a_worker(tmp_path, monkeyp
         assert write_and_read_shards(tmp_path, None, values) == values
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewritten_dataset_omits_new_shards")
-def test_recovery_does_not_omit_a_shard_that_the_job_has_added(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_recovery", [False, True])
+def test_shard_that_a_step_adds_to_files_of_the_job_is_refused(tmp_path, monkeypatch, is_recovery):
     monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
     file_lists = MemoryFileLists()
     write_and_read_shards(tmp_path, file_lists, [1])
-    simulate_process_restart()
-    assert write_and_read_shards(tmp_path, file_lists, [20, 30]) == [20, 30]
+    monkeypatch.setattr(written_files, "_loop_times", [math.inf], raising=False)
+    assert write_and_read_shards(tmp_path, file_lists, []) == [1]
+    (tmp_path / "1.jsonl").write_text("2\n")
+    if is_recovery:
+        simulate_process_restart()
+    with pytest.raises(UsageError, match="Pass the list of the paths"):
+        write_and_read_shards(tmp_path, file_lists, [])
+
+
+def test_files_of_a_step_need_a_list_of_paths(tmp_path, monkeypatch):
+    monkeypatch.setattr(spare_copies, "_PROCESS_START_TIME", 0)
+    monkeypatch.setattr(written_files, "_loop_times", [0], raising=False)
+    context = replace(create_context(tmp_path / "cache"), file_lists=MemoryFileLists())
+    for values in ([1], [20, 30]):
+        with pytest.raises(UsageError, match="Pass the list of the paths"):
+            write_and_read_shards(tmp_path, context.file_lists, values)
+        dataset = JsonlDataset([tmp_path / f"{index}.jsonl" for index in range(len(values))])
+        dataset.open(context)
+        assert dataset.read_records(range(sum(dataset.get_shard_sizes()))) == values
+    written_files.record_loop_boundary()
+    assert write_and_read_shards(tmp_path, context.file_lists, []) == [20, 30]
+
+
+def test_step_ignores_a_file_that_appears_among_older_files(tmp_path, launch, monkeypatch):
+    monkeypatch.setattr(written_files, "_loop_times", [0], raising=False)
+    (tmp_path / "data/new.jsonl").write_text("1\n")
+    assert launch.open_dataset("spare")[1] == SIZES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewritten_dataset_omits_new_shards")
+def test_step_may_add_a_shard_to_older_files(tmp_path, monkeypatch):
+    file_lists = MemoryFileLists()
+    write_and_read_shards(tmp_path, file_lists, [1])
+    monkeypatch.setattr(written_files, "_loop_times", [0], raising=False)
+    (tmp_path / "1.jsonl").write_text("2\n")
+    assert write_and_read_shards(tmp_path, file_lists, []) == [1, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=DataError, reason="rewritten_dataset_fails_after_recovery")

@@ -110,7 +110,7 @@ def test_transform_randomness_depends_only_on_seed_epoch_and_id(tmp_path):
     assert 0.45 < np.mean(list(values.values())) < 0.55
 
 
-@pytest.mark.parametrize("prefetch", [0, 8])
+@pytest.mark.parametrize("prefetch", [None, 0, 8])
 def test_transform_error_is_raised_at_its_step_and_never_skipped(tmp_path, prefetch):
     loader = open_loader(
         DATASET, tmp_path, shuffle=False, prefetch=prefetch, transform=lambda x, _: 1 / (x - 15)
@@ -132,7 +132,7 @@ def test_close_does_not_wait_for_a_blocked_transform(tmp_path):
         entered.set()
         released.wait()
 
-    loader = open_loader(DATASET, tmp_path, transform=block_transform)
+    loader = open_loader(DATASET, tmp_path, prefetch=8, transform=block_transform)
     loader.start(1, None)
     entered.wait()
     loader.close()

@@ -9,11 +9,11 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 import pytest
 
 from stepmark import retries
-from stepmark.data import JsonlDataset
+from stepmark.data import JsonlDataset, ParquetDataset
 from stepmark.data.index.indexing import get_cache_name
-from stepmark.errors import DataError
+from stepmark.errors import DataError, UsageError
 from tests.s3_server import HOST, S3Server
-from tests.unit.data.support import read_values
+from tests.unit.data.support import read_values, simulate_process_restart
 
 PAGE_SIZE = 2
 
@@ -135,10 +135,22 @@ def test_credentials_do_not_enter_the_name_of_an_index(create_store):
     assert len({get_cache_name("", dataset._files) for dataset in datasets}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, DataError), reason="a known issue")
-def test_stores_with_other_credentials_have_their_own_indexes(tmp_path, create_store):
+def test_one_url_with_two_credentials_is_refused(tmp_path, create_store):
     store = create_store(["0.jsonl"])
     read_store(store, "*.jsonl", tmp_path)
+    store.options = store.options | {"default_block_size": 2**23}
+    assert read_store(store, "*.jsonl", tmp_path) == [0]
     store.options = store.options | {"key": "other"}
     store.objects["1.jsonl"] = b"1\n"  # Stands for an object that only the other key may list.
+    with pytest.raises(UsageError, match="with other credentials"):
+        read_store(store, "*.jsonl", tmp_path)
+    assert read_store(store, "?*.jsonl", tmp_path) == [0, 1]
+    simulate_process_restart()
     assert read_store(store, "*.jsonl", tmp_path) == [0, 1]
+
+
+@pytest.mark.parametrize("pattern", ["table", "table/day=1/*.parquet"])
+def test_delta_lake_table_is_refused(create_store, pattern):
+    store = create_store(["table/_delta_log/0.json", "table/day=1/0.parquet"])
+    with pytest.raises(DataError, match="'s3://bucket/table/_delta_log/' is the log"):
+        ParquetDataset(f"s3://bucket/{pattern}", storage_options=store.options).get_shard_sizes()

@@ -1,13 +1,22 @@
 """Objects that a transform shares with the steps or with its dataset."""
 
+import copy
+import dataclasses
+import datetime
+import io
 import multiprocessing
 import threading
+import time
+from collections import OrderedDict, UserDict, namedtuple
+from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from stepmark.data import GeneratedDataset
-from tests.unit.data.support import open_loader, read_batches
+from stepmark.data import GeneratedDataset, Loader, PackedDataset
+from stepmark.errors import UsageError
+from tests.unit.data.support import open_loader
 
 
 @pytest.mark.parametrize("method_name", ["encode", "__call__"])
@@ -36,7 +45,7 @@ def test_step_does_not_change_the_options_of_a_prefetched_call(tmp_path, method_
     backend.pre_tokenizer = pre_tokenizers.Whitespace()
     tokenizer, record_ids = PausingTokenizer(tokenizer_object=backend), []
     dataset = GeneratedDataset(list, record_count=2)
-    loader = open_loader(dataset, tmp_path, 1, shuffle=False, transform=count_tokens)
+    loader = open_loader(dataset, tmp_path, 1, shuffle=False, prefetch=8, transform=count_tokens)
     loader.start(0, None)
     try:
         assert loader.fetch_batch().records == [10]
@@ -54,31 +63,102 @@ def test_step_does_not_change_the_options_of_a_prefetched_call(tmp_path, method_
         loader.close()
 
 
-def assign_field(record, rng):
-    record[0] = record[0] + 1
-    return int(record[0][0])
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_padding_side_of_an_evaluation_does_not_reach_a_batch(is_packed):
+    from tokenizers import Tokenizer, models
+    from transformers import PreTrainedTokenizerFast
+
+    def encode_record(record, rng=None):
+        time.sleep(0.002)
+        return tokenizer.encode("word", padding="max_length", max_length=2)
+
+    backend = Tokenizer(models.WordLevel({"pad": 0, "word": 1}, unk_token="word"))
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend, pad_token="pad")
+    dataset = GeneratedDataset(list, record_count=6)
+    loader = Loader(dataset, 1, transform=encode_record)
+    if is_packed:
+        loader = Loader(PackedDataset(dataset, 2, encode_record, pad_token=0), 1)
+    records = []
+    for batch in loader:
+        records += map(list, batch.records)
+        tokenizer.padding_side = "left"
+        time.sleep(0.02)  # Another thread would encode the later records.
+        tokenizer.padding_side = "right"
+    assert records == [[1, 0]] * 6
 
 
-def write_to_array(record, rng):
-    record[0] += 1
-    return int(record[0][0])
+@dataclasses.dataclass(frozen=True)
+class Row:
+    value: object
 
 
-@pytest.mark.parametrize("create_record", [lambda value: {0: value}, lambda value: [value]])
+class Sample:
+    def __init__(self, value):
+        self.value = value
+
+
+def read_two_epochs(row, transform):
+    dataset = GeneratedDataset(lambda ids: [row for _ in ids], record_count=1)
+    return [batch.records[0] for batch in Loader(dataset, 1, epochs=2, transform=transform)]
+
+
+def increment_value(record, rng):
+    value = record.value if hasattr(record, "value") else record[0]
+    value[0] += 1
+    return int(value[0])
+
+
 @pytest.mark.parametrize(
-    "transform",
+    "create_value",
     [
-        assign_field,
-        pytest.param(
-            write_to_array,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="transform_mutates_dataset_rows"
-            ),
-        ),
+        lambda: [0],
+        lambda: {0: 0},
+        lambda: np.zeros(1),
+        lambda: np.zeros(1, [("count", int)])[0],
+        lambda: pytest.importorskip("torch").zeros(1),
     ],
 )
-def test_transform_gets_the_original_record_in_each_epoch(tmp_path, create_record, transform):
-    rows = [create_record(np.zeros(1)) for _ in range(4)]
-    dataset = GeneratedDataset(lambda ids: [rows[index] for index in ids], record_count=4)
-    batches = read_batches(open_loader(dataset, tmp_path, 4, epochs=2, transform=transform))
-    assert [records for *_, records in batches] == [[1] * 4] * 2
+def test_transform_gets_the_original_record_in_each_epoch(create_value):
+    value = create_value()
+    rows = [cls({0: value}) for cls in (dict, OrderedDict, UserDict)] + [[value], (value,)]
+    rows += [cls(value=value) for cls in (Row, SimpleNamespace, namedtuple("Pair", "value"))]
+    for row in rows:
+        assert read_two_epochs(row, increment_value) == [1, 1]
+        assert read_two_epochs(row, lambda record, _: type(record)) == [type(row)] * 2
+    assert read_two_epochs(value, lambda record, rng: increment_value([record], rng)) == [1, 1]
+
+
+def test_write_to_another_object_is_refused():
+    with pytest.raises(UsageError, match=r"has modified a Sample.*copy\.deepcopy"):
+        read_two_epochs(Sample([0]), increment_value)
+    results = read_two_epochs(Sample([0]), lambda row, _: increment_value(copy.deepcopy(row), _))
+    assert results == [1, 1]
+
+
+def test_other_objects_may_be_read():
+    image_module = pytest.importorskip("PIL.Image")
+    image_module.new("L", (2, 2), 7).save(file := io.BytesIO(), "PNG")
+    row = Path("a") / "b.png", datetime.date(2020, 1, 2), image_module.open(file), Sample(3)
+
+    def read_fields(record, rng):
+        path, date, image, sample = record
+        return str(path), path.stem, date.day, image.convert("RGB").getpixel((0, 0)), sample.value
+
+    assert read_two_epochs(row, read_fields) == [("a/b.png", "b", 2, (7, 7, 7), 3)] * 2
+
+
+def test_read_only_array_is_not_copied():
+    row = np.frombuffer(bytes(8))
+    assert read_two_epochs(row, lambda record, _: record is row) == [True, True]
+
+
+def test_tokenize_gets_the_original_record_in_each_epoch():
+    def append_separator(record):
+        record.append(0)
+        return record
+
+    rows = [[1], [2]]
+    dataset = GeneratedDataset(lambda ids: [rows[index] for index in ids], record_count=2)
+    packed = PackedDataset(dataset, 8, append_separator, pad_token=9)
+    batches = [batch.records.tolist() for batch in Loader(packed, 1, epochs=2, shuffle=False)]
+    assert batches == [[[1, 0, 2, 0] * 2]]

@@ -42,11 +42,13 @@ _VERSION_FIELDS = (
 )
 _HTTP_QUERY = re.compile(r"https?://[^?]*\?")
 _CHAINED_TARGET = re.compile(r"::(?![\w:]*\])")  # The brackets of an IPv6 address do not chain.
+_CREDENTIAL_OPTION = re.compile(
+    "key|secret|token|passw|passphrase|credential|auth|header|cookie|connection_string",
+    re.IGNORECASE,
+)
 # Credentials and tuning. Any other storage option may select the data.
 _ACCESS_OPTION = re.compile(
-    "key|secret|token|passw|passphrase|credential|auth|header|cookie|connection_string"
-    "|cache|config_kwargs|timeout|retr|block_size",
-    re.IGNORECASE,
+    f"{_CREDENTIAL_OPTION.pattern}|cache|config_kwargs|timeout|retr|block_size", re.IGNORECASE
 )
 
 
@@ -202,6 +204,9 @@ class _RemoteFiles(ShardFiles):
             self._queries.items()
         )
 
+    def describe_credentials(self) -> object:
+        return sorted(_list_credentials(self._filesystem.storage_options, ""))
+
     def _list_directory(self, directory: str) -> dict[str, bool]:
         if directory not in self._listed_entries:
             self._listed_entries[directory] = self._classify_entries(directory)
@@ -321,6 +326,14 @@ def _remove_access_options(options: Mapping[Any, Any]) -> list[tuple[str, object
         elif isinstance(value, str | int | os.PathLike):
             items[str(name)] = redact_credentials(str(value))
     return sorted(item for item in items.items() if item[1])
+
+
+def _list_credentials(value: Any, path: str) -> Iterator[tuple[str, str]]:
+    if isinstance(value, Mapping):
+        for name, item in value.items():
+            yield from _list_credentials(item, f"{path}.{name}")
+    elif _CREDENTIAL_OPTION.search(path) and isinstance(value, str | bytes | tuple | os.PathLike):
+        yield path, repr(value)
 
 
 def _split_query(path: str) -> tuple[str, str]:

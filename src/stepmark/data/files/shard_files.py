@@ -80,6 +80,19 @@ class ShardFiles(ABC):
         """Return what selects the data besides the paths, such as an endpoint, or else None."""
         return None
 
+    def describe_credentials(self) -> object:
+        """Return the secrets among the storage options, which must never be stored."""
+        return None
+
+    def has_entries(self, directory: str) -> bool:
+        """Return False for a directory that is missing, or that this process may not list."""
+        try:
+            return bool(self._list_directory(directory))
+        except OSError as error:
+            if not is_permanent(error):
+                raise
+            return False
+
     def list_files(self) -> list[ShardFile]:
         """Return the matching files in sorted path order. Every pattern must match a file."""
         files: dict[str, ShardFile] = {}

@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from stepmark.data.files.directories import check_no_delta_log
 from stepmark.data.files.file_reader import FileReader
 from stepmark.data.files.shard_files import ShardFile, ShardFiles
 from stepmark.data.index.copies import verify_scans
@@ -40,6 +41,7 @@ from stepmark.data.index.shard_index import (
 )
 from stepmark.data.index.spare_copies import INITIAL_DIRECTORY, check_spare_copies
 from stepmark.data.index.written_files import (
+    check_step_output,
     has_added_files,
     has_rewritten_files,
     track_written_files,
@@ -48,7 +50,7 @@ from stepmark.data.layout import MAX_BLOCK_COUNT, compute_starts, divide_up
 from stepmark.data.order.sampler_version import get_sampler_version
 from stepmark.data.rules import apply_rule, get_rules_version
 from stepmark.data.source import InputContext
-from stepmark.errors import MismatchError
+from stepmark.errors import MismatchError, UsageError
 
 # These three limits determine the record order.
 MIN_BLOCK_BYTES = 256 * 1024
@@ -60,6 +62,7 @@ _MAX_LISTED_CHANGES = 10
 
 # The indexes in use by this process, by cache path.
 active_indexes: dict[Path, ShardIndex] = {}
+used_credentials: dict[str, object] = {}  # By the name of the cache file.
 _first_stores: dict[str, object] = {}
 
 
@@ -94,6 +97,10 @@ class Indexer(msgspec.Struct, frozen=True):
     def obtain_index(self) -> ShardIndex:
         """Return the index from memory, the cache or a peer, scanning only the changed files."""
         cache_path = self._get_cache_path()
+        credentials = self.files.describe_credentials()
+        if used_credentials.get(cache_path.name, credentials) != credentials:
+            _refuse_other_credentials(self.files)
+        check_step_output(self.context, get_list_key(self.format_name, self.files), self.files)
         known = active_indexes.get(cache_path) or load_index(cache_path)
         is_active = cache_path in active_indexes and not self._should_rescan(cache_path)
         index = self._obtain_launch_index(known, is_active)
@@ -102,7 +109,7 @@ class Indexer(msgspec.Struct, frozen=True):
             shutil.rmtree(self._get_results_directory(), ignore_errors=True)
         if index is not known or not is_active:
             track_written_files(cache_path, self.files, index)
-        active_indexes[cache_path] = index
+        active_indexes[cache_path], used_credentials[cache_path.name] = index, credentials
         return index
 
     def _should_rescan(self, cache_path: Path) -> bool:
@@ -236,6 +243,7 @@ class Indexer(msgspec.Struct, frozen=True):
             files = list_launch_files(self.context, statuses[rank].list_key, self.files)
             self.files.check_aliases(files, self._has_records)
             if rank == source_rank and not source.has_list:
+                check_no_delta_log(self.files, files)
                 check_spare_copies(self.context, source.list_key, self.files, files)
             return files
 
@@ -341,6 +349,17 @@ class Indexer(msgspec.Struct, frozen=True):
         return ", ".join(
             f"{self.files.get_path(name)!r} {change}"
             for name, change in changes[:_MAX_LISTED_CHANGES]
+        )
+
+
+def _refuse_other_credentials(files: ShardFiles) -> None:
+    """An index is named without them, so that it outlasts their rotation between processes."""
+    path = files.get_path(files.patterns[0])
+    if apply_rule(3, f"the datasets at {path!r} share one index despite their credentials"):
+        raise UsageError(
+            f"this process has already opened {path!r} with other credentials in storage_options, "
+            "which may see other files. Reuse that dataset, or give each dataset its own URL or "
+            "pattern."
         )
 
 

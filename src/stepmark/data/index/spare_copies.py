@@ -80,11 +80,13 @@ def _hash_name(file: ShardFile) -> bytes:
 
 
 def is_new_file(files: ShardFiles, file: ShardFile) -> bool:
-    """Whether a local file has changed since this process started, most likely through the job.
+    """Whether a local file has changed since this process started, most likely through the job."""
+    return not files.is_remote and get_change_time(file) > _PROCESS_START_TIME
 
-    This uses the st_ctime in its version: an extracted or copied file may keep an old st_mtime.
-    """
-    return not files.is_remote and int(file.version.split()[1]) / 1e9 > _PROCESS_START_TIME
+
+def get_change_time(file: ShardFile) -> float:
+    """Return a local file's st_ctime. An extracted or copied file may keep an old st_mtime."""
+    return int(file.version.split()[1]) / 1e9
 
 
 def _is_new_entry(files: ShardFiles, file: ShardFile) -> bool:

@@ -1,17 +1,59 @@
-"""Detects that the job has rewritten files which this process has already indexed."""
+"""Datasets whose files the job writes itself."""
 
 import os
+import time
 from pathlib import Path
 
 from stepmark.data.files.shard_files import ShardFiles
+from stepmark.data.index.launch_lists import find_launch_list, list_launch_files
 from stepmark.data.index.shard_index import ShardIndex
-from stepmark.data.index.spare_copies import is_new_file
-from stepmark.errors import DataError
+from stepmark.data.index.spare_copies import get_change_time, is_new_file
+from stepmark.data.rules import apply_rule
+from stepmark.data.source import InputContext
+from stepmark.errors import DataError, UsageError
 
 _Version = tuple[int, int] | None
 
 # By cache path and file path. The versions in an index may be those of another machine's copy.
 _local_versions: dict[Path, dict[str, _Version]] = {}
+_loop_times: list[float] = []
+"""When this process began its first step, and when it ended its last."""
+
+
+def record_loop_boundary() -> None:
+    _loop_times.append(time.time())
+
+
+def check_step_output(context: InputContext, key: str, files: ShardFiles) -> None:
+    """Refuse a wildcard or directory over files that a step has written.
+
+    The launch's list would omit the files of later steps. A new listing would give them to an
+    earlier step that a recovery repeats.
+    """
+    if not _loop_times or files.is_remote:
+        return
+    file_list = find_launch_list(context, key)
+    if file_list and file_list.content_digest:  # The files preceded the job.
+        return
+    try:
+        listed = files.list_files()
+        has_omitted_files = file_list and len(list_launch_files(context, key, files)) < len(listed)
+    except (OSError, DataError):  # The scan or a read raises it, if the files are needed.
+        return
+    is_step_output = (
+        len(_loop_times) == 1
+        and [file.name for file in listed] != files.patterns
+        and all(is_new_file(files, file) for file in listed)
+        and any(get_change_time(file) > _loop_times[0] for file in listed)
+    )
+    path = files.get_path(files.patterns[0])
+    defect = f"the files that a step adds to {path!r} are omitted"
+    if (is_step_output or has_omitted_files) and apply_rule(3, defect):
+        raise UsageError(
+            f"{path!r} matches files that this job has written while it ran, so a recovery could "
+            "match other files. Pass the list of the paths that the job has written, instead of "
+            "a wildcard or directory."
+        )
 
 
 def track_written_files(cache_path: Path, files: ShardFiles, index: ShardIndex) -> None:

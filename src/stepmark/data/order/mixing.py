@@ -32,6 +32,8 @@ class MixedSource(RecordSource):
         create_schedule = TableSchedule if context.sampler_version == 1 else AccumulatorSchedule
         self.schedule = create_schedule(shares, context.rank, context.world_size)
         self.has_user_code = any(source.has_user_code for source in sources)
+        self.may_draw = any(source.may_draw for source in sources)
+        self.is_pure = all(source.is_pure for source in sources)
         self.fingerprint = " + ".join(
             f"{weight:.12g} x ({source.fingerprint})"
             for weight, source in zip(self.schedule.weights, sources, strict=True)

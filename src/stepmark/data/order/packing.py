@@ -11,6 +11,8 @@ from array import array
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import CancelledError
+from contextlib import closing
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -25,6 +27,9 @@ from stepmark.data.order.mixing import MixedSource
 from stepmark.data.order.permutation import derive_key
 from stepmark.data.order.records import list_records
 from stepmark.data.order.streams import Chunk, EpochSource, Position, RecordSource, RecordStream
+from stepmark.data.prefetch import DEFAULT_DEPTH, Prefetcher
+from stepmark.data.record_copies import call_with_copy
+from stepmark.data.rules import get_rules_version
 from stepmark.errors import DataError, MismatchError, UsageError
 
 _READ_DOCUMENTS = 64
@@ -38,6 +43,8 @@ class PackedSource(RecordSource):
         self.dataset = dataset
         self.documents = documents
         self.has_user_code = documents.has_user_code or dataset.tokenize is not None
+        self.may_draw = get_rules_version() == 1
+        self.is_pure = documents.is_pure and dataset.tokenize is None
         self.fingerprint = (
             f"packed(sequence_length={dataset.sequence_length}, separator_token="
             f"{dataset.separator_token}, pad_token={dataset.pad_token}) {documents.fingerprint}"
@@ -91,7 +98,15 @@ class _PackedStream(RecordStream):
         self._used_token_count: int = cursor.get("token", 0)
         self._read_token_count = 0
         self._documents: deque[_Document] = deque()
-        self._records = self._generate_records(cancelled)
+        self._tokenize = source.dataset.tokenize
+        if self._tokenize and self._source.has_user_code and get_rules_version() >= 3:
+            self._tokenize = partial(call_with_copy, self._tokenize)
+        first_document = replace(start, offset=self._document_position)
+        chunks = _generate_chunks(self._source, first_document, cancelled)
+        # By default, tokenize runs in the step's thread, and only the files are read ahead.
+        is_prefetched = self._source.settings.prefetch is None and not self._source.has_user_code
+        depth = DEFAULT_DEPTH if is_prefetched and self._tokenize else 0
+        self._records = _generate_records(chunks, depth)
         self._cancelled = cancelled
         self._buffer = array("q")
         self._fill_buffer(1)
@@ -151,20 +166,6 @@ class _PackedStream(RecordStream):
         ids = positions * self._context.world_size + self._context.rank
         return ids, [epoch] * len(ids), sequences
 
-    def _generate_records(self, cancelled: threading.Event) -> Iterator[tuple[int, Any]]:
-        end, position = math.inf, self._document_position
-        if (epochs := self._source.settings.epochs) is not None:
-            global_end = self._source.find_end(epochs - self._start.epoch)
-            end = divide_up(global_end - self._context.rank, self._context.world_size)
-        stream = self._source.create_stream(replace(self._start, offset=position), None, cancelled)
-        while position < end:
-            with read_for_packing():
-                ids, _, records = stream.read_chunk(int(min(_READ_DOCUMENTS, end - position)))
-            position += len(ids)
-            valid_records = iter(list_records(records, int(np.count_nonzero(ids >= 0))))
-            for record_id in ids.tolist():
-                yield record_id, next(valid_records) if record_id >= 0 else None
-
     def _fill_buffer(self, token_count: int) -> None:
         empty_count = 0
         while len(self._buffer) < token_count and (item := next(self._records, None)):
@@ -195,11 +196,11 @@ class _PackedStream(RecordStream):
     def _tokenize_record(self, record_id: int, record: Any) -> "array[int]":
         if record_id < 0:  # The record was skipped.
             return array("q")
-        if (tokenize := self._dataset.tokenize) is not None:
+        if self._tokenize is not None:
             try:
                 # The first record is tokenized twice, and tokenize may modify its argument.
                 record = record if self._read_token_count else copy.deepcopy(record)
-                record = call_user_code(tokenize, record, is_tokenizer=True)
+                record = call_user_code(self._tokenize, record, is_tokenizer=True)
             except Exception as error:
                 error.add_note(f"in tokenize of record id {record_id}")
                 raise
@@ -213,6 +214,32 @@ class _PackedStream(RecordStream):
         if tokens and self._dataset.separator_token is not None:
             tokens.append(self._dataset.separator_token)
         return tokens
+
+
+def _generate_chunks(
+    source: MixedSource, start: Position, cancelled: threading.Event
+) -> Iterator[Chunk | None]:
+    """None follows the last epoch."""
+    end, position, context = math.inf, start.offset, source.settings.context
+    if (epochs := source.settings.epochs) is not None:
+        end = divide_up(source.find_end(epochs - start.epoch) - context.rank, context.world_size)
+    stream = source.create_stream(start, None, cancelled)
+    while position < end:
+        with read_for_packing():
+            chunk = stream.read_chunk(int(min(_READ_DOCUMENTS, end - position)))
+        position += len(chunk[0])
+        yield chunk
+    yield None
+
+
+def _generate_records(chunks: Iterator[Chunk | None], depth: int) -> Iterator[tuple[int, Any]]:
+    """The thread ends when the stream, which has the only reference to the result, is freed."""
+    with closing(Prefetcher(chunks, depth, threading.Event())) as prefetcher:
+        while chunk := prefetcher.fetch_item():
+            ids, _, records = chunk
+            valid_records = iter(list_records(records, int(np.count_nonzero(ids >= 0))))
+            for record_id in ids.tolist():
+                yield record_id, next(valid_records) if record_id >= 0 else None
 
 
 def _convert_tokens(values: Any) -> "array[int]":

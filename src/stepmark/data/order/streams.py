@@ -39,6 +39,7 @@ class ReadSettings:
 
     Attributes:
         needs_rows: A transform, mix or pack takes the dataset's results apart.
+        prefetch: None prefetches only the sources that are pure.
     """
 
     context: InputContext
@@ -48,6 +49,7 @@ class ReadSettings:
     epochs: int | None
     skip_malformed: bool = False
     needs_rows: bool = False
+    prefetch: int | None = None
 
 
 class Position(msgspec.Struct, array_like=True, frozen=True):
@@ -88,12 +90,17 @@ class RecordSource(ABC):
     """An opened dataset.
 
     Attributes:
-        has_user_code: Reading calls a dataset that may draw from a global generator.
+        has_user_code: Reading calls a function of the job.
+        may_draw: Such a function is called only for the current batch, so a resume repeats its
+            draws from a global generator if it runs between steps.
+        is_pure: Reading shares no mutable object with the steps, so it is prefetched by default.
         needs_agreement: Ranks advance at different rates, so they gather their epoch and end.
     """
 
     fingerprint: str
     has_user_code: bool
+    may_draw: bool
+    is_pure: bool
     needs_agreement = False
 
     @property
@@ -203,11 +210,14 @@ class EpochReader:
 class EpochSource(RecordSource):
     """Every epoch starts with a new batch, so its last batch may be short or empty."""
 
-    def __init__(self, layout: DatasetLayout, settings: ReadSettings, has_user_code: bool) -> None:
+    def __init__(
+        self, layout: DatasetLayout, settings: ReadSettings, has_user_code: bool, is_pure: bool
+    ) -> None:
         self.layout = layout
         self.settings = settings
         self.fingerprint = layout.fingerprint
-        self.has_user_code = has_user_code
+        self.has_user_code = self.may_draw = has_user_code
+        self.is_pure = is_pure
         self.window_blocks = settings.shuffle_blocks or layout.choose_window_blocks()
         self._longest_share = divide_up(layout.record_count, settings.context.world_size)
 
