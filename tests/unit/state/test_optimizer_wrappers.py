@@ -346,6 +346,20 @@ def test_load_state_dict_can_add_the_saved_groups():
     check_job(train, ExtendingWrapper, False, add_group)
 
 
+def test_optimizer_with_two_key_paths_shares_no_container():
+    class OwnOptimizer(torch.optim.SGD):
+        def state_dict(self):
+            return super().state_dict()
+
+    def run_job(worker):
+        optimizer = OwnOptimizer([torch.nn.Parameter(torch.ones(1))], 1.0)
+        for _ in worker.steps([optimizer, optimizer]):
+            optimizer.param_groups[0]["lr"] /= 2
+        return optimizer.param_groups[0]["lr"]
+
+    check_job(run_job, step_count=2)
+
+
 def test_optimizer_subclass_is_named_if_its_inner_optimizer_has_dropped_their_state():
     def replace_inner_state(optimizer):
         optimizer.inner.state = defaultdict(dict)

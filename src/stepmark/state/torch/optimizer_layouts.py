@@ -6,6 +6,7 @@ A restore binds them before any `load_state_dict`, and `OptimizerContainers` the
 import sys
 from collections import Counter, defaultdict
 from typing import Any
+from weakref import WeakValueDictionary
 
 from stepmark.encoding import is_library_instance
 from stepmark.state.snapshot.format import (
@@ -31,21 +32,16 @@ class OptimizerLayouts:
             origin: _describe_layout(optimizer, names, {})
             for origin, optimizer in _select_optimizers(objects).items()
         }
-        self._shared_slots = _list_shared_slots(self._containers)
+        self._optimizers = WeakValueDictionary(
+            {id(v): v for v in _select_optimizers(objects).values()}
+        )
+        self._shared_slots = self._list_shared_slots()
 
-    def list_detached_wrappers(self, graph: Graph, structure: Structure) -> list[str]:
+    def list_detached_wrappers(self) -> list[Any]:
         """An own `state_dict` may rely on another optimizer, which has dropped a container."""
-        if not self._shared_slots:
-            return []
-        optimizers = _select_optimizers({o: graph.objects[i] for i, o in structure.origins.items()})
-        detached = self._shared_slots - _list_shared_slots(_name_containers(optimizers))
-        return [
-            origin
-            for origin, optimizer in optimizers.items()
-            if type(optimizer).state_dict is not sys.modules["torch.optim"].Optimizer.state_dict
-            for slot in _list_slots(vars(optimizer)).keys() - {"param_groups"}
-            if f"{origin}<{slot}>" in detached
-        ]
+        slots = self._shared_slots - self._list_shared_slots()
+        optimizers = (self._optimizers[i] for i, _ in slots if i in self._optimizers)
+        return [o for o in optimizers if type(o).state_dict.__module__ != "torch.optim.optimizer"]
 
     def describe_layouts(self, graph: Graph, structure: Structure) -> None:
         optimizers = {
@@ -73,6 +69,17 @@ class OptimizerLayouts:
             if (layout := _describe_layout(optimizer, names, graph.references))
             != self._initial_layouts.get(structure.origins[index])
         }
+
+    def _list_shared_slots(self) -> set[tuple[int, str]]:
+        """Return an optimizer's id and its slot, for each dict that several optimizers have."""
+        ids = {
+            (identity, slot): id(container)
+            for identity, optimizer in self._optimizers.items()
+            for slot, container in _list_slots(vars(optimizer)).items()
+            if slot != "param_groups"
+        }
+        counts = Counter(ids.values())
+        return {key for key, container_id in ids.items() if counts[container_id] > 1}
 
 
 class LayoutRestore:
@@ -185,11 +192,6 @@ def _name_containers(objects: dict[str, Any]) -> dict[str, Any]:
         for origin, optimizer in _select_optimizers(objects).items()
         for slot, container in _list_slots(vars(optimizer)).items()
     }
-
-
-def _list_shared_slots(containers: dict[str, Any]) -> set[str]:
-    counts = Counter(map(id, containers.values()))
-    return {name for name, container in containers.items() if counts[id(container)] > 1}
 
 
 def _index_names(containers: dict[str, Any]) -> dict[int, str]:

@@ -22,7 +22,7 @@ _EXEMPT_NAMES = {
         *("threading.Thread", "multiprocessing.process.BaseProcess"),
         "asyncio.events.AbstractEventLoop",
     ),
-    "Accelerate's singletons, except in variables": ("accelerate.state",),
+    "Accelerate's process-wide singletons": ("accelerate.state",),
     "progress bars": ("tqdm", "rich"),
 }
 """Packages, modules and classes. Subclasses are exempt too."""

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
+from stepmark.state.codec.containers import find_class
 from stepmark.state.codec.instances import get_fields, get_package
 from stepmark.state.codec.jax_values import is_array_class
 from stepmark.state.torch.callables import is_on_demand_hook
@@ -65,8 +66,10 @@ class VariableDigester(Digester):
         if read_contents := find_content_reader(cls, self._is_job_module):
             return functools.partial(self._split_contents, read_contents)
         library_bases = tuple(b for b in cls.__mro__ if not self._is_job_module(str(b.__module__)))
-        if is_exempt_class(cls) and (cls not in library_bases or get_package(cls) == "accelerate"):
+        if is_exempt_class(cls) and cls not in library_bases:
             return lambda value: (None, [get_fields(value)])
+        if find_class("accelerate:Accelerator") in library_bases:  # A singleton has its settings.
+            return lambda value: (None, [get_fields(value), get_fields(value.gradient_state)])
         cache_names = _list_cache_names(library_bases)
         if not self.includes_scipy_caches and (names := list_scipy_cache_names(library_bases)):
             self.has_scipy_cache = True
