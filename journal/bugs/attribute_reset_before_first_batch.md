@@ -1,5 +1,3 @@
-Status: open
-
 # Code before the first batch overwrites restored attributes
 
 **Found by** the tester of the worker library, a model. `tracker.reset()`, `dropout.p = 0.4` or an override of `train()` after
@@ -14,4 +12,12 @@ The numbers that a step had changed were written back at the first batch. The te
 jobs that 0.3.0 resumes exactly, two of them silently: they reset a size or a descriptor there, so that each process rebuilds what it
 describes. The two kinds of reset look alike, so refusing each difference would end those jobs too. The attempt was undone.
 
-**Test.** `tests/unit/state/test_attribute_resets.py` has three expected failures, and one job that the attempt broke.
+**Fix.** Both kinds are refused as `ATTRIBUTE<reset>`. A snapshot names an attribute that both this code and a step have changed. A resume
+names each restored attribute that this code changes.
+
+**Left.** Assigning the number that an attribute already has leaves no trace in a new job. The refusal then comes at a resume: the
+trial restore, or a later recovery if no step had changed the attribute by then.
+
+**Test.** `tests/unit/state/test_attribute_resets.py`.
+
+**Cost.** Each process hashes the undeclared attributes twice more before its first step, or three times if it resumes. The four jobs above must list a name.

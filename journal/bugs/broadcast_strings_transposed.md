@@ -1,3 +1,5 @@
+Status: limit, for the strides.
+
 # A broadcast string array was restored in Fortran order
 
 **Found by** a second reader of the changes, a model. After a resume, `ravel("K")` of a broadcast `StringDType` array had
@@ -11,5 +13,6 @@ stride is 0, became the innermost.
 **Limit.** The restored array is dense, as in 0.3.0. Its `strides` differ, and so can those of `copy("K")`, which sorts by stride.
 
 **Test.** `test_broadcast_strings_keep_their_iteration_order` in `tests/unit/state/test_exact_values.py`.
+`test_broadcast_strings_keep_their_strides` there is expected to fail.
 
 **Cost.** A temporary allocation of one byte for each string.

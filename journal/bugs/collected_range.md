@@ -1,4 +1,4 @@
-Status: open in part. A `for` statement or comprehension of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
+Status: limit. A `for` statement or comprehension of the job that reads ahead, also through `pairwise`, and a pool that iterates in another thread, are not detected.
 
 # `list(worker.steps(state, range(n)))` finished the job with the initial state
 

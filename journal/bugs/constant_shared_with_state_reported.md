@@ -9,11 +9,10 @@ array cannot be read, so its digest changed.
 **Fix.** Immutable values (zones, indexes, hashable pandas values, JAX arrays and tree definitions) count by their
 contents. A JAX array is hashed once, when it is first seen.
 
-**Left.** A view of a constant frame's data, such as `prices.iloc[a:b]`, is still named. Whether a block is shared
-decides if a later write splits it, and so the bits of row sums.
+**Refusal.** A view of a constant's data, such as `points[step]`, is still named, because a restore separates them. Such a job ran on until its first failure, and then could not resume. It now fails
+at its [first affected checkpoint](../early-refusals.md), with the line that lists the constant. No exemption was added.
 
-**Test.** `test_constant_that_is_read_is_not_named` in `tests/unit/state/test_constants.py`, and the last tests of
-`jax_cases.py`. Two programs that were falsely named, `jax_optax_with_donation` and
-`pandas_backtest_with_series_in_state`, are now identical. The script holds.
+**Test.** `test_constant_that_is_read_is_not_named` in `tests/unit/state/test_constants.py`, `jax_cases.py`, and
+`test_constant_that_seems_changed_resumes_once_listed` in `test_named_state.py`.
 
-**Cost.** Not measured. A constant JAX array is no longer hashed at each snapshot.
+**Cost.** Not measured.

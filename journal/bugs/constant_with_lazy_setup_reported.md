@@ -9,9 +9,10 @@
 an integral float equals the integer. A baseline after the first step was rejected, because it would miss each real
 change in that step.
 
-**Left.** Another library's lazy setup is still named, and must be listed.
+**Refusal.** Another library's lazy setup is still named, as in a `Categorical`. Such a job ran on until its first failure, and then could not resume. It now fails
+at its [first affected checkpoint](../early-refusals.md), with the line that lists the constant. No exemption was added.
 
-**Test.** `test_constant_that_is_read_is_not_named` in `tests/unit/state/test_constants.py`, and
-`test_schedule_and_array_that_the_loop_only_reads_are_not_named` in `jax_cases.py`. The script holds.
+**Test.** `test_constant_that_is_read_is_not_named` in `tests/unit/state/test_constants.py`, `jax_cases.py`, and
+`test_constant_that_seems_changed_resumes_once_listed` in `test_named_state.py`.
 
-**Cost.** Not measured; one dict copy for each module.
+**Cost.** Not measured.

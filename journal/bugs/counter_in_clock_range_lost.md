@@ -1,7 +1,5 @@
 # A recovery resets a counter that starts at a clock reading
 
-Status: open
-
 **Found by** the tester of the listed leads, a model.
 
 **Symptom.** A counter outside `state` started at `time.time_ns()`. After a recovery it had advanced by 16 instead of
@@ -12,5 +10,8 @@ Status: open
 **Attempt.** Without the exemption of integers this job was refused, but so was a correct one that times its steps with
 `time.time_ns()`. The value does not distinguish them.
 
-**Test.** `test_counter_that_starts_at_a_clock_reading_is_not_lost` in `tests/unit/state/test_known_issues.py` is
-expected to fail.
+**Fix.** The exemption of integers is deleted, so both are named.
+
+**Test.** `test_counter_that_starts_at_a_clock_reading_is_named` in `tests/unit/state/test_named_state.py`.
+
+**Cost.** A variable with a result of `time.time_ns()` or the like must be listed.

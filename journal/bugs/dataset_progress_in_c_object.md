@@ -1,4 +1,4 @@
-Status: open.
+Status: limit. Python cannot read a C library's memory.
 
 # A resume loses progress that a dataset keeps in a C object
 

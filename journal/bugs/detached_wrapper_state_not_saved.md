@@ -1,5 +1,3 @@
-Status: open
-
 # A wrapper loses the containers that its inner optimizer has dropped
 
 **Found by** the fixer of [step_changes_wrapped_param_groups](step_changes_wrapped_param_groups.md), a model, in one process.
@@ -9,4 +7,10 @@ a step gives the inner optimizer new containers, nothing saves the contents of t
 
 **Attempt.** Saving the containers' identity restores the separation, but not the contents. Saving both fields as attributes was not tried.
 
-**Test.** `test_optimizer_subclass_keeps_the_state_that_its_inner_optimizer_has_dropped`, which is expected to fail.
+**Fix.** An optimizer with its own `state_dict` is named as `PATH<containers>` once it alone has a `state` or group that it shared
+at `worker.steps`. An alias in `process_local` is still not saved, as the job has declared.
+
+**Test.** `test_optimizer_subclass_is_named_if_its_inner_optimizer_has_dropped_their_state` in `tests/unit/state/test_optimizer_wrappers.py`.
+
+**Cost.** A wrapper whose `state_dict` does hold the containers must list that name. The first version counted key paths instead of
+optimizers, and so named a `ZeroRedundancyOptimizer` with a scheduler.

@@ -7,11 +7,11 @@ got the default, with exit code 0.
 
 **Cause.** The check took the key of every `setdefault` for a write.
 
-**Fix.** The call is a read if its result is used and the job also assigns that key. Without the second condition, a job
-that only sets and uses a constant default would be refused.
+**Attempt.** Release 0.4.0 told reads from writes by their bytecode. It missed a variable that only `setdefault` writes, or whose
+default has a branch.
 
-**Test.** `test_setdefault_reads_an_assigned_variable_only_if_its_result_is_used` in
-`tests/unit/state/test_hidden_progress.py`.
+**Fix.** That analysis is deleted. A changed environment variable is named if the job's code has its name at all.
 
-**Cost.** Such a variable is now named, like one that `get` reads. One that only `setdefault` writes, or whose default
-has a branch, is still missed.
+**Test.** `test_environment_variable_that_only_setdefault_writes_is_named` in `tests/unit/state/test_named_state.py`.
+
+**Cost.** A variable that the loop sets only for its child processes must be listed.

@@ -4,12 +4,12 @@
 
 **Cause.** The exemption covered all attributes.
 
-**Fix.** The attributes whose names occur in no method of the libraries' base classes are digested.
+**Attempt.** Release 0.4.0 digested only the attributes whose names occur in no method of the libraries' base classes. That missed
+`total` in a subclass of `tqdm`.
 
-**Left.** An attribute with a name that the base class uses, such as `total` in a subclass of `tqdm`, stays exempt.
+**Fix.** All attributes of the job's subclass are digested, and the scan of the methods is deleted.
 
-**Test.** `test_own_attribute_of_an_exempt_subclass_is_named` and the next test in
-`tests/unit/state/test_hidden_progress.py`. The script holds once its harness takes the refusal's text, `no
-checkpoint holds the value of`, for a report.
+**Test.** `test_own_attribute_of_an_exempt_subclass_is_named` and the next test in `tests/unit/state/test_hidden_progress.py`, and
+`test_total_of_a_tqdm_subclass_is_named`.
 
-**Cost.** A background thread's own counter or queue must now be listed.
+**Cost.** An instance of the job's own subclass of a progress bar, thread or logger must be listed if its use changes it.

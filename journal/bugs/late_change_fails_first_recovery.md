@@ -1,4 +1,4 @@
-Status: open
+Status: open for a value that no step reads within the trial's 30 steps.
 
 # A late change fails the first real recovery
 
@@ -7,11 +7,14 @@ local, assigned a SciPy distribution or registered a hook.
 
 **Cause.** A checkpoint cannot hold these, and whether a resumed step needs them is unknown at the snapshot.
 
-**Attempt.** Refusing a new local would refuse every step's temporaries, and refusing a placeholder every cached
-activation. The snapshot now names each new placeholder, as it does a hook, which is no fix. All three cases fail
-loudly, and none gives a wrong result.
+**Rejected.** Refusing a new local would refuse every step's temporaries, and refusing a placeholder every cached
+activation. A warning at the snapshot was no fix.
 
-**Test.** `test_placeholder_is_announced_once_at_its_snapshot` in `tests/unit/state/test_unsaved_values.py` covers
-the message. The script still fails in all three cases.
+**Fix.** A snapshot lists the changed hooks, the attributes with placeholders and the steps' locals that it or an earlier one
+omits. If the list has grown since the restore, the leader repeats the trial restore. The list only grows, so a value that comes and
+goes causes one trial. Without any kill, all three programs now fail in that trial.
 
-**Cost.** One pass over a snapshot's nodes.
+**Test.** `tests/unit/state/test_omissions.py`, `test_snapshot_with_a_new_omission_repeats_the_trial_once` in the simulator, and
+`test_late_local_fails_a_further_trial_...` in `tests/cluster/acceptance/test_lost_variables.py`.
+
+**Cost.** One more trial for each phase that binds a new local, such as the first validation.

@@ -1,3 +1,5 @@
+Status: limit, for globals outside the table of settings.
+
 # A recovery silently undid a change of a library's setting
 
 **Found by** a tester of the known client reports, a model. The default dtype and the decimal precision went back to
@@ -9,10 +11,11 @@ their initial values.
 resume sets them at its first request for a batch. Reporting them instead would refuse a loop that sets one in every
 step.
 
-A changed entry of `os.environ` may be a secret, so it is named and not saved. Libraries change others on import, and jobs
-set `PYTHONHASHSEED` in each epoch, so it counts only if the job's code has its name other than in an assignment.
+A changed entry of `os.environ` may be a secret, so it is named and not saved. Libraries change others on import, so
+it counts only if the job's code has its name.
 
-**Left.** Environment variables with computed names or that only a library reads, `jax.config` and other globals.
+**Left.** Environment variables whose names the job's code lacks, `jax.config` and other globals. `test_global_of_a_library_is_not_lost` and
+`test_environment_variable_with_a_computed_name_is_not_lost` in `test_known_issues.py` are expected to fail.
 
 **Test.** The two `test_change_of_a_..._setting_is_restored` tests and `test_environment_variable_...` in `tests/unit/state/test_hidden_progress.py`.
 The program `torch_default_dtype_set_once_late` needs no correction now. The script holds.

@@ -1,4 +1,4 @@
-Status: open for objects other than instances in a collection.
+Status: limit, for objects other than instances in a collection. The job has listed the constant.
 
 # References from the state to a listed constant became copies
 

@@ -1,3 +1,5 @@
+Status: limit, for the writes of repeated steps, as with any file.
+
 # A recovery silently reset a writable `numpy.memmap`
 
 **Found by** a tester of the known client reports, a model. A count was 20 for 30.
@@ -14,7 +16,7 @@ write their output. Undoing the writes would save a variable. Files that
 are older than the process, or get other initial contents in each, are not covered.
 
 A prototype stored the whole file's digest at each snapshot, and refused a resume with another. It refused the job with `+=`, and
-also one with `output[step] = 1` that is exact today, so it was dropped. `test_known_issues.py` shows the open case.
+also one with `output[step] = 1` that is exact today, so it was dropped. `test_repeated_step_adds_once_to_a_mapped_file` in `test_known_issues.py` is expected to fail.
 
 **Test.** The two `test_mapped_...` tests in `tests/unit/state/test_hidden_progress.py`. The script holds once its
 harness takes the refusal's text, `no checkpoint holds the value of`, for a report.

@@ -1,3 +1,5 @@
+Status: limit, for other extension types. Python cannot read their memory.
+
 # A recovery silently reset objects that are implemented in C
 
 **Found by** a tester of the known client reports, a model. A hash, a compressor and a DuckDB table lost their
@@ -9,7 +11,7 @@ progress.
 copied, so the bytes of their C structure count, which include their positions.
 At first every compressor counted as changed, which refused a job that had read a `tarfile` stream before its loop. Naming every opaque object would refuse ordinary programs.
 
-**Left.** Other extension types are not seen, and [temporary tables](duckdb_temporary_table_lost.md) not always.
+**Left.** Other extension types are not seen. `test_state_in_a_c_library_is_not_lost` in `test_known_issues.py` is expected to fail.
 
 **Test.** The tests of hash objects, compressors and DuckDB in `tests/unit/state/test_hidden_progress.py`, and the programs
 `variable_running_hash` and `variable_duckdb_table_after_loop`. The script holds once its harness takes the

@@ -1,5 +1,3 @@
-Status: open for a column in a global, a container or a variable that is bound before the loop.
-
 # A restored DataFrame took another block layout
 
 **Found by** the worker tester, a model. With a column alive, a write splits the table's block. After a restore it wrote in
@@ -14,9 +12,10 @@ when the job rebinds the local, as it would have (`state/variables/block_users.p
 An entry in pandas' list of users that asks whether the local is bound failed: pandas accepts only weak references there.
 Digesting by column would hide the row sums that do differ.
 
-**Left.** Any other holder has a value of its own in the new process, which a placeholder must not replace.
+**Refusal.** Any other holder has a value of its own in the new process, which a placeholder must not replace. A snapshot names
+the entry of `state` with such a block as `state/KEY<layout>`.
 
-**Test.** The two `test_write_splits_a_block_...` tests in `tests/unit/state/test_reductions.py`. The script holds.
-`test_known_issues.py` shows the rest.
+**Test.** The two `test_write_splits_a_block_...` tests in `tests/unit/state/test_reductions.py`, and
+`test_column_in_a_listed_container_names_the_block_layout` in `tests/unit/state/test_named_state.py`.
 
-**Cost.** A snapshot with a pandas value reads the locals once more; not measured. Such a local counts as bound in `locals()`.
+**Cost.** A job that keeps a slice of a constant table in `state`, and only reads it, must list that name. A placeholder counts as bound in `locals()`.

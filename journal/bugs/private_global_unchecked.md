@@ -6,9 +6,9 @@
 
 **Fix.** It tests both ends, also for the attributes of a class.
 
-**Left.** The `_name` attributes of an enumeration are still skipped, because `enum` keeps its caches there.
+In an enumeration it skips only the `_name_` forms, which `enum` reserves for itself.
 
-**Test.** `test_names_with_two_leading_underscores_are_named` in `tests/unit/state/test_hidden_progress.py`. The
-script holds once its harness takes the refusal's text, `no checkpoint holds the value of`, for a report.
+**Test.** `test_names_with_two_leading_underscores_are_named` in `tests/unit/state/test_hidden_progress.py`, and
+`test_private_attribute_of_an_enumeration_is_named`.
 
 **Cost.** None.

@@ -1,5 +1,3 @@
-Status: open
-
 # A hook that a resumed step adds again can hold another tensor
 
 **Found by** the reader of the journal, a model, and reproduced with snapshots in one process. A step added a hook if the module
@@ -11,4 +9,9 @@ if the repeated step differs, but a final checkpoint has no such step.
 **Attempt.** A prototype also compared the hook's tensors and keyword-only defaults, and refused this job. It also refused a job that
 adds a hook with a new mask in each step, and one whose hook fills a buffer. Both are exact without it, so it was dropped.
 
-**Test.** `test_hook_that_is_added_again_keeps_its_tensor` in `tests/unit/state/test_known_issues.py`, which is expected to fail.
+**Fix.** A snapshot names the owner as `PATH<hooks>` if the loop has given it a hook or function that holds more than the compared
+scalars. A method or callable instance always does.
+
+**Test.** The two tests of hooks in `tests/unit/state/test_named_state.py`.
+
+**Cost.** The two correct jobs must list that name.

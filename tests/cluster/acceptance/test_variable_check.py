@@ -75,7 +75,9 @@ def write_job(tmp_path):
 
 
 def test_secret_is_in_no_archive_and_no_file_of_the_run(cluster, write_job, tmp_path):
-    cluster.run(write_job(SECRET_JOB), environment={"SERVICE_TOKEN": "secret-4711"}, **OPTIONS)
+    environment = {"SERVICE_TOKEN": "secret-4711"}
+    cluster.run(write_job(SECRET_JOB), environment=environment, exit_code=1, **OPTIONS)
+    assert "no checkpoint holds the value of token" in cluster.read_log()
     run_command("archive", tmp_path / "archive", "--dir", cluster.run_dir)
     assert stepmark.load_state(cluster.run_dir, 0) == {"run_id": "public-run-id"}
     for directory in (tmp_path / "archive", cluster.run_dir):
@@ -96,8 +98,7 @@ def test_script_with_tqdm_clocks_and_tensorboard_needs_no_declaration(cluster, w
 
 def test_global_of_a_module_that_the_loop_first_imports_is_named(cluster, write_job, tmp_path):
     (tmp_path / "late_counts.py").write_text("CONSTANTS, COUNTS = [1], []\n")
-    cluster.run(target := write_job(IMPORTING_JOB), **OPTIONS)
-    log = cluster.run(target, exit_code=1, **OPTIONS).read_log()
+    log = cluster.run(write_job(IMPORTING_JOB), exit_code=1, **OPTIONS).read_log()
     assert json.loads(re.findall(r"process_local=(\[.*\])", log)[-1]) == ["late_counts.COUNTS"]
 
 

@@ -498,3 +498,13 @@ def test_broadcast_strings_keep_their_iteration_order(axes, broadcast_axis):
         return labels.tolist(), [*labels.ravel("K")], np.strings.str_len(labels).strides
 
     check_job(run_job, step_count=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="broadcast_strings_transposed")
+def test_broadcast_strings_keep_their_strides():
+    def run_job(worker):
+        for _ in worker.steps(state := []):
+            state.append(np.broadcast_to(np.full(3, "", np.dtypes.StringDType()), (2, 3)))
+        return state[0].strides
+
+    check_job(run_job, step_count=2)

@@ -18,6 +18,24 @@ def check_refusal(job, name, first_step=0):
     check_job(job, True, step_count=4)
 
 
+@pytest.mark.parametrize("name", ["distribution", "transform", "points"])
+def test_constant_that_seems_changed_resumes_once_listed(name):
+    signal, torch = pytest.importorskip("scipy.signal"), pytest.importorskip("torch")
+
+    def run_job(worker, is_corrected):
+        distribution = torch.distributions.Categorical(logits=torch.ones(3))
+        transform = signal.ShortTimeFFT(np.ones(4), 2, 1)
+        points = np.random.default_rng(0).random((9, 2))
+        for step in worker.steps(state := {}, process_local=[name] * is_corrected):
+            if name == "distribution":
+                state["last"] = distribution.entropy()
+            else:
+                state["last"] = transform.f.copy() if name == "transform" else points[step]
+        return state["last"].tolist()
+
+    check_refusal(run_job, name)
+
+
 def test_overlapping_slices_of_strings_need_their_array():
     def run_job(worker, is_corrected):
         labels = np.full(3, "", np.dtypes.StringDType())
