@@ -3,11 +3,13 @@
 Invariants:
 - One version has one content.
 - `version.sequence` never decreases from one committed record to the next.
-- The record names every live object. An object that a committed record has retired is never
-  named again, so it may be deleted at any later time, unless `archive.source_keys` lists it.
+- The record names every live object, through its catalog in the replicated form.
+- An object that a committed record has retired is never named again, so it may be deleted at any
+  later time, unless `archive.source_keys` lists it.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import cached_property
 from itertools import chain
 from typing import Literal, NamedTuple, Self
 
@@ -28,6 +30,8 @@ class Version(NamedTuple):
 
 
 NO_VERSION = Version(0, 0)
+MAX_BASE_CHECKPOINTS = 2
+"""Checkpoints alternate between two bases, so an older one seldom has a useful base."""
 
 
 class ObjectKey(NamedTuple):
@@ -65,6 +69,29 @@ class StoredObject(Struct, frozen=True, array_like=True, omit_defaults=True):
         ]
 
 
+class ObjectSummary(NamedTuple):
+    """Lets a commit skip the objects of a checkpoint that it does not change."""
+
+    attempts: frozenset[tuple[int, int]]
+    """The generation and the attempt of each key."""
+    layouts: frozenset[tuple[int, tuple[int, ...]]]
+    """Each distinct pair of data_count and holders."""
+    node_ids: frozenset[int]
+    stored_bytes: int
+    """With parity."""
+
+
+def summarize_objects(objects: Iterable[StoredObject]) -> ObjectSummary:
+    distinct = set(objects)
+    layouts = frozenset((stored.data_count, stored.holders) for stored in distinct)
+    return ObjectSummary(
+        frozenset((stored.key.generation, stored.key.attempt) for stored in distinct),
+        layouts,
+        frozenset(node for _, holders in layouts for node in holders),
+        sum(o.size * len(o.holders) // o.data_count for o in distinct if o.holders),
+    )
+
+
 class Share(Struct, frozen=True, array_like=True):
     """What one rank stored: base, overlaid with the blocks in delta that changed_blocks marks."""
 
@@ -77,9 +104,10 @@ class Share(Struct, frozen=True, array_like=True):
     def list_objects(self) -> list[StoredObject]:
         return [self.base] if self.delta is None else [self.base, self.delta]
 
-    def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> Self:
-        delta = self.delta and replacements.get(self.delta.key, self.delta)
-        return replace(self, base=replacements.get(self.base.key, self.base), delta=delta)
+    def map_objects(self, convert: Callable[[StoredObject], StoredObject]) -> Self:
+        base, delta = convert(self.base), self.delta and convert(self.delta)
+        is_same = base is self.base and delta is self.delta
+        return self if is_same else replace(self, base=base, delta=delta)
 
 
 SharedContent = tuple[Share, ...]
@@ -134,7 +162,7 @@ def describe_gap(segment: OutputSegment) -> str:
     )
 
 
-class Checkpoint(Struct, frozen=True, omit_defaults=True):
+class Checkpoint(Struct, frozen=True, omit_defaults=True, dict=True):
     """The manifest of the restore point that follows `step` completed steps."""
 
     step: int
@@ -165,6 +193,17 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True):
     def list_objects(self) -> list[StoredObject]:
         shares = chain(self.parts, *self.shared)
         return [stored for share in shares for stored in share.list_objects()]
+
+    @cached_property
+    def object_summary(self) -> ObjectSummary:
+        return summarize_objects(self.list_objects())
+
+    def map_objects(self, convert: Callable[[StoredObject], StoredObject]) -> Self:
+        shared = tuple(tuple(s.map_objects(convert) for s in content) for content in self.shared)
+        return replace(self, parts=tuple(p.map_objects(convert) for p in self.parts), shared=shared)
+
+    def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> Self:
+        return self.map_objects(lambda stored: replacements.get(stored.key, stored))
 
     def get_shared_contents(self, rank: int) -> tuple[SharedContent, ...]:
         """Return the content of each reference in the rank's part."""
@@ -264,6 +303,12 @@ class ArchiveState(Struct, frozen=True, omit_defaults=True):
         return all(vector.get(key, -1) >= value for key, value in other.version_vector.items())
 
 
+class CatalogReference(Struct, frozen=True, array_like=True):
+    digest: bytes
+    newest_object: StoredObject | None
+    """Of the newest checkpoint. It helps to detect a disk from a copy of the job."""
+
+
 class ControlRecord(Struct, frozen=True, omit_defaults=True):
     job_id: int
     version: Version
@@ -327,6 +372,12 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     """Of the checkpoints that commands are reading, for a coordinator that restarts."""
     accepted_lost_keys: tuple[ObjectKey, ...] = ()
     """Of the output segments whose loss --accept-lost-output has accepted."""
+    storage_nodes: tuple[int, ...] = ()
+    """All of them, with or without a vote. A majority has synced every file of the catalog."""
+    catalog: CatalogReference | None = None
+    """Only in the replicated form. That has no outputs, and of the checkpoints only the newest,
+    without its parts. quorum/manifests/catalog.py converts between the forms.
+    """
 
     def __post_init__(self) -> None:
         """Convert a record of a format before version 4."""
@@ -402,9 +453,17 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
 
     def iterate_objects(self) -> Iterator[StoredObject]:
         """Yield every live object. A base that several checkpoints share is yielded for each."""
+        if self.catalog:
+            raise RuntimeError(f"the objects of {self.version} are in its manifest files")
         for checkpoint in reversed(self.checkpoints):
             yield from checkpoint.list_objects()
         yield from self.iterate_output_objects()
+
+    def find_newest_object(self) -> StoredObject | None:
+        if self.catalog:
+            return self.catalog.newest_object
+        objects = self.checkpoints[-1].list_objects() if self.checkpoints else ()
+        return max(objects, key=lambda stored: stored.key, default=None)
 
     def iterate_output_objects(self) -> Iterator[StoredObject]:
         for segments in self.outputs.values():
@@ -415,12 +474,16 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
     def list_output_gaps(self) -> list[OutputSegment]:
         return [s for segments in self.outputs.values() for s in segments if s.is_gap]
 
+    def list_base_checkpoints(self) -> tuple[Checkpoint, ...]:
+        """Return the checkpoints whose objects the next one may reuse, oldest first."""
+        return self.checkpoints[-1 - MAX_BASE_CHECKPOINTS : -1]
+
     def find_reusable_objects(self) -> set[StoredObject]:
         """Return the objects that the next checkpoint's parts may name without an upload.
 
         Consecutive checkpoints share none, so one damaged object leaves a checkpoint intact.
         """
-        older = {stored for older in self.checkpoints[:-1] for stored in older.list_objects()}
+        older = {s for older in self.list_base_checkpoints() for s in older.list_objects()}
         return older.difference(*(newest.list_objects() for newest in self.checkpoints[-1:]))
 
     def is_attempt_resolved(self, generation: int, attempt: int) -> bool:
@@ -449,16 +512,10 @@ class ControlRecord(Struct, frozen=True, omit_defaults=True):
         return replace(record, input_fingerprint=fingerprint, input_step=input_step)
 
     def replace_objects(self, replacements: Mapping[ObjectKey, StoredObject]) -> "ControlRecord":
+        attempts = {(key.generation, key.attempt) for key in replacements}
         checkpoints = tuple(
-            replace(
-                checkpoint,
-                parts=tuple(part.replace_objects(replacements) for part in checkpoint.parts),
-                shared=tuple(
-                    tuple(share.replace_objects(replacements) for share in content)
-                    for content in checkpoint.shared
-                ),
-            )
-            for checkpoint in self.checkpoints
+            c if attempts.isdisjoint(c.object_summary.attempts) else c.replace_objects(replacements)
+            for c in self.checkpoints
         )
         outputs = {
             rank: tuple(
