@@ -1,6 +1,6 @@
 """torch.nn.utils.prune reparametrizes a layer at step 8."""
 
-# refusal_names = ["hook", "hooks", "weight_orig", "weight_mask"]
+# changed_names = ["state/model/0<hooks>"]
 
 import torch
 from project.classifier import create_model, run_step
