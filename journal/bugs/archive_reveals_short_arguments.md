@@ -1,3 +1,5 @@
+Status: open, as a limit. Whoever can check the arguments can test a guess.
+
 # Short arguments could be recovered from an archive
 
 **Found by** the tester of known issues, a model. Two six-digit arguments were recovered from `record` in 2 s.

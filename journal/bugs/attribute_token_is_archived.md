@@ -1,3 +1,5 @@
+Status: open, as a limit. An attribute is part of `state`, and the patterns of names are not extended.
+
 # A refreshed access token was archived in plain text
 
 **Found by** a tester of the known client reports, a model. Two archived files held a token that `state_dict`

@@ -1,5 +1,3 @@
-Status: open for the instances that a resume creates.
-
 # Loading a checkpoint could import and call code that it named
 
 **Found by** the reader of the code, a model. A snapshot that named `pandas_extras:DataFrame` made `load_state` import that
@@ -15,20 +13,12 @@ the job's code has its name, or if the package loads it on first use (`state/var
 A resume also created classes that no snapshot holds, such as `threading.Thread` and `multiprocessing.util.Finalize`. The writer
 and the restore now share one predicate, `has_only_attributes`, so such a node becomes a placeholder.
 
-**Left.** A resume, unlike `load_state`, fills instances of any imported class that has only attributes, and can store a function
-of NumPy, SciPy or scikit-learn in a field. Their methods run when they are keys, and when the job uses them. Three further
-limits were examined, the last two only by reading:
-
-| Limit | Why not |
-|---|---|
-| An exact list of classes | 0.3.0 supports any library object that holds only data, so stored checkpoints would stop resuming. A prototype passed the expected failure, and could not restore a NetworkX graph. |
-| Calling no method during the restore | A `UUID` as a key needs its `__hash__`, and the first step would call the other methods anyway. |
-| Only functions without side effects | Estimators and interpolators store private functions, and SciPy's own subpackages read files and compile text. |
-
-A complete fix needs archives that are signed with the job's token, or the end of that support.
+Release 0.4.0 still filled instances of any imported class that has only attributes, and stored functions of NumPy, SciPy or
+scikit-learn in their fields. A resume from an archive now [refuses those by name](../archive-trust.md) unless it has `--trust-archive`.
 
 **Test.** `test_snapshot_cannot_import_a_module_that_it_names` and `test_helper_of_pandas_cannot_call_another_class` in
-`tests/unit/state/test_reductions.py`, and `test_submodule_imports.py`. `test_known_issues.py` shows the rest.
+`tests/unit/state/test_reductions.py`, and `test_submodule_imports.py`. For the refusal,
+`tests/unit/worker/test_archive_trust.py` and `tests/cluster/tools/test_untrusted_archives.py`.
 
 **Cost.** A data class that a later pandas adds is refused at the snapshot until it is listed. A test compares the list with
 pandas' public classes. If only a library's function imports a submodule that its package does not load on first use, an

@@ -1,3 +1,5 @@
+Status: open, as a limit. It applies only to `--trusted-network`.
+
 # A listener on a dead node's port could test guessed tokens offline
 
 **Found by** the authors of the encryption, models, and shown by a test in which one end of the handshake learns the
@@ -13,6 +15,7 @@ has the map to the curve, which runs once in a process. Nobody outside the proje
 empty, because a fresh one would repeat that map, which is not constant-time, for each connection.
 
 **Left.** `--trusted-network` sends an HMAC of the token, as its documentation says.
+`tests/unit/transport/test_trusted_network.py` has the expected failure.
 
 **Test.** `test_peer_cannot_confirm_a_token_that_it_did_not_use_for_its_share` and the draft's test vector, in
 `tests/unit/transport/test_encryption.py`.

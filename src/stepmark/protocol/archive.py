@@ -19,6 +19,9 @@ from stepmark.quorum.record import (
     Version,
 )
 
+IMPORTED_GENERATION = 0
+"""That of the checkpoint which a job takes from an archive. No leader has it."""
+
 
 class OpenCopy(Struct, frozen=True, tag=True):
     """Fence the earlier copies, and find out what the archive holds already."""

@@ -19,6 +19,7 @@ from stepmark.state.library_settings import LibrarySettings, Settings
 from stepmark.state.snapshot.capture import Capture, describe_state
 from stepmark.state.snapshot.fingerprints import JobContext
 from stepmark.state.snapshot.format import Structure, get_version
+from stepmark.state.snapshot.named_code import NamedCodeFinder
 from stepmark.state.snapshot.origins import Origins, Target, name_code
 from stepmark.state.snapshot.paths import index_paths
 from stepmark.state.snapshot.restore import STATE_CHANGE, StateRestore
@@ -99,6 +100,8 @@ class LoopState:
         is_job_module = functools.cache(is_job_module)
         job = JobContext(is_job_module, declarations, list_verified_objects)
         self._origins = origins = Origins(state, program, job)
+        self.code_finder = NamedCodeFinder(origins.target.graph)
+        self.named_code: list[str] = []
         self._job = job
         self._gradient_flags = GradientFlags(origins.objects)
         self._optimizer_layouts = OptimizerLayouts(origins.objects)
@@ -199,6 +202,7 @@ class LoopState:
         """Called between two steps, and once inside Worker.steps for a new job."""
         graph, structure = describe_state(self._state, cursor, self._origins)
         structure.origins = self._origins.label_nodes(graph)
+        self.named_code = self.code_finder.list_names(structure)
         structure.function_digests = self._origins.select_function_digests(
             structure.origins.values()
         )

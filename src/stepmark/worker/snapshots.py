@@ -11,6 +11,7 @@ from stepmark.parts.shared_buffer import list_used_buffers, prefault_in_backgrou
 from stepmark.protocol.agent import Snapshot
 from stepmark.protocol.worker import RestoredPart
 from stepmark.state.loop_state import LoopState
+from stepmark.worker.archive_trust import check_archive_trust
 from stepmark.worker.background_copy import BackgroundCopier
 from stepmark.worker.machine import TakeSnapshot
 from stepmark.worker.output import OutputBuffer
@@ -45,6 +46,7 @@ class Snapshots:
         state, tail, footer = split_part(buffer)
         if (footer.rank, footer.step) != (session.assignment.rank, session.step):
             raise CorruptionError(f"expected the part of step {session.step}, found {footer}")
+        check_archive_trust(session, self._state, state)
         cursor = self._state.restore_snapshot(state, session.config.copy_threads)
         if isinstance(cursor, dict) and IMPORTS_KEY in cursor:
             session.program.restore_record(cursor[IMPORTS_KEY])

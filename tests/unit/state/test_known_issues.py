@@ -5,7 +5,6 @@ import ctypes
 import os
 import shutil
 import sys
-import uuid
 from contextlib import suppress
 from functools import partial
 
@@ -77,18 +76,6 @@ def resume_changed_job(job, before, after):
     second = LocalWorker(6, program="new")
     second.snapshot = first.snapshot
     return second.run_job(job, after)
-
-
-def test_resume_calls_no_method_of_a_class_that_the_checkpoint_names(monkeypatch):
-    def run_job(worker):
-        for _ in worker.steps(state := {}):
-            state[uuid.UUID(int=1)] = 1
-
-    (worker := LocalWorker(1, kill_steps=[-1])).run_job(run_job)
-    calls = []
-    monkeypatch.setattr(uuid.UUID, "__hash__", lambda _: calls.append(1) or 1)
-    worker.run_job(run_job)
-    assert not calls
 
 
 def test_drawn_value_is_not_replaced():

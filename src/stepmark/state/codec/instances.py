@@ -37,7 +37,7 @@ from stepmark.state.sources import is_installed_module
 
 INSTANCE_KINDS = {"instance", "value", "iterator", "global", "enum", "reference", "unsaved"}
 INSTANCE_KINDS |= {"constant"}
-_DTYPE_PREFIX = "dtype "
+DTYPE_PREFIX = "dtype "
 _VALUE_CLASSES: dict[str, Any] = {
     cls.__name__: cls
     for cls in (range, slice, fractions.Fraction, decimal.Decimal, pathlib.PosixPath)
@@ -74,7 +74,7 @@ _RESOURCE_PACKAGES = frozenset(
 CODE_TYPES = (type, types.ModuleType, types.FunctionType)
 _PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getnewargs__")
 _NUMERICAL_PACKAGES = ("math", "numpy", "scipy")
-_DTYPE_CLASSES = (bool, int, float, complex, str, object)
+DTYPE_CLASSES = (bool, int, float, complex, str, object)
 _MUTABLE_BASES: tuple[Any, ...] = (dict, list, set, deque)
 
 
@@ -184,16 +184,16 @@ def find_constant_name(value: Any) -> str | None:
     """Return the name by which any process finds a dtype, or a library's class or function."""
     if issubclass(type(value), np.dtype):
         with contextlib.suppress(UnsupportedValueError):
-            return _DTYPE_PREFIX + ("O" if value == np.dtype(object) else encode_dtype(value))
+            return DTYPE_PREFIX + ("O" if value == np.dtype(object) else encode_dtype(value))
     elif is_function(value) and hasattr(value, "__qualname__") and hasattr(value, "__module__"):
         name = get_class_name(value)
         if get_package(value) in ("builtins", "numpy", "sklearn") and find_class(name) is value:
-            return name if get_package(value) != "builtins" or value in _DTYPE_CLASSES else None
+            return name if get_package(value) != "builtins" or value in DTYPE_CLASSES else None
     return None
 
 
 def _find_constant(name: str) -> Any:
-    if (text := name.removeprefix(_DTYPE_PREFIX)) != name:
+    if (text := name.removeprefix(DTYPE_PREFIX)) != name:
         return np.dtype(object) if text == "O" else decode_dtype(text)
     value = _resolve_class(name, {})
     return value if find_constant_name(value) else None
