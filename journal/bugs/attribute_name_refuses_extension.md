@@ -9,3 +9,5 @@
 - **Test.** `test_edit_that_does_not_reach_the_function_of_a_generated_dataset_is_accepted`, except for the lazy
   parameter. The script holds.
 - **Cost.** None.
+
+**Since then,** the digest and its tests [were deleted](generated_dataset_edit_accepted.md).

@@ -1,4 +1,4 @@
-Status: open
+Status: closed for new jobs
 
 # `torch.compile` gives other bits after a resume if input shapes vary
 
@@ -21,4 +21,11 @@ Three more settings were run once in plain PyTorch, with five shapes and a secon
 | The same with `dynamic=True` | Exact | For that reason, it changes the bits of jobs with one shape, which are exact today. |
 | `torch.compiler.save_cache_artifacts` with a `job_id`, loaded by the second process | Exact | Checkpoints and archives would hold pickles of generated code, which a resume executes. |
 
-**Test.** `clients/compiled_kernels_depend_on_earlier_shapes.py` below `tests/known_bugs`, which is expected to fail.
+**Fix.** `worker.steps` turns Dynamo's `automatic_dynamic_shapes` off and `fail_on_recompile_limit_hit` on, and refuses a graph with a
+symbolic size. `process_local=["torch.compile<shapes>"]` keeps PyTorch's behavior.
+
+**Tests.** `tests/unit/worker/test_compiled_shapes.py` and `tests/cluster/acceptance/test_input_rules.py`, with backends of their own.
+They replace the script with Inductor and a kill, which passed once with the fix.
+
+**Cost.** One compilation for each shape, or value of a Python number, and an error beyond `recompile_limit`. The refusal wraps the
+private `OutputGraph.call_user_compiler`. If a step first imports PyTorch, only the first setting applies.

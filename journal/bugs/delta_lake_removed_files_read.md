@@ -1,4 +1,4 @@
-Status: open
+Status: closed
 
 # A Delta Lake directory includes its removed files
 
@@ -7,8 +7,13 @@ Status: open
 **Cause.** Every Parquet file below a directory is a shard. Delta Lake keeps replaced files until a vacuum, and only `_delta_log`
 says which are current.
 
-**Attempt.** `match_parquet_directory` omitted the paths of the `remove` actions in the log's JSON files, which passes the test
-below. It was undone: it changes the file list of stored jobs, so it needs a third version of the [input rules](../../docs/internals/input-rules.md).
+**Attempt.** `match_parquet_directory` omitted the paths of the `remove` actions in the log's JSON files, which gave the current
+records. It was undone: it changes the file list of stored jobs, so it needs a third version of the [input rules](../../docs/internals/input-rules.md).
 It also misses removals whose commits have expired, uncommitted files and deletion vectors, which need a reader of that format.
 
-**Test.** `test_removed_file_of_a_delta_lake_table_is_omitted` in `tests/unit/data/test_delta_lake.py`, which is expected to fail.
+**Fix.** A Parquet directory or wildcard is refused if a directory above a matched file has `_delta_log`. Above the pattern's
+root, only the parents of partitions count. The remedy, `file_uris()`, was run once on a partitioned table of deltalake 1.8.0.
+
+**Tests.** `tests/unit/data/test_delta_lake.py`, and `test_delta_lake_table_is_refused` for S3.
+
+**Cost.** At a launch, one rank makes one more listing for each directory (not measured). Tables without removed files are refused too.

@@ -13,3 +13,5 @@ earlier digest is compared by that.
 `test_stored_function_digest_is_accepted_only_for_its_function` has digests that commit 7c01453 computed.
 
 **Cost.** Each start reads these samples, and a job that has such a table computes both digests.
+
+**Since then,** the digest and its tests [were deleted](generated_dataset_edit_accepted.md).

@@ -1,4 +1,4 @@
-Status: open for a file that two objects share, and after a lock timeout.
+Status: closed by default. An explicit `prefetch` declares that nothing is shared, and so does a `GeneratedDataset`.
 
 # Two loaders raced on a dataset's file offset
 
@@ -6,12 +6,14 @@ Status: open for a file that two objects share, and after a lock timeout.
 
 **Cause.** Each loader calls `read_records` in its own prefetch thread, so one could seek between the other's `seek` and `read`.
 
-**Fix.** The loaders of one dataset object share a lock.
+**First fix.** The loaders of one dataset object share a lock.
 
-**Left.** Two datasets, or a dataset and the step, may share a file too. One lock for all datasets would deadlock a dataset that
+**It left.** Two datasets, or a dataset and the step, may share a file too. One lock for all datasets would deadlock a dataset that
 reads from an inner loader, and no lock covers the step's own reads. The lock is no longer used after
 [a wait of 10 s](dataset_lock_deadlocks_with_job_lock.md).
 
-**Test.** `tests/unit/data/test_shared_datasets.py`, whose expected failures show the rest.
+**Its cost.** Two loaders no longer read one dataset in parallel.
 
-**Cost.** Two loaders no longer read one dataset in parallel.
+**Fix.** The lock is deleted. User code runs in the step's thread by default; [the decision](../user-code-thread.md) has the cost.
+
+**Test.** `test_loaders_and_steps_may_share_a_file`.

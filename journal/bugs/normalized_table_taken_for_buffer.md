@@ -11,3 +11,5 @@ An idempotent write changes an array on which the records still depend.
 **Test.** `test_changed_table_is_refused_if_the_function_modifies_it_in_place` in `tests/unit/data/test_changed_input.py`.
 
 **Cost.** An uninitialized buffer refuses an extension again.
+
+**Since then,** the digest and its tests [were deleted](generated_dataset_edit_accepted.md).

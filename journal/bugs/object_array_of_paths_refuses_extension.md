@@ -1,4 +1,4 @@
-Status: open
+Status: closed
 
 # An object array of temporary paths refuses an extension
 
@@ -7,7 +7,10 @@ launch creates, and the refusal asked for `--allow-change dataset`. Release 0.3.
 
 **Cause.** [The digest](generated_dataset_object_table_accepted.md) covers the elements of object arrays, as it covers those of lists.
 
-**Why it is open.** No fix was attempted: the strings do not show whether other paths hold the same records. The earlier bug was
+**Why it stayed open.** No fix was attempted: the strings do not show whether other paths hold the same records. The earlier bug was
 worse, because it continued with other records silently.
 
-**Test.** `test_directory_in_an_object_array_of_paths_may_change` in `tests/unit/data/test_changed_input.py`, which is expected to fail.
+**Fix.** The digest is deleted. After a change of code or arguments, a `GeneratedDataset` needs a `version` or
+`--allow-change dataset`.
+
+**Test.** `test_version_confirms_a_generated_dataset`.

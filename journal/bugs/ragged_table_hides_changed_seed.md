@@ -12,3 +12,5 @@ tables' elements. So each change that 7c01453 detects is detected.
 **Test.** `test_large_object_array_does_not_hide_a_changed_setting` in `tests/unit/data/test_changed_input.py`.
 
 **Cost.** None. The object tables share the second limit.
+
+**Since then,** the digest and its tests [were deleted](generated_dataset_edit_accepted.md).

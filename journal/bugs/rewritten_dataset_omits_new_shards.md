@@ -1,4 +1,4 @@
-Status: open in part. The new shards are still omitted after a recovery, which the `DataError` itself may cause, or if no earlier file has changed.
+Status: closed, with a limit: a shard that a step adds to older files looks like another program's, and is ignored.
 
 # A dataset that a step wrote again with more shards omitted the new ones
 
@@ -7,11 +7,17 @@ records. Before the fix of [rewritten_dataset_keeps_old_index](rewritten_dataset
 
 **Cause.** That fix scans rewritten files again, and `list_launch_files` keeps only the names of the launch's first opening.
 
-**Fix.** If the listing has a new name, a worker keeps its index, so the read of a changed file raises `DataError` again.
+**First fix.** If the listing has a new name, a worker keeps its index, so the read of a changed file raises `DataError` again.
 
-**Tests.** `test_rewritten_dataset_with_an_added_shard_is_refused`. `test_recovery_does_not_omit_a_shard_that_the_job_has_added` is an expected failure.
+**Its cost.** One more listing when a rewritten dataset is opened.
 
-**Cost.** One more listing when a rewritten dataset is opened.
-
-**Why the rest stays**, by reading. A recovery may repeat a step from before the shard was added, and must not read it then. The launch has one list
+**Why the shards are not read**, by reading. A recovery may repeat a step from before the shard was added, and must not read it then. The launch has one list
 for each pattern, so including the shard takes a list for each opening, which changes the control record.
+
+**Fix.** In a step, a wildcard is refused if all its files are newer than the process and one is newer than the first step. From the first
+step on, it is also refused if the launch has recorded its files as the job's own, and it now matches another one.
+
+**Tests.** `tests/unit/data/test_launch_lists.py`, where `test_step_may_add_a_shard_to_older_files` is the expected failure, and
+`tests/cluster/acceptance/test_input_rules.py`.
+
+**Cost.** A step that always writes the same names must list them too.

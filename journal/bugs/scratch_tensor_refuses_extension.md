@@ -1,4 +1,4 @@
-Status: open
+Status: closed
 
 # An uninitialized tensor behind a `GeneratedDataset` refuses an extension
 
@@ -11,4 +11,7 @@ Status: open
 them from the digest. That fixed this case, but [accepted a changed table](normalized_table_taken_for_buffer.md). It was undone
 before any release, because a wrong result is worse than a refusal.
 
-**Test.** `test_contents_of_a_scratch_tensor_may_change` in `tests/unit/data/test_changed_input.py`, which is expected to fail.
+**Fix.** The digest is deleted. After a change of code or arguments, a `GeneratedDataset` needs a `version` or
+`--allow-change dataset`.
+
+**Test.** `test_version_confirms_a_generated_dataset`.

@@ -1,6 +1,6 @@
-# Datasets that differ only in their credentials share an index
+Status: closed
 
-Status: open
+# Datasets that differ only in their credentials share an index
 
 **Found by** the tester of the listed leads, a model.
 
@@ -12,5 +12,8 @@ failed with `changed after it was indexed`. In the test, it silently lacks a sha
 **Attempt.** With credentials in the name, the test passed, but `test_credentials_do_not_enter_the_name_of_an_index`
 failed. A hash of the secret would be stored, and a rotated token would lose the index and the launch's file list.
 
-**Test.** `test_stores_with_other_credentials_have_their_own_indexes` in `tests/unit/data/test_s3_listing.py` is
-expected to fail.
+**Fix.** A process remembers the credentials of each index in memory, and refuses others.
+
+**Test.** `test_one_url_with_two_credentials_is_refused`.
+
+**Cost.** A step cannot reopen a URL with a rotated token. Credentials in objects or in the environment are not compared.

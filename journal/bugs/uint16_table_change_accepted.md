@@ -10,3 +10,5 @@
 **Test.** The `uint16` case of `test_generated_dataset_is_refused_only_if_its_table_has_changed`. The tester's script passes.
 
 **Cost.** None.
+
+**Since then,** the digest and its tests [were deleted](generated_dataset_edit_accepted.md).

@@ -266,3 +266,15 @@ def test_version_does_not_cover_the_code_of_a_stored_job(monkeypatch):
     with pytest.raises(MismatchError, match="--allow-change dataset"):
         job.run_steps(dataset, 5, ["code"])
     assert counts + job.run_steps(dataset, 5, ["code", "dataset"]) == count_range(100)
+
+
+OTHER_ORDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="skip_steps_after_resize"
+)
+
+
+@pytest.mark.parametrize("world_size", [4, pytest.param(3, marks=OTHER_ORDER)])
+def test_skip_steps_continues_another_job(world_size):
+    counts = Job(4).run_steps(create_numbers(960), 6, max_steps=20)
+    counts += Job(world_size).run_steps(create_numbers(960), 24 // world_size, skip_steps=20)
+    assert counts == count_range(960)

@@ -162,3 +162,10 @@ def test_tokenize_gets_the_original_record_in_each_epoch():
     packed = PackedDataset(dataset, 8, append_separator, pad_token=9)
     batches = [batch.records.tolist() for batch in Loader(packed, 1, epochs=2, shuffle=False)]
     assert batches == [[[1, 0, 2, 0] * 2]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transform_mutates_dataset_rows")
+def test_step_gets_the_original_record_in_each_epoch():
+    rows = [[0]]
+    for batch in Loader(GeneratedDataset(lambda ids: rows, record_count=1), 1, epochs=2):
+        assert increment_value(batch.records, None) == 1
